@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(tessera VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(TESSERA_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty disables sanitizers")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
+add_link_options(-fuse-ld=lld)
+if(TESSERA_SANITIZERS)
+  add_compile_options(-fsanitize=${TESSERA_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TESSERA_SANITIZERS})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(GTest REQUIRED)
+
+include(cmake/targets.cmake)
+enable_testing()
+add_subdirectory(src)
+add_subdirectory(tests)

@@ -1,0 +1,39 @@
+# Defines the static library tessera_<name> from the .cpp and .proto files below `directory`.
+# The remaining arguments are its dependencies.
+function(add_tessera_library name directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${directory}/*.proto)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(schema IN LISTS schemas)
+    string(REPLACE ".proto" ".pb" output ${output_directory}/${schema})
+    add_custom_command(
+      OUTPUT ${output}.cc ${output}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${schema}
+      DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
+    set_source_files_properties(${output}.cc PROPERTIES COMPILE_OPTIONS -w)
+    list(APPEND sources ${output}.cc ${output}.h)
+  endforeach()
+  if(NOT sources)
+    add_library(tessera_${name} INTERFACE)
+    target_link_libraries(tessera_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(tessera_${name} STATIC ${sources})
+  target_include_directories(tessera_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(tessera_${name} SYSTEM PUBLIC ${output_directory})
+  target_link_libraries(tessera_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the .cpp files in `directory`.
+# The remaining arguments are its dependencies.
+function(add_tessera_test name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+  set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+endfunction()

@@ -1,0 +1,46 @@
+add_tessera_library(common common
+  fmt::fmt spdlog::spdlog protobuf::libprotobuf xxhash Threads::Threads
+  absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
+  absl::inlined_vector absl::strings absl::time absl::int128 absl::cleanup)
+add_tessera_library(runtime runtime tessera_common)
+add_tessera_library(rpc rpc tessera_runtime)
+add_tessera_library(types types tessera_common gmpxx gmp utf8proc)
+add_tessera_library(catalog catalog tessera_types)
+add_tessera_library(metadata metadata tessera_rpc)
+add_tessera_library(sql_parser sql/parser tessera_common pg_query)
+add_tessera_library(sql_functions sql/functions tessera_types re2 OpenSSL::Crypto)
+add_tessera_library(sql_executor sql/executor tessera_sql_functions tessera_catalog tessera_runtime)
+add_tessera_library(sql_binder sql/binder tessera_sql_parser tessera_sql_executor)
+add_tessera_library(sql_planner sql/planner tessera_sql_binder)
+add_tessera_library(storage storage tessera_runtime rocksdb)
+add_tessera_library(replication replication tessera_storage tessera_metadata)
+add_tessera_library(transaction transaction tessera_replication)
+add_tessera_library(pgwire pgwire tessera_runtime tessera_types OpenSSL::Crypto)
+add_tessera_library(worker worker tessera_transaction tessera_sql_executor)
+add_tessera_library(coordinator coordinator tessera_transaction tessera_sql_planner tessera_pgwire)
+add_tessera_library(controller controller tessera_metadata)
+add_tessera_library(bench cli/bench tessera_common pq)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp cli/cluster/*.cpp)
+if(cli_sources)
+  add_executable(tessera ${cli_sources})
+  target_link_libraries(tessera PRIVATE
+    tessera_worker tessera_coordinator tessera_controller tessera_bench)
+  target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
+  set_target_properties(tessera PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  if(NOT TESSERA_SANITIZERS)
+    target_link_libraries(tessera PRIVATE jemalloc)
+  endif()
+  add_dependencies(tessera check_layers)
+endif()
+
+if(TARGET tessera_sql_parser)
+  get_target_property(parser_type tessera_sql_parser TYPE)
+  if(parser_type STREQUAL STATIC_LIBRARY)
+    target_include_directories(tessera_sql_parser SYSTEM PRIVATE /usr/include/postgresql/15/server)
+  endif()
+endif()
+
+add_custom_target(check_layers
+  COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${CMAKE_CURRENT_SOURCE_DIR}
+          -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/cluster_view.h"
+
+namespace tessera {
+
+// The options that workers and coordinators share.
+struct NodeOptions {
+  std::string name;
+  std::string cluster_name = "tessera";
+  std::string zone;
+  // Addresses have the form "host:port".
+  std::string listen_address;
+  // The address at which other nodes reach `listen_address`.
+  std::string advertised_address;
+  std::vector<std::string> controller_addresses;
+};
+
+// What one event loop contributes to its node's heartbeat.
+struct LoopReport {
+  // Workers: the shards whose primary is here and serves requests in its appointed epoch.
+  uint32_t serving_shard_count = 0;
+  // Workers: replicas that have not caught up with their primary.
+  std::vector<ShardId> lagging_shards;
+  // Workers: the highest epoch of any replica, and the highest id block of any applied transaction.
+  Epoch max_epoch = 0;
+  uint64_t max_id_block = 0;
+  // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
+  Timestamp oldest_snapshot = kMaxTimestamp;
+};
+
+// Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.
+class UniqueIdAllocator {
+ public:
+  virtual ~UniqueIdAllocator() = default;
+  // Never waits: a block is allocated before the first map is installed, and the next one long
+  // before it is needed. Throws SqlError 40001 if none is left.
+  virtual uint64_t allocate_unique_id() = 0;
+};
+
+// A worker's or coordinator's link to the controller: it registers the process, sends heartbeats
+// and keeps each loop's ClusterView current. The first map that it installs was read from the
+// metadata store after this process started. Only coordinators can allocate ids.
+class ClusterClient : public UniqueIdAllocator {
+ public:
+  virtual ClusterView& get_view(size_t loop_index) = 0;
+  // `reporter` is called on loop `loop_index` for each heartbeat. Call it before the loops run.
+  virtual void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) = 0;
+  // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
+  [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
+};
+
+std::unique_ptr<ClusterClient> create_cluster_client(Runtime& runtime, RpcServer& rpc_server,
+                                                     NodeRole role, const NodeOptions& options);
+
+}  // namespace tessera

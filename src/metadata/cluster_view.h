@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "metadata/cluster_map.h"
+#include "rpc/rpc_node.h"
+#include "runtime/wait_queue.h"
+
+namespace tessera {
+
+// One event loop's copy of the cluster map, which can be stale. Not thread-safe.
+class ClusterView {
+ public:
+  explicit ClusterView(RpcNode& rpc_node) : rpc_node_(rpc_node) {}
+
+  // False until this process has registered and the shards have been placed. The getters below
+  // require true.
+  [[nodiscard]] bool has_map() const { return map_ != nullptr; }
+  // The reference is valid until the caller suspends.
+  [[nodiscard]] const ClusterMap& get_map() const { return *map_; }
+  [[nodiscard]] uint32_t get_shard_count() const { return map_->shards.size(); }
+  [[nodiscard]] NodeId get_local_node_id() const { return local_node_id_; }
+  [[nodiscard]] uint64_t get_local_incarnation() const { return local_incarnation_; }
+  // Returns the loop of worker `node_id` that owns `shard_id`.
+  RpcPeer& get_shard_peer(NodeId node_id, ShardId shard_id);
+  // Like get_shard_peer for the shard's primary, in constant time.
+  RpcPeer& get_primary_peer(ShardId shard_id);
+
+  // Returns after the next map has been installed, or at `deadline`.
+  WaitQueue::Awaiter wait_for_change(TimePoint deadline = TimePoint::max()) {
+    return changed_.wait_for_notification(rpc_node_.get_loop(), deadline);
+  }
+  // `listener` is called after each install_map.
+  void add_listener(Callback listener) { listeners_.push_back(std::move(listener)); }
+  void install_map(std::shared_ptr<const ClusterMap> map, NodeId local_node_id,
+                   uint64_t local_incarnation);
+
+ private:
+  RpcNode& rpc_node_;
+  std::shared_ptr<const ClusterMap> map_;
+  NodeId local_node_id_ = 0;
+  uint64_t local_incarnation_ = 0;
+  // Indexed by ShardId; null until first used with the current map.
+  std::vector<RpcPeer*> primary_peers_;
+  std::vector<Callback> listeners_;
+  WaitQueue changed_;
+};
+
+}  // namespace tessera

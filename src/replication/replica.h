@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "metadata/cluster_client.h"
+#include "replication/hybrid_clock.h"
+#include "storage/mvcc_store.h"
+
+namespace tessera {
+
+// The largest payload of one log entry.
+inline constexpr size_t kMaxEntryPayloadSize = size_t{64} << 20;
+
+// What a shard's state machine may do with its replica. Calls never reenter the state machine.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  // Appends an entry and returns its index. Only between start_primary and stop_primary. The entry
+  // is committed if apply_entry delivers it before stop_primary; otherwise its outcome is unknown.
+  virtual LogIndex append_entry(std::string payload) = 0;
+  // True if no other primary can have committed an entry by now, and every later primary's clock
+  // will start above `timestamp`. Check it after reading and before answering. Cheap.
+  virtual bool has_lease(Timestamp timestamp) = 0;
+};
+
+// The replicated state of one shard. Its durable form is the result of save_state plus its writes
+// to the MvccStore. After a restart or a copy, the store can already contain the writes of entries
+// after the restored state, which are then applied again.
+class ShardStateMachine {
+ public:
+  virtual ~ShardStateMachine() = default;
+
+  // Delivers the committed entries that came from append_entry, in log order. `epoch` is the epoch
+  // in which the entry was appended. Indexes can have gaps.
+  virtual void apply_entry(LogIndex index, Epoch epoch, std::string_view payload) = 0;
+  // Returns the state after the last applied entry.
+  virtual std::string save_state() = 0;
+  // Replaces the state. An empty `state` is the initial state. Never called on a primary.
+  virtual void restore_state(std::string_view state) = 0;
+
+  // This replica now serves `epoch`: an entry of that epoch has committed, all entries are applied,
+  // earlier leases have expired and the clock is above every timestamp that they covered.
+  virtual void start_primary(Epoch epoch) = 0;
+  // This replica was deposed, or has had no majority for a bounded time (about 2 s). In the second
+  // case start_primary follows, possibly with the same epoch, once it has a majority again and
+  // has applied its whole log.
+  virtual void stop_primary() = 0;
+};
+
+// What replication uses on one event loop. All of it outlives the ReplicationService.
+struct ReplicationLoopContext {
+  RpcNode& rpc_node;
+  ClusterView& cluster_view;
+  MvccStore& store;
+  HybridClock& clock;
+  // Called when this loop gets a replica of a shard. The replica owns the result.
+  std::function<std::unique_ptr<ShardStateMachine>(ShardId, Replica&)> create_state_machine;
+};
+
+struct ReplicationOptions {
+  size_t segment_size = size_t{64} << 20;
+  // A checkpoint starts after this many bytes have been logged since the previous one.
+  size_t checkpoint_interval_bytes = size_t{512} << 20;
+};
+
+// The replicas of one worker and the log that they share. It recovers them from the disk, then
+// follows each loop's ClusterView.
+class ReplicationService {
+ public:
+  virtual ~ReplicationService() = default;
+  // Adds the replicas of loop `loop_index` to `report`. Call it on that loop.
+  virtual void fill_report(size_t loop_index, LoopReport& report) = 0;
+};
+
+// `loop_contexts` has one element per event loop. Throws std::runtime_error if the log cannot be
+// opened.
+std::unique_ptr<ReplicationService> create_replication_service(
+    Runtime& runtime, std::vector<ReplicationLoopContext> loop_contexts,
+    const ReplicationOptions& options);
+
+}  // namespace tessera

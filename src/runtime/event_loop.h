@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <coroutine>
+#include <cstdint>
+#include <memory>
+
+#include "runtime/task.h"
+
+namespace tessera {
+
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using Callback = absl::AnyInvocable<void()>;
+// Identifies a pending timer. Never 0.
+using TimerId = uint64_t;
+
+class Network;
+
+// Separate thread pools keep log syncs from queueing behind scans.
+enum class BlockingPool : uint8_t { kLog, kRead, kBackground };
+
+// One thread's scheduler, and its only source of time, randomness and concurrency, so that the
+// same code runs on real threads and in the deterministic simulation. Only post_callback is
+// thread-safe.
+//
+// A coroutine is woken through schedule_coroutine, never resumed inline. When a process stops (or
+// crashes in the simulation), the loop drops all queued work and destroys its spawned coroutines,
+// newest first, before the objects that they use. Destructors of their locals must tolerate that.
+class EventLoop {
+ public:
+  EventLoop();
+  virtual ~EventLoop();
+
+  // Reads the monotonic clock.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // Reads the wall clock, in nanoseconds since 1970. It can jump in either direction.
+  [[nodiscard]] virtual uint64_t get_wall_time() const = 0;
+  // Not suitable for secrets.
+  virtual uint64_t generate_random() = 0;
+  virtual Network& get_network() = 0;
+
+  // Resumes `handle` later in this iteration, in FIFO order.
+  virtual void schedule_coroutine(std::coroutine_handle<> handle) = 0;
+  // Runs `callback` once all ready I/O and coroutines have run, before the loop sleeps. Batches
+  // are flushed here. Work that a deferred callback schedules or defers also runs before the sleep.
+  virtual void defer_callback(Callback callback) = 0;
+  // Runs `callback` on this loop after the next poll for I/O. Thread-safe; FIFO per caller.
+  virtual void post_callback(Callback callback) = 0;
+  virtual TimerId start_timer(TimePoint deadline, Callback callback) = 0;
+  // Does nothing if the timer has fired or `timer_id` is 0.
+  virtual void cancel_timer(TimerId timer_id) = 0;
+  // Runs `work` on a thread of `pool`, then `completion` on this loop. `work` must not throw.
+  virtual void submit_blocking(BlockingPool pool, Callback work, Callback completion) = 0;
+
+  // Runs `task` until its first suspension and then owns it. An escaping exception aborts the
+  // process.
+  void spawn_task(Task<> task);
+  Task<> sleep_for(Duration duration);
+  // Suspends until the loop has polled for I/O. Long computations call it between batches.
+  Task<> yield_thread();
+  // Runs `work` on a thread of `pool` and rethrows its exception.
+  Task<> run_blocking(BlockingPool pool, Callback work);
+
+ protected:
+  void destroy_spawned_tasks();
+
+ private:
+  struct SpawnedTasks;
+  std::unique_ptr<SpawnedTasks> spawned_tasks_;
+};
+
+}  // namespace tessera

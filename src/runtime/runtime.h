@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "runtime/event_loop.h"
+#include "runtime/file_system.h"
+
+namespace tessera {
+
+// The environment of one node process. A role (Worker, Coordinator, Controller) is constructed on
+// one thread before the loops run, when it may call any loop's methods, and is destroyed after
+// they have stopped.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+  [[nodiscard]] virtual size_t get_loop_count() const = 0;
+  virtual EventLoop& get_loop(size_t loop_index) = 0;
+  virtual FileSystem& get_file_system() = 0;
+  // Ends the process because continuing is unsafe, for example after a failed sync. Thread-safe.
+  // In the simulation it returns, and none of the node's further output leaves it.
+  virtual void terminate_process(std::string_view reason) = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/key_range.h"
+#include "common/row_buffer.h"
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+// The largest encoded row, key included.
+inline constexpr size_t kMaxRowSize = size_t{32} << 20;
+
+class RowCursor {
+ public:
+  virtual ~RowCursor() = default;
+  // Replaces `rows` with the next rows in key order: roughly `max_row_count` at most, possibly
+  // none. Returns false if no rows follow these.
+  virtual Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) = 0;
+};
+
+// The result of locking a row that a cursor returned.
+struct LockedRow {
+  enum class State : uint8_t {
+    // The version that the cursor returned is the newest one.
+    kUnchanged,
+    // Another transaction has committed `value` since the snapshot: evaluate the row again.
+    kUpdated,
+    // The row has been deleted since the snapshot, or was written by this statement: skip it.
+    kSkipped,
+  };
+  State state = State::kUnchanged;
+  std::string value;
+};
+
+enum class LockWaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
+
+// A worker's side of one ShardRequest: the request's shards, as its transaction sees them. Only one
+// operation may be in progress at a time. All of them throw SqlError.
+class ShardAccess {
+ public:
+  virtual ~ShardAccess() = default;
+
+  [[nodiscard]] virtual std::span<const ShardId> get_shards() const = 0;
+  // Reads `ranges` (sorted, disjoint) at the statement's snapshot, with the writes of the
+  // transaction's earlier statements and without those of this one.
+  virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
+                                                 std::vector<KeyRange> ranges) = 0;
+
+  // The rest requires ShardRequest::takes_locks.
+  // Locks a row that a cursor returned, exclusively, until the transaction ends.
+  virtual Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                   LockWaitPolicy wait_policy) = 0;
+  // Replaces a locked row, or deletes it if `value` is empty.
+  virtual void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                         std::optional<std::string> value) = 0;
+  // Locks `key` and inserts the row. Returns false if a committed row, or any earlier write of this
+  // transaction, has that key.
+  virtual Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                std::string value) = 0;
+  // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
+  virtual std::string generate_row_key(ShardId shard_id) = 0;
+
+  // Lets other requests run if this one has used its time slice. Throws if it has been canceled.
+  virtual Task<> yield_if_needed() = 0;
+  virtual EventLoop& get_loop() = 0;
+};
+
+// Data for one shard of a request, such as the rows to insert there.
+struct ShardInput {
+  ShardId shard_id = 0;
+  std::string data;
+};
+
+// One ShardRequest running on one worker event loop.
+class ProgramExecution {
+ public:
+  virtual ~ProgramExecution() = default;
+  // Writes the next batch of results (at most about 256 KiB, possibly empty) to the empty string
+  // `batch`. Returns false if no batch follows. Throws SqlError.
+  virtual Task<bool> produce_batch(std::string& batch) = 0;
+};
+
+// Runs the programs of ShardRequests on one worker event loop.
+class ProgramRunner {
+ public:
+  virtual ~ProgramRunner() = default;
+  // `inputs` is parallel to access.get_shards(). All arguments outlive the result.
+  virtual std::unique_ptr<ProgramExecution> start_program(std::string_view program,
+                                                          std::string_view arguments,
+                                                          std::span<const std::string_view> inputs,
+                                                          ShardAccess& access) = 0;
+};
+
+// Returns the runner of the executor's plan fragments, which caches decoded programs.
+std::unique_ptr<ProgramRunner> create_fragment_runner();
+
+}  // namespace tessera

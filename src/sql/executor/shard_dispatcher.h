@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "sql/executor/shard_access.h"
+
+namespace tessera {
+
+// A program to run on some shards. Each worker event loop that owns any of them runs it once.
+struct ShardRequest {
+  // Must outlive the stream. Workers cache its decoded form by content.
+  std::string_view program;
+  std::string arguments;
+  // Distinct shards; at least one.
+  std::vector<ShardInput> shards;
+  // The relation that the program uses. A shard with another version throws kStalePlan.
+  RelationVersion relation;
+  // The program locks or writes rows.
+  bool takes_locks = false;
+  // This is the statement's only request, and the coordinator cannot fail while processing its
+  // results. An autocommit statement on one shard then commits within the request.
+  bool is_whole_statement = false;
+};
+
+// The results of a ShardRequest, with a bounded number of batches in flight per worker loop.
+// Destroying the stream early cancels the rest; a request with takes_locks must be read to its end
+// unless the transaction is then aborted.
+class ShardStream {
+ public:
+  virtual ~ShardStream() = default;
+  // Moves the next non-empty batch to `batch`, or returns false at the end. The batches of one
+  // worker loop keep their order. Throws SqlError.
+  virtual Task<bool> read_batch(std::string& batch) = 0;
+};
+
+// A coordinator's access to the shards for one statement of one transaction.
+class ShardDispatcher {
+ public:
+  virtual ~ShardDispatcher() = default;
+
+  [[nodiscard]] virtual uint32_t get_shard_count() const = 0;
+  // Fixes the statement's snapshot for reading `relations` on `shard_ids`. It must precede the
+  // first request, unless the whole statement opens at most one cursor on one shard: that cursor
+  // then takes the snapshot on the worker.
+  virtual Task<> acquire_snapshot(std::span<const RelationId> relations,
+                                  std::span<const ShardId> shard_ids) = 0;
+  // Sends `request`. Several streams can be open at once, and requests with takes_locks can be
+  // pipelined: a shard starts them in order, but they interleave when one of them waits.
+  virtual std::unique_ptr<ShardStream> start_request(ShardRequest request) = 0;
+  // Lets other sessions run if this one has used its time slice. Throws if the statement has been
+  // canceled.
+  virtual Task<> yield_if_needed() = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/key_range.h"
+#include "common/row_buffer.h"
+#include "runtime/runtime.h"
+
+namespace tessera {
+
+class KeyValueStore;
+
+// The rows of one relation on one shard.
+struct TableShard {
+  RelationId relation_id = 0;
+  ShardId shard_id = 0;
+};
+
+struct RowVersion {
+  // 0 if the key has no version.
+  Timestamp commit_timestamp = 0;
+  // Empty if the row is deleted or has no version.
+  std::optional<std::string> value;
+};
+
+// Unversioned key spaces.
+enum class RecordSpace : uint8_t {
+  // Replicated shard state other than rows. It is part of a shard's copy.
+  kShardState,
+  // State of the local replica, such as its checkpoint. It is never copied.
+  kReplicaState,
+};
+
+// A consistent copy of a shard's rows and kShardState records as of its creation.
+class ShardExporter {
+ public:
+  virtual ~ShardExporter() = default;
+  // Returns the next chunk for import_shard_chunk, of about 1 MiB, or nothing at the end.
+  virtual Task<std::optional<std::string>> read_chunk() = 0;
+};
+
+// One event loop's access to the worker's multi-version rows. Not thread-safe.
+//
+// Writes never block or fail, are idempotent, and are visible to this object's later reads. They
+// are durable after flush_writes; a crash keeps a prefix of them. Reads that miss the cache, and
+// long scans, run on other threads. Reference arguments must outlive the returned task.
+// An I/O error or corruption terminates the process.
+class MvccStore {
+ public:
+  virtual ~MvccStore() = default;
+
+  // An empty `value` deletes the row. The versions of one key are written in timestamp order,
+  // except that a log replay repeats earlier writes.
+  virtual void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                             std::optional<std::string_view> value) = 0;
+  // Discards all versions eventually. The relation is never read on this shard again.
+  virtual void drop_table(TableShard table) = 0;
+
+  // Returns the newest version at or below `snapshot`. Reads throw SqlError 72000 if `snapshot` is
+  // below the garbage collection horizon.
+  virtual Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) = 0;
+  // Appends the rows of `range` that are visible at `snapshot` to `rows`, in key order, stopping
+  // after `max_row_count` rows or about 256 KiB. Returns the start of the unread remainder of
+  // `range`, or nothing if the range is finished.
+  virtual Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
+                                                     Timestamp snapshot, size_t max_row_count,
+                                                     RowBuffer& rows) = 0;
+
+  // An empty `value` deletes the record.
+  virtual void write_record(RecordSpace space, ShardId shard_id, std::string_view key,
+                            std::optional<std::string_view> value) = 0;
+  // Like scan_rows, for records.
+  virtual Task<std::optional<std::string>> scan_records(RecordSpace space, ShardId shard_id,
+                                                        const KeyRange& range,
+                                                        RowBuffer& records) = 0;
+
+  // Returns when all earlier writes through this object are durable.
+  virtual Task<> flush_writes() = 0;
+  // True while flushes or compactions are behind. Writers must then pause: the store never stalls.
+  [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // Allows the removal of versions that no snapshot at or above `horizon` can see. The horizon is
+  // worker-wide, never decreases, is durable before it is used, and travels with a shard's copy.
+  virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
+
+  virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;
+  virtual Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
+  // Deletes the shard's rows and kShardState records.
+  virtual Task<> clear_shard(ShardId shard_id) = 0;
+};
+
+// The MvccStores of one worker.
+class StorageEngine {
+ public:
+  virtual ~StorageEngine() = default;
+  virtual MvccStore& get_store(size_t loop_index) = 0;
+};
+
+std::unique_ptr<StorageEngine> create_storage_engine(Runtime& runtime,
+                                                     KeyValueStore& key_value_store);
+
+}  // namespace tessera

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "common/sql_error.h"
+#include "metadata/cluster_client.h"
+#include "sql/executor/shard_dispatcher.h"
+
+namespace tessera {
+
+enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead };
+
+// kUnknown: the id is past the retention period.
+enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
+
+struct StatementOptions {
+  // Must not change within a transaction.
+  IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
+  // commit_transaction follows this statement directly, and nothing in between can fail.
+  bool is_last_statement = false;
+  // The longest wait for one lock; 0 means no limit.
+  Duration lock_timeout{};
+};
+
+// A change of a relation's descriptor version on its shards.
+struct RelationChange {
+  RelationId relation_id = 0;
+  // 0 creates the relation. A shard with another version throws kStalePlan.
+  uint64_t old_version = 0;
+  // 0 drops the relation and its rows. Equal to `old_version`: only takes the lock.
+  uint64_t new_version = 0;
+};
+
+// The coordinator's side of the successive transactions of one session. A transaction starts with
+// its first statement. After any error other than a kStalePlan that can_retry_statement allows,
+// the caller must call abort_transaction. Destruction aborts. Not thread-safe.
+//
+// 40001 and 40P01 mean that the transaction did not commit. 08007 names the transaction id and
+// means that it may have. No other error hides a commit.
+class DistributedTransaction : public ShardDispatcher {
+ public:
+  // Starts a statement, with a new snapshot under READ COMMITTED, and clears any cancellation.
+  // Streams of earlier statements stay readable at their own snapshots until the transaction ends.
+  virtual void begin_statement(const StatementOptions& options) = 0;
+  // True if no shard has accepted a locking request of the current statement, so that it can be
+  // planned and started again.
+  [[nodiscard]] virtual bool can_retry_statement() const = 0;
+  // Makes the statement's current and later operations throw `error`, unless it commits first.
+  // It has no effect on commit_transaction.
+  virtual void cancel_statement(SqlError error) = 0;
+
+  // Locks the relation exclusively on `shard_ids` and changes its version there at commit. Later
+  // statements of this transaction see the new version.
+  virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;
+
+  // Ends the transaction, also when it throws.
+  virtual Task<> commit_transaction() = 0;
+  virtual void abort_transaction() = 0;
+
+  // Returns the id of the current transaction, assigning one if necessary.
+  virtual Task<TransactionId> acquire_transaction_id() = 0;
+  // Returns the id that the session's next transaction that needs an id will have.
+  virtual TransactionId reserve_next_transaction_id(std::optional<ShardId> home_shard) = 0;
+  // Asks the home shard of `id`. With `force_abort`, the result is never kInProgress.
+  virtual Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) = 0;
+};
+
+// The transactions of one coordinator event loop.
+class TransactionDriver {
+ public:
+  virtual ~TransactionDriver() = default;
+  // Requires ClusterView::has_map. The result must be destroyed before this object.
+  virtual std::unique_ptr<DistributedTransaction> create_transaction() = 0;
+  virtual void fill_report(LoopReport& report) = 0;
+};
+
+std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
+                                                             ClusterView& cluster_view,
+                                                             UniqueIdAllocator& id_allocator);
+
+}  // namespace tessera

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/cluster_client.h"
+#include "replication/replica.h"
+
+namespace tessera {
+
+struct WorkerOptions {
+  NodeOptions node;
+  ReplicationOptions replication;
+};
+
+// The worker role: shard replicas, and the transactions and plan fragments that run on them.
+// Runtime describes when it is constructed and destroyed.
+class Worker {
+ public:
+  // Throws std::runtime_error if the port or the log cannot be opened.
+  Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options);
+  ~Worker();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,26 @@
+include_directories(${CMAKE_CURRENT_SOURCE_DIR})
+
+add_tessera_library(simulated_runtime simulation/runtime tessera_runtime)
+add_tessera_library(simulated_storage simulation/storage tessera_storage)
+add_tessera_library(simulated_metadata simulation/metadata tessera_metadata)
+set(simulated_node tessera_simulated_runtime tessera_simulated_storage tessera_simulated_metadata)
+
+add_tessera_test(runtime unit/runtime tessera_simulated_runtime)
+add_tessera_test(rpc unit/rpc tessera_rpc tessera_simulated_runtime)
+add_tessera_test(types unit/types tessera_types)
+add_tessera_test(catalog unit/catalog tessera_catalog)
+add_tessera_test(metadata unit/metadata tessera_simulated_runtime tessera_simulated_metadata)
+add_tessera_test(parser unit/parser tessera_sql_parser)
+add_tessera_test(functions unit/functions tessera_sql_functions)
+add_tessera_test(executor unit/executor tessera_sql_executor tessera_simulated_runtime)
+add_tessera_test(planner unit/planner tessera_sql_planner tessera_simulated_runtime)
+add_tessera_test(storage unit/storage tessera_simulated_runtime tessera_simulated_storage)
+add_tessera_test(replication unit/replication tessera_replication ${simulated_node})
+add_tessera_test(transaction unit/transaction tessera_transaction ${simulated_node})
+add_tessera_test(pgwire unit/pgwire tessera_pgwire tessera_simulated_runtime)
+add_tessera_test(coordinator unit/coordinator tessera_coordinator)
+add_tessera_test(controller unit/controller
+  tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
+add_tessera_test(bench unit/bench tessera_bench)
+add_tessera_test(simulation simulation/cluster
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
