@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "metadata/cluster_client.h"
+#include "pgwire/session.h"
+
+namespace tessera {
+
+struct CoordinatorOptions {
+  NodeOptions node;
+  // The "host:port" for PostgreSQL clients. Empty: sessions only come from create_session.
+  std::string sql_listen_address;
+  // The only role and the only database.
+  std::string user = "tessera";
+  std::string password;
+  std::string database = "tessera";
+};
+
+// The coordinator role: client sessions, planning, and the driving side of transactions. Runtime
+// describes when it is constructed and destroyed.
+class Coordinator : public SessionFactory {
+ public:
+  // Throws std::runtime_error if a port cannot be opened.
+  Coordinator(Runtime& runtime, const CoordinatorOptions& options);
+  ~Coordinator() override;
+
+  // Needs no socket and no login: "user" and "database" default to those of the options. Throws
+  // 57P03 until the loop has a cluster map. The result must be destroyed before this object.
+  std::unique_ptr<Session> create_session(size_t loop_index, const SessionStartup& startup,
+                                          SessionClient& client) override;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace tessera

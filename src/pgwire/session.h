@@ -1,0 +1,151 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/sql_error.h"
+#include "runtime/task.h"
+
+namespace tessera {
+
+enum class WireFormat : uint8_t { kText = 0, kBinary = 1 };
+// The values are the status bytes of ReadyForQuery.
+enum class BlockStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+enum class NoticeSeverity : uint8_t { kNotice, kWarning };
+
+// A parameter or result value in its wire format. An empty optional is NULL.
+using WireValue = std::optional<std::string_view>;
+
+// One field of RowDescription.
+struct FieldDescription {
+  std::string_view name;
+  uint32_t table_oid = 0;
+  int16_t column_number = 0;
+  uint32_t type_oid = 0;
+  int16_t type_size = -1;
+  int32_t type_modifier = -1;
+  WireFormat format = WireFormat::kText;
+};
+
+// The client's side of a Session, implemented by the protocol layer. Each send_ method appends one
+// message to the output buffer and never throws. The protocol layer decides when to write that
+// buffer, and itself sends ParseComplete, BindComplete, CloseComplete, ErrorResponse and
+// ReadyForQuery.
+class SessionClient {
+ public:
+  virtual ~SessionClient() = default;
+
+  virtual void send_parameter_description(std::span<const uint32_t> type_oids) = 0;
+  virtual void send_row_description(std::span<const FieldDescription> fields) = 0;
+  virtual void send_no_data() = 0;
+  virtual void send_data_row(std::span<const WireValue> values) = 0;
+  virtual void send_command_complete(std::string_view command_tag) = 0;
+  virtual void send_empty_query_response() = 0;
+  virtual void send_portal_suspended() = 0;
+  virtual void send_parameter_status(std::string_view name, std::string_view value) = 0;
+  virtual void send_notice(NoticeSeverity severity, const SqlError& notice) = 0;
+
+  // Backpressure: between batches of rows, the session awaits flush_output if is_output_full.
+  [[nodiscard]] virtual bool is_output_full() const = 0;
+  // Writes the output buffer. Throws SqlError 08006 if the connection has closed.
+  virtual Task<> flush_output() = 0;
+
+  virtual void send_copy_in_response(WireFormat format, size_t column_count) = 0;
+  // Flushes the output and returns the payload of the next CopyData, valid until the next call, or
+  // nothing at CopyDone. Skips Flush and Sync. Throws SqlError: 57014 at CopyFail, 08P01 at any
+  // other message, 08006 if the connection has closed. If the session throws during COPY, the
+  // protocol layer discards the remaining CopyData, CopyDone and CopyFail messages.
+  virtual Task<std::optional<std::string_view>> read_copy_data() = 0;
+  virtual void send_copy_out_response(WireFormat format, size_t column_count) = 0;
+  virtual void send_copy_data(std::string_view data) = 0;
+  virtual void send_copy_done() = 0;
+
+  // Sends `error` as FATAL and closes the connection. Called from a timer while no Session method
+  // is running; it must not destroy the session before it returns.
+  virtual void terminate_connection(const SqlError& error) = 0;
+};
+
+// The contents of a Bind message. The session checks the counts against the statement.
+struct BindRequest {
+  std::string_view portal_name;
+  std::string_view statement_name;
+  // Each list of formats has no element (all text), one (for all values), or one per value.
+  std::span<const WireFormat> parameter_formats;
+  std::span<const WireValue> parameters;
+  std::span<const WireFormat> result_formats;
+};
+
+// The SQL state of one connection, driven by the protocol layer on one event loop.
+//
+// One method runs at a time, except for cancel_statement. Arguments must stay valid until the
+// method or its task ends; for COPY FROM STDIN, only until the first read_copy_data. The session
+// validates the encoding of statement texts and parameters.
+//
+// Methods report errors by throwing SqlError. The caller then calls fail_transaction, sends
+// ErrorResponse and, in the extended protocol, discards messages until Sync. In errors and notices
+// that leave a session, SqlError::position counts characters, as the protocol requires.
+//
+// Destruction aborts the open transaction. No method may be running then, unless the event loop has
+// stopped: if the connection closes during a call, use cancel_statement and await the call.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // Query: runs all statements of `text`, and ends an implicit transaction.
+  virtual Task<> execute_query(std::string_view text) = 0;
+
+  // Parse. An element of `parameter_type_oids` is 0 if the type is to be inferred.
+  virtual Task<> parse_statement(std::string_view name, std::string_view text,
+                                 std::span<const uint32_t> parameter_type_oids) = 0;
+  virtual void bind_portal(const BindRequest& request) = 0;
+  // Sends ParameterDescription, then RowDescription or NoData.
+  virtual void describe_statement(std::string_view name) = 0;
+  // Sends RowDescription or NoData.
+  virtual void describe_portal(std::string_view name) = 0;
+  // Execute. A `max_row_count` of 0 means no limit. `is_followed_by_sync` says that the next
+  // message, already received, is Sync, which lets an implicit transaction commit within the
+  // statement's last request. The caller still calls synchronize_pipeline for that Sync.
+  virtual Task<> execute_portal(std::string_view name, uint32_t max_row_count,
+                                bool is_followed_by_sync) = 0;
+  virtual void close_statement(std::string_view name) = 0;
+  virtual void close_portal(std::string_view name) = 0;
+  // Sync: commits an implicit transaction. If it throws, no messages are discarded.
+  virtual Task<> synchronize_pipeline() = 0;
+
+  // Aborts the open transaction; a transaction block enters the failed state. Call it for every
+  // ErrorResponse, also for the protocol layer's own errors.
+  virtual void fail_transaction() = 0;
+  // Call it directly before each ReadyForQuery, the first one too, which gets the result. Sends
+  // ParameterStatus for the settings that the client does not know yet, and starts
+  // idle_in_transaction_session_timeout.
+  virtual BlockStatus enter_idle_state() = 0;
+  // Makes the running statement, if any, fail with 57014 unless it commits first.
+  virtual void cancel_statement() = 0;
+};
+
+struct SessionStartup {
+  // The result of pg_backend_pid(), as in BackendKeyData.
+  int32_t process_id = 0;
+  // All name-value pairs of StartupMessage in their order, with "user", "database" and "options",
+  // and without protocol extensions ("_pq_.").
+  std::vector<std::pair<std::string, std::string>> parameters;
+};
+
+// Creates the sessions of authenticated clients.
+class SessionFactory {
+ public:
+  virtual ~SessionFactory() = default;
+  // Must be called on event loop `loop_index`. `client` must outlive the result. Throws SqlError,
+  // to be sent as FATAL: 57P03 while the node is starting, 3D000 for an unknown database, or the
+  // error of an invalid setting.
+  virtual std::unique_ptr<Session> create_session(size_t loop_index, const SessionStartup& startup,
+                                                  SessionClient& client) = 0;
+};
+
+}  // namespace tessera
