@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "types/data_type.h"
+#include "types/value.h"
+#include "types/value_io.h"
+
+namespace tessera {
+
+// Everything that a function reads besides its arguments. The base has `time_zone` and
+// `transaction_timestamp`. All fields are sent to workers with a statement.
+struct FunctionContext : FormatContext {
+  // A timestamptz: the value of statement_timestamp() and clock_timestamp().
+  int64_t statement_timestamp = 0;
+  // The state of random() and gen_random_uuid(). Seed both words from the runtime, and give each
+  // request to a worker its own seed, such as two results of generate_random_bits.
+  uint64_t random_state[2] = {0, 0};
+
+  uint64_t generate_random_bits();
+};
+
+enum class Volatility : uint8_t {
+  // The result depends on the arguments alone, so it can be computed when planning.
+  kImmutable,
+  // The result is constant within one statement.
+  kStable,
+  kVolatile,
+};
+
+enum class ComparisonKind : uint8_t {
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+};
+
+// Throws SqlError. The arguments have the function's `argument_types`.
+using ScalarImplementation = Value (*)(std::span<const Value> arguments, FunctionContext& context);
+
+// What overload resolution needs to know about a function, operator or aggregate.
+struct FunctionSignature {
+  // A function's name, or an operator's symbol as the grammar gives it ("<>", "~~" for LIKE).
+  std::string name;
+  std::vector<TypeId> argument_types;
+  TypeId result_type = TypeId::kUnknown;
+  // The last argument type can be repeated.
+  bool is_variadic = false;
+  // The stable identity in serialized plans, such as "+(int4,int4)".
+  std::string signature;
+};
+
+// A scalar function or operator. Instances are immutable and live as long as the process.
+struct ScalarFunction : FunctionSignature {
+  ScalarImplementation implementation = nullptr;
+  // If an argument is NULL, the result is NULL and the caller must not call `implementation`.
+  bool is_strict = true;
+  Volatility volatility = Volatility::kImmutable;
+  // Set if this operator tests compare_values(left, right), which is also the order of the key
+  // encoding. The two argument types are then the same, or both are integer types.
+  std::optional<ComparisonKind> comparison;
+};
+
+// The state of one group is `initial_state.size()` Values, in storage that the caller owns. A
+// partial aggregate sends those Values as columns, and the receiver merges them with `combine`.
+// Instances are immutable and live as long as the process.
+struct AggregateFunction : FunctionSignature {
+  Row initial_state;
+  // The types of the state's Values, any of which can be NULL.
+  std::vector<TypeId> state_types;
+  // Adds one input row. It ignores NULL inputs itself, so call it for every row.
+  void (*accumulate)(std::span<Value> state, std::span<const Value> arguments) = nullptr;
+  void (*combine)(std::span<Value> state, std::span<const Value> other_state) = nullptr;
+  Value (*finalize)(std::span<const Value> state) = nullptr;
+};
+
+}  // namespace tessera

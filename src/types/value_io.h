@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "types/data_type.h"
+#include "types/value.h"
+
+// PostgreSQL's text and binary formats, with DateStyle "ISO, MDY", IntervalStyle "postgres" and
+// bytea_output "hex".
+namespace tessera {
+
+// The session state that input and output depend on.
+struct FormatContext {
+  // UTC by default. See types/time_zone.h.
+  absl::TimeZone time_zone;
+  // A timestamptz: the value of now(), and the base of the inputs 'now' and 'today'.
+  int64_t transaction_timestamp = 0;
+  // Floats are printed with the shortest exact digits if this is positive.
+  int extra_float_digits = 1;
+};
+
+// Parses client input, validates its UTF-8, and applies `type.typmod` as an assignment does.
+// Throws SqlError for invalid input.
+Value parse_text_value(std::string_view text, DataType type, const FormatContext& context);
+Value parse_binary_value(std::string_view bytes, DataType type);
+
+// Append `value`, which is not NULL and has the type `type_id`, without a length prefix.
+void append_text_value(const Value& value, TypeId type_id, const FormatContext& context,
+                       std::string& output);
+void append_binary_value(const Value& value, TypeId type_id, std::string& output);
+
+// Returns the text format, or "null" for NULL, as in the details of constraint violations.
+std::string format_value(const Value& value, TypeId type_id, const FormatContext& context = {});
+
+// Rounds, pads or truncates `value` to `type.typmod`, or throws 22001 or 22003 if it does not
+// fit. Only an explicit cast truncates characters other than spaces. NULL is returned unchanged.
+Value apply_typmod(Value value, DataType type, bool is_explicit_cast = false);
+
+}  // namespace tessera
