@@ -1,0 +1,107 @@
+#include "catalog/relation_descriptor.h"
+
+#include <numeric>
+
+#include "catalog/relation_descriptor.pb.h"
+#include "common/sql_error.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+SqlError make_corruption_error(std::string_view cause) {
+  return {SqlState::kDataCorrupted, "could not decode relation descriptor: {}", cause};
+}
+
+uint32_t check_column_index(uint32_t index, const RelationDescriptor& descriptor) {
+  if (index >= descriptor.columns.size()) {
+    throw make_corruption_error(fmt::format("column index {} is out of range", index));
+  }
+  return index;
+}
+
+}  // namespace
+
+std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
+  proto::StoredRelation stored;
+  stored.set_format_version(kFormatVersion);
+  stored.set_id(descriptor.id);
+  stored.set_version(descriptor.version);
+  stored.set_name(descriptor.name);
+  for (const ColumnDescriptor& column : descriptor.columns) {
+    auto& stored_column = *stored.add_columns();
+    stored_column.set_name(column.name);
+    stored_column.set_type_oid(get_type_oid(column.type.id));
+    stored_column.set_type_modifier(column.type.typmod);
+    stored_column.set_is_not_null(column.is_not_null);
+    stored_column.set_default_expression(column.default_expression);
+  }
+  for (const uint32_t index : descriptor.primary_key) stored.add_primary_key(index);
+  stored.set_primary_key_name(descriptor.primary_key_name);
+  for (const CheckConstraint& check : descriptor.check_constraints) {
+    auto& stored_check = *stored.add_check_constraints();
+    stored_check.set_name(check.name);
+    stored_check.set_expression(check.expression);
+  }
+  if (descriptor.is_hash_distributed()) {
+    stored.set_distribution_column(descriptor.placement.distribution_column);
+  } else {
+    stored.set_shard_id(descriptor.placement.shard_id);
+  }
+  return stored.SerializeAsString();
+}
+
+RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
+  proto::StoredRelation stored;
+  if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw make_corruption_error("malformed message");
+  }
+  if (stored.format_version() != kFormatVersion) {
+    throw make_corruption_error(
+        fmt::format("format version is {}, expected {}", stored.format_version(), kFormatVersion));
+  }
+  RelationDescriptor descriptor{.id = stored.id(),
+                                .version = stored.version(),
+                                .name = stored.name(),
+                                .primary_key_name = stored.primary_key_name()};
+  for (const auto& column : stored.columns()) {
+    const std::optional<TypeId> type_id = find_type_by_oid(column.type_oid());
+    if (!type_id) {
+      throw make_corruption_error(fmt::format("unknown type OID {}", column.type_oid()));
+    }
+    descriptor.columns.push_back({.name = column.name(),
+                                  .type = {*type_id, column.type_modifier()},
+                                  .is_not_null = column.is_not_null(),
+                                  .default_expression = column.default_expression()});
+  }
+  for (const uint32_t index : stored.primary_key()) {
+    descriptor.primary_key.push_back(check_column_index(index, descriptor));
+  }
+  for (const auto& check : stored.check_constraints()) {
+    descriptor.check_constraints.push_back({check.name(), check.expression()});
+  }
+  switch (stored.placement_case()) {
+    case proto::StoredRelation::kShardId:
+      descriptor.placement = {.shard_id = stored.shard_id()};
+      break;
+    case proto::StoredRelation::kDistributionColumn:
+      descriptor.placement = {
+          .kind = RelationPlacement::Kind::kHashDistributed,
+          .distribution_column = check_column_index(stored.distribution_column(), descriptor)};
+      break;
+    case proto::StoredRelation::PLACEMENT_NOT_SET:
+      throw make_corruption_error("no placement");
+  }
+  return descriptor;
+}
+
+std::vector<ShardId> list_relation_shards(const RelationDescriptor& descriptor,
+                                          uint32_t shard_count) {
+  if (!descriptor.is_hash_distributed()) return {descriptor.placement.shard_id};
+  std::vector<ShardId> shard_ids(shard_count);
+  std::iota(shard_ids.begin(), shard_ids.end(), 0);
+  return shard_ids;
+}
+
+}  // namespace tessera

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "types/data_type.h"
+
+namespace tessera {
+
+struct ColumnDescriptor {
+  std::string name;
+  DataType type;
+  // Also true for every column of the primary key.
+  bool is_not_null = false;
+  // The DEFAULT expression as SQL text, or empty.
+  std::string default_expression;
+
+  bool operator==(const ColumnDescriptor&) const = default;
+};
+
+struct CheckConstraint {
+  std::string name;
+  // A boolean expression over the table's columns, as SQL text.
+  std::string expression;
+
+  bool operator==(const CheckConstraint&) const = default;
+};
+
+// Where the rows of a relation are stored.
+struct RelationPlacement {
+  enum class Kind : uint8_t {
+    // All rows are on `shard_id`, the only shard that has the relation.
+    kSingleShard,
+    // Every shard has the relation. A row is on get_shard_for_value of its `distribution_column`.
+    kHashDistributed,
+  };
+  Kind kind = Kind::kSingleShard;
+  ShardId shard_id = 0;
+  // An index in RelationDescriptor::columns. A primary key always contains this column.
+  uint32_t distribution_column = 0;
+
+  bool operator==(const RelationPlacement&) const = default;
+};
+
+// The definition of one version of a table. Immutable once shared.
+struct RelationDescriptor {
+  RelationId id = 0;
+  // At least 1, except for built-in relations.
+  uint64_t version = 0;
+  std::string name;
+  std::vector<ColumnDescriptor> columns;
+  // Indexes in `columns`, in key order. Empty if the table has no primary key.
+  std::vector<uint32_t> primary_key;
+  std::string primary_key_name;
+  // Sorted by name, which is the order of evaluation.
+  std::vector<CheckConstraint> check_constraints;
+  RelationPlacement placement;
+
+  bool operator==(const RelationDescriptor&) const = default;
+
+  [[nodiscard]] RelationVersion get_relation_version() const { return {id, version}; }
+  [[nodiscard]] bool is_hash_distributed() const {
+    return placement.kind == RelationPlacement::Kind::kHashDistributed;
+  }
+  [[nodiscard]] std::optional<uint32_t> find_column(std::string_view column_name) const {
+    for (uint32_t index = 0; index < columns.size(); ++index) {
+      if (columns[index].name == column_name) return index;
+    }
+    return std::nullopt;
+  }
+};
+
+std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
+// Throws SqlError XX001 if `bytes` is malformed or has an unknown format version.
+RelationDescriptor decode_relation_descriptor(std::string_view bytes);
+
+// Returns the shards that have the relation, in ascending order.
+std::vector<ShardId> list_relation_shards(const RelationDescriptor& descriptor,
+                                          uint32_t shard_count);
+
+}  // namespace tessera
