@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/ast.h"
+
+namespace tessera {
+
+// The deepest nesting of expressions and subqueries. Deeper statements get 54001. The elements of
+// an AND, OR, IN or VALUES list are all at one level, and a subquery counts as several levels.
+inline constexpr int kMaxExpressionDepth = 1000;
+// The highest parameter number, which is also the limit of the protocol's Bind message.
+inline constexpr int kMaxParameterCount = 65535;
+
+// Parses the semicolon-separated statements of `text`, which must be valid UTF-8. Empty statements
+// are omitted. Throws SqlError for an error of the grammar anywhere in `text`; any other problem
+// makes only its statement an ast::RejectedStatement. Thread-safe.
+std::vector<ast::Statement> parse_statements(std::string_view text);
+
+// Parses a result of format_expression. Throws SqlError.
+ast::Expression parse_expression(std::string_view text);
+
+// Returns SQL text that parses to `expression`, which must not contain a subquery.
+std::string format_expression(const ast::Expression& expression);
+
+}  // namespace tessera
