@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "pgwire/session.h"
+#include "runtime/runtime.h"
+
+namespace tessera {
+
+struct PgwireOptions {
+  // "host:port".
+  std::string listen_address;
+  // The only role that can log in, with SCRAM-SHA-256. `password` must not be empty.
+  std::string user;
+  std::string password;
+  // The only database name that is accepted. If it is empty, the SessionFactory decides.
+  std::string database;
+  // Further logins get 53300.
+  size_t max_connection_count = 20000;
+  // A connection that has not logged in by then is closed.
+  Duration authentication_timeout = 60s;
+  // A longer message closes the connection with 54000.
+  size_t max_message_size = size_t{256} << 20;
+};
+
+// Serves PostgreSQL's protocol, version 3.0, and assigns connections to the loops in turn.
+class PgwireServer {
+ public:
+  virtual ~PgwireServer() = default;
+  // Returns the number of logged-in clients. Thread-safe.
+  [[nodiscard]] virtual size_t get_connection_count() const = 0;
+};
+
+// Sessions are owned by spawned tasks, so they are destroyed when the loops stop. Throws
+// std::runtime_error if `options.listen_address` cannot be bound or `options.password` is empty.
+std::unique_ptr<PgwireServer> create_pgwire_server(Runtime& runtime, const PgwireOptions& options,
+                                                   SessionFactory& session_factory);
+
+}  // namespace tessera

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+struct IoResult {
+  // 0 if the operation would block or the stream is closed.
+  size_t byte_count = 0;
+  // The other side closed the stream, or the connection failed.
+  bool is_closed = false;
+};
+
+// Receives the edge-triggered events of a Stream, never from inside one of its methods. Events can
+// be spurious. Either method may destroy or detach the stream.
+class StreamObserver {
+ public:
+  virtual ~StreamObserver() = default;
+  // Called after attach_to_loop, and when input or a close follows a read that returned no bytes.
+  virtual void handle_readable() = 0;
+  // Called when buffer space or a close follows a write that did not accept all of its bytes.
+  virtual void handle_writable() = 0;
+};
+
+// A non-blocking, ordered byte stream. It starts detached, and can move between threads while it is
+// detached. Destroying it closes the connection after the accepted bytes.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  // Call it on `loop`. Precondition of read_bytes, write_bytes and detach_from_loop.
+  virtual void attach_to_loop(EventLoop& loop, StreamObserver& observer) = 0;
+  virtual void detach_from_loop() = 0;
+  // Call it until it returns no bytes: that last call needs no system call.
+  virtual IoResult read_bytes(std::span<char> buffer) = 0;
+  virtual IoResult write_bytes(std::string_view data) = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// The network as seen from one event loop, where all callbacks run. Addresses are "host:port".
+class Network {
+ public:
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+  // Receives a stream, or null and the cause of the failure.
+  using ConnectCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>, std::string error)>;
+
+  virtual ~Network() = default;
+  // Throws std::runtime_error, naming `address` and the cause, if it cannot be bound. `callback`
+  // must not destroy the listener.
+  virtual std::unique_ptr<Listener> create_listener(const std::string& address,
+                                                    AcceptCallback callback) = 0;
+  // Calls `callback` once, later, unless the loop stops first.
+  virtual void connect_stream(const std::string& address, Duration timeout,
+                              ConnectCallback callback) = 0;
+};
+
+}  // namespace tessera
