@@ -26,39 +26,39 @@ struct TypeName {
 
 enum class ExpressionKind : uint8_t {
   kNull,
-  kBoolean,          // `integer` is 0 or 1
-  kInteger,          // `integer`, which fits in 32 bits
-  kNumber,           // `text`: any other numeric literal
-  kString,           // `text`
-  kParameter,        // `integer` is the one-based number
-  kColumn,           // [`qualifier`.]`text`
-  kStar,             // [`qualifier`.]*
-  kDefault,          // DEFAULT in VALUES or SET
-  kOperator,         // `text` with one (prefix) or two arguments; LIKE is "~~"
-  kFunction,         // `text`(arguments), with `call` if the call has further clauses
-  kNamedArgument,    // `text` => arguments[0]
-  kValueFunction,    // `text` is a lowercase keyword; `integer` is the precision or -1
-  kCast,             // arguments[0]::`type`
-  kAnd,              // two or more arguments
-  kOr,               // two or more arguments
-  kNot,              // one argument
-  kIsNull,           // one argument; `is_negated`
-  kIsTrue,           // one argument; `is_negated`
-  kIsFalse,          // one argument; `is_negated`
-  kIsUnknown,        // one argument; `is_negated`
-  kIsDistinctFrom,   // two arguments; `is_negated`
-  kBetween,          // value, lower bound, upper bound; `is_negated`; `integer` is 1 if SYMMETRIC
-  kInList,           // value, elements...; `is_negated`
-  kSearchedCase,     // (condition, result)..., default result
-  kSimpleCase,       // operand, (value, result)..., default result
-  kCoalesce,         // one or more arguments
-  kNullIf,           // two arguments
-  kGreatest,         // one or more arguments
-  kLeast,            // one or more arguments
-  kRow,              // the fields
-  kScalarSubquery,   // `subquery`
-  kExistsSubquery,   // `subquery`
-  kInSubquery,       // arguments[0] IN `subquery`
+  kBoolean,         // `integer` is 0 or 1
+  kInteger,         // `integer`, which fits in 32 bits
+  kNumber,          // `text`: any other numeric literal
+  kString,          // `text`
+  kParameter,       // `integer` is the one-based number
+  kColumn,          // [`qualifier`.]`text`
+  kStar,            // [`qualifier`.]*
+  kDefault,         // DEFAULT in VALUES or SET
+  kOperator,        // `text` with one (prefix) or two arguments; LIKE is "~~"
+  kFunction,        // `text`(arguments), with `call` if the call has further clauses
+  kNamedArgument,   // `text` => arguments[0]
+  kValueFunction,   // `text` is a lowercase keyword; `integer` is the precision or -1
+  kCast,            // arguments[0]::`type`
+  kAnd,             // two or more arguments
+  kOr,              // two or more arguments
+  kNot,             // one argument
+  kIsNull,          // one argument; `is_negated`
+  kIsTrue,          // one argument; `is_negated`
+  kIsFalse,         // one argument; `is_negated`
+  kIsUnknown,       // one argument; `is_negated`
+  kIsDistinctFrom,  // two arguments; `is_negated`
+  kBetween,         // value, lower bound, upper bound; `is_negated`; `integer` is 1 if SYMMETRIC
+  kInList,          // value, elements...; `is_negated`
+  kSearchedCase,    // (condition, result)..., default result
+  kSimpleCase,      // operand, (value, result)..., default result
+  kCoalesce,        // one or more arguments
+  kNullIf,          // two arguments
+  kGreatest,        // one or more arguments
+  kLeast,           // one or more arguments
+  kRow,             // the fields
+  kScalarSubquery,  // `subquery`
+  kExistsSubquery,  // `subquery`
+  kInSubquery,      // arguments[0] IN `subquery`; `is_negated`
 };
 
 struct AggregateClauses;

@@ -1,0 +1,312 @@
+#include "sql/parser/parser.h"
+// Last, because of PostgreSQL's macros.
+#include "sql/parser/raw_tree.h"
+
+namespace tessera::raw_tree {
+namespace {
+
+using Kind = ast::ExpressionKind;
+
+ast::Expression convert_constant(const A_Const& node) {
+  const int position = node.location + 1;
+  if (node.isnull) return {.kind = Kind::kNull, .position = position};
+  switch (nodeTag(&node.val)) {
+    case T_Integer:
+      return {.kind = Kind::kInteger, .position = position, .integer = node.val.ival.ival};
+    case T_Boolean:
+      return {.kind = Kind::kBoolean, .position = position, .integer = node.val.boolval.boolval};
+    case T_Float:
+      return {.kind = Kind::kNumber, .position = position, .text = node.val.fval.fval};
+    case T_String:
+      return {.kind = Kind::kString, .position = position, .text = node.val.sval.sval};
+    default:
+      throw_unsupported("a bit string constant", node.location);
+  }
+}
+
+ast::Expression convert_parameter(const ParamRef& node) {
+  if (node.number < 1 || node.number > kMaxParameterCount) {
+    throw_at(SqlError(SqlState::kUndefinedParameter, "there is no parameter ${}", node.number),
+             node.location);
+  }
+  return {.kind = Kind::kParameter, .position = node.location + 1, .integer = node.number};
+}
+
+ast::Expression convert_column(const ColumnRef& node) {
+  const auto fields = get_cells(node.fields);
+  if (fields.size() > 3) throw_unsupported("a database-qualified name", node.location);
+  if (fields.size() == 3 && get_string(fields[0]) != "public" &&
+      get_string(fields[0]) != "pg_catalog") {
+    throw_unsupported(fmt::format("schema \"{}\"", get_string(fields[0])), node.location);
+  }
+  ast::Expression column{.kind = Kind::kStar, .position = node.location + 1};
+  if (fields.size() > 1) column.qualifier = get_string(fields[fields.size() - 2]);
+  if (IsA(fields.back().ptr_value, String)) {
+    column.kind = Kind::kColumn;
+    column.text = get_string(fields.back());
+  }
+  return column;
+}
+
+const char* get_value_function_keyword(SQLValueFunctionOp function) {
+  switch (function) {
+    case SVFOP_CURRENT_DATE:
+      return "current_date";
+    case SVFOP_CURRENT_TIME:
+    case SVFOP_CURRENT_TIME_N:
+      return "current_time";
+    case SVFOP_CURRENT_TIMESTAMP:
+    case SVFOP_CURRENT_TIMESTAMP_N:
+      return "current_timestamp";
+    case SVFOP_LOCALTIME:
+    case SVFOP_LOCALTIME_N:
+      return "localtime";
+    case SVFOP_LOCALTIMESTAMP:
+    case SVFOP_LOCALTIMESTAMP_N:
+      return "localtimestamp";
+    case SVFOP_CURRENT_ROLE:
+      return "current_role";
+    case SVFOP_CURRENT_USER:
+      return "current_user";
+    case SVFOP_USER:
+      return "user";
+    case SVFOP_SESSION_USER:
+      return "session_user";
+    case SVFOP_CURRENT_CATALOG:
+      return "current_catalog";
+    case SVFOP_CURRENT_SCHEMA:
+      return "current_schema";
+  }
+  throw_unsupported("this SQL value function");
+}
+
+[[noreturn]] void reject_expression(const void* node) {
+  switch (nodeTag(node)) {
+    case T_A_ArrayExpr:
+      throw_unsupported("ARRAY", cast_node<A_ArrayExpr>(node).location);
+    case T_A_Indirection:
+      throw_unsupported("subscripting or field selection");
+    case T_CollateClause:
+      throw_unsupported("COLLATE", cast_node<CollateClause>(node).location);
+    case T_GroupingFunc:
+      throw_unsupported("GROUPING", cast_node<GroupingFunc>(node).location);
+    case T_GroupingSet:
+      throw_unsupported("GROUPING SETS, ROLLUP or CUBE", cast_node<GroupingSet>(node).location);
+    case T_CurrentOfExpr:
+      throw_unsupported("WHERE CURRENT OF");
+    case T_XmlExpr:
+    case T_XmlSerialize:
+      throw_unsupported("XML");
+    default:
+      throw_unsupported(fmt::format("expression node type {}", static_cast<int>(nodeTag(node))));
+  }
+}
+
+}  // namespace
+
+ast::Expression Converter::convert_expression(const void* node) {
+  const DepthGuard guard(*this, 1);
+  switch (nodeTag(node)) {
+    case T_A_Const:
+      return convert_constant(cast_node<A_Const>(node));
+    case T_ParamRef:
+      return convert_parameter(cast_node<ParamRef>(node));
+    case T_ColumnRef:
+      return convert_column(cast_node<ColumnRef>(node));
+    case T_SetToDefault:
+      return {.kind = Kind::kDefault, .position = cast_node<SetToDefault>(node).location + 1};
+    case T_A_Expr:
+      return convert_operator(cast_node<A_Expr>(node));
+    case T_FuncCall:
+      return convert_function(cast_node<FuncCall>(node));
+    case T_NamedArgExpr: {
+      const auto& argument = cast_node<NamedArgExpr>(node);
+      auto result = convert_unary(Kind::kNamedArgument, argument.arg, argument.location);
+      result.text = argument.name;
+      return result;
+    }
+    case T_SQLValueFunction: {
+      const auto& function = cast_node<SQLValueFunction>(node);
+      return {.kind = Kind::kValueFunction,
+              .position = function.location + 1,
+              .integer = function.typmod,
+              .text = get_value_function_keyword(function.op)};
+    }
+    case T_TypeCast: {
+      const auto& cast = cast_node<TypeCast>(node);
+      auto result = convert_unary(Kind::kCast, cast.arg, cast.location);
+      result.type = std::make_shared<ast::TypeName>(convert_type_name(*cast.typeName));
+      return result;
+    }
+    case T_BoolExpr: {
+      const auto& logic = cast_node<BoolExpr>(node);
+      const Kind kind = logic.boolop == AND_EXPR  ? Kind::kAnd
+                        : logic.boolop == OR_EXPR ? Kind::kOr
+                                                  : Kind::kNot;
+      return convert_call(kind, logic.args, logic.location);
+    }
+    case T_NullTest: {
+      const auto& test = cast_node<NullTest>(node);
+      auto result = convert_unary(Kind::kIsNull, test.arg, test.location);
+      result.is_negated = test.nulltesttype == IS_NOT_NULL;
+      return result;
+    }
+    case T_BooleanTest:
+      return convert_boolean_test(cast_node<BooleanTest>(node));
+    case T_CaseExpr:
+      return convert_case(cast_node<CaseExpr>(node));
+    case T_CoalesceExpr: {
+      const auto& call = cast_node<CoalesceExpr>(node);
+      return convert_call(Kind::kCoalesce, call.args, call.location);
+    }
+    case T_MinMaxExpr: {
+      const auto& call = cast_node<MinMaxExpr>(node);
+      return convert_call(call.op == IS_GREATEST ? Kind::kGreatest : Kind::kLeast, call.args,
+                          call.location);
+    }
+    case T_RowExpr: {
+      const auto& row = cast_node<RowExpr>(node);
+      return convert_call(Kind::kRow, row.args, row.location);
+    }
+    case T_SubLink:
+      return convert_subquery(cast_node<SubLink>(node));
+    default:
+      reject_expression(node);
+  }
+}
+
+void Converter::append_expressions(const void* list, std::vector<ast::Expression>& expressions) {
+  const auto cells = get_cells(list);
+  expressions.reserve(expressions.size() + cells.size());
+  for (const ListCell& cell : cells) expressions.push_back(convert_expression(cell.ptr_value));
+}
+
+std::optional<ast::Expression> Converter::convert_optional_expression(const Node* node) {
+  if (node == nullptr) return std::nullopt;
+  return convert_expression(node);
+}
+
+ast::Expression Converter::convert_call(Kind kind, const List* arguments, int location) {
+  ast::Expression result{.kind = kind, .position = location + 1};
+  append_expressions(arguments, result.arguments);
+  return result;
+}
+
+ast::Expression Converter::convert_unary(Kind kind, const void* argument, int location) {
+  ast::Expression result{.kind = kind, .position = location + 1};
+  result.arguments.push_back(convert_expression(argument));
+  return result;
+}
+
+ast::Expression Converter::convert_operator(const A_Expr& node) {
+  ast::Expression result{.kind = Kind::kOperator, .position = node.location + 1};
+  switch (node.kind) {
+    case AEXPR_OP:
+    case AEXPR_LIKE:
+    case AEXPR_ILIKE:
+      result.text = get_builtin_name(node.name, node.location);
+      break;
+    case AEXPR_DISTINCT:
+    case AEXPR_NOT_DISTINCT:
+      result.kind = Kind::kIsDistinctFrom;
+      result.is_negated = node.kind == AEXPR_NOT_DISTINCT;
+      break;
+    case AEXPR_NULLIF:
+      result.kind = Kind::kNullIf;
+      break;
+    case AEXPR_IN:
+      result.kind = Kind::kInList;
+      result.is_negated = get_builtin_name(node.name, node.location) == "<>";
+      break;
+    case AEXPR_BETWEEN:
+    case AEXPR_NOT_BETWEEN:
+    case AEXPR_BETWEEN_SYM:
+    case AEXPR_NOT_BETWEEN_SYM:
+      result.kind = Kind::kBetween;
+      result.is_negated = node.kind == AEXPR_NOT_BETWEEN || node.kind == AEXPR_NOT_BETWEEN_SYM;
+      result.integer = node.kind == AEXPR_BETWEEN_SYM || node.kind == AEXPR_NOT_BETWEEN_SYM;
+      break;
+    case AEXPR_OP_ANY:
+    case AEXPR_OP_ALL:
+      throw_unsupported("ANY or ALL with an array", node.location);
+    case AEXPR_SIMILAR:
+      throw_unsupported("SIMILAR TO", node.location);
+  }
+  result.arguments.reserve(2);
+  if (node.lexpr != nullptr) result.arguments.push_back(convert_expression(node.lexpr));
+  if (IsA(node.rexpr, List)) {
+    append_expressions(node.rexpr, result.arguments);
+  } else {
+    result.arguments.push_back(convert_expression(node.rexpr));
+  }
+  return result;
+}
+
+ast::Expression Converter::convert_function(const FuncCall& node) {
+  if (node.over != nullptr) throw_unsupported("a window function", node.location);
+  if (node.agg_within_group) throw_unsupported("WITHIN GROUP", node.location);
+  if (node.agg_order != nullptr) throw_unsupported("ORDER BY in an aggregate", node.location);
+  if (node.func_variadic) throw_unsupported("VARIADIC", node.location);
+  auto result = convert_call(Kind::kFunction, node.args, node.location);
+  result.text = get_builtin_name(node.funcname, node.location);
+  if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr) {
+    auto clauses = std::make_shared<ast::AggregateClauses>();
+    clauses->is_star = node.agg_star;
+    clauses->is_distinct = node.agg_distinct;
+    clauses->filter = convert_optional_expression(node.agg_filter);
+    result.call = std::move(clauses);
+  }
+  return result;
+}
+
+ast::Expression Converter::convert_boolean_test(const BooleanTest& node) {
+  const BoolTestType test = node.booltesttype;
+  const Kind kind = test == IS_TRUE || test == IS_NOT_TRUE     ? Kind::kIsTrue
+                    : test == IS_FALSE || test == IS_NOT_FALSE ? Kind::kIsFalse
+                                                               : Kind::kIsUnknown;
+  auto result = convert_unary(kind, node.arg, node.location);
+  result.is_negated = test == IS_NOT_TRUE || test == IS_NOT_FALSE || test == IS_NOT_UNKNOWN;
+  return result;
+}
+
+ast::Expression Converter::convert_case(const CaseExpr& node) {
+  ast::Expression result{.kind = Kind::kSearchedCase, .position = node.location + 1};
+  if (node.arg != nullptr) {
+    result.kind = Kind::kSimpleCase;
+    result.arguments.push_back(convert_expression(node.arg));
+  }
+  for (const ListCell& cell : get_cells(node.args)) {
+    const auto& branch = cast_node<CaseWhen>(cell.ptr_value);
+    result.arguments.push_back(convert_expression(branch.expr));
+    result.arguments.push_back(convert_expression(branch.result));
+  }
+  result.arguments.push_back(node.defresult != nullptr ? convert_expression(node.defresult)
+                                                       : ast::Expression{.kind = Kind::kNull});
+  return result;
+}
+
+ast::Expression Converter::convert_subquery(const SubLink& node) {
+  ast::Expression result{.position = node.location + 1};
+  const std::string operator_name =
+      node.operName != nullptr ? get_builtin_name(node.operName, node.location) : "=";
+  if (node.subLinkType == EXPR_SUBLINK) {
+    result.kind = Kind::kScalarSubquery;
+  } else if (node.subLinkType == EXISTS_SUBLINK) {
+    result.kind = Kind::kExistsSubquery;
+  } else if (node.subLinkType == ARRAY_SUBLINK) {
+    throw_unsupported("ARRAY", node.location);
+  } else if ((node.subLinkType == ANY_SUBLINK && operator_name == "=") ||
+             (node.subLinkType == ALL_SUBLINK && operator_name == "<>")) {
+    result.kind = Kind::kInSubquery;
+    result.is_negated = node.subLinkType == ALL_SUBLINK;
+    result.arguments.push_back(convert_expression(node.testexpr));
+  } else {
+    throw_unsupported(fmt::format("{} {} with a subquery", operator_name,
+                                  node.subLinkType == ALL_SUBLINK ? "ALL" : "ANY"),
+                      node.location);
+  }
+  result.subquery = convert_nested_select(node.subselect);
+  return result;
+}
+
+}  // namespace tessera::raw_tree

@@ -1,0 +1,174 @@
+#include <span>
+
+#include "common/check.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ast::ExpressionKind;
+
+// Quotes every name and parenthesizes every operator, so that the text depends on neither the
+// keyword list nor operator precedence.
+class ExpressionFormatter {
+ public:
+  std::string take_text() { return std::move(text_); }
+
+  void append_expression(const ast::Expression& expression) {
+    const std::span<const ast::Expression> arguments = expression.arguments;
+    const std::string_view negation = expression.is_negated ? "NOT " : "";
+    switch (expression.kind) {
+      case Kind::kNull:
+        return append("NULL");
+      case Kind::kBoolean:
+        return append(expression.integer != 0 ? "TRUE" : "FALSE");
+      case Kind::kInteger:
+        return append_number(std::to_string(expression.integer));
+      case Kind::kNumber:
+        return append_number(expression.text);
+      case Kind::kString:
+        return append_quoted(expression.text, '\'');
+      case Kind::kParameter:
+        return append("$", std::to_string(expression.integer));
+      case Kind::kColumn:
+      case Kind::kStar:
+        return append_column(expression);
+      case Kind::kDefault:
+        return append("DEFAULT");
+      case Kind::kOperator:
+        if (arguments.size() == 1) return append("(", expression.text, " ", arguments[0], ")");
+        return append("(", arguments[0], " ", expression.text, " ", arguments[1], ")");
+      case Kind::kFunction:
+        return append_function(expression);
+      case Kind::kNamedArgument:
+        append_quoted(expression.text, '"');
+        return append(" => ", arguments[0]);
+      case Kind::kValueFunction:
+        append(expression.text);
+        if (expression.integer >= 0) append("(", std::to_string(expression.integer), ")");
+        return;
+      case Kind::kCast:
+        return append_cast(arguments[0], *expression.type);
+      case Kind::kAnd:
+        return append_list("(", arguments, " AND ");
+      case Kind::kOr:
+        return append_list("(", arguments, " OR ");
+      case Kind::kNot:
+        return append("(NOT ", arguments[0], ")");
+      case Kind::kIsNull:
+        return append("(", arguments[0], " IS ", negation, "NULL)");
+      case Kind::kIsTrue:
+        return append("(", arguments[0], " IS ", negation, "TRUE)");
+      case Kind::kIsFalse:
+        return append("(", arguments[0], " IS ", negation, "FALSE)");
+      case Kind::kIsUnknown:
+        return append("(", arguments[0], " IS ", negation, "UNKNOWN)");
+      case Kind::kIsDistinctFrom:
+        return append("(", arguments[0], " IS ", negation, "DISTINCT FROM ", arguments[1], ")");
+      case Kind::kBetween:
+        return append("(", arguments[0], " ", negation, "BETWEEN ",
+                      expression.integer != 0 ? "SYMMETRIC " : "", arguments[1], " AND ",
+                      arguments[2], ")");
+      case Kind::kInList:
+        append("(", arguments[0], " ", negation);
+        append_list("IN (", arguments.subspan(1));
+        return append(")");
+      case Kind::kSearchedCase:
+        append("CASE");
+        return append_case_branches(arguments);
+      case Kind::kSimpleCase:
+        append("CASE ", arguments[0]);
+        return append_case_branches(arguments.subspan(1));
+      case Kind::kCoalesce:
+        return append_list("COALESCE(", arguments);
+      case Kind::kNullIf:
+        return append_list("NULLIF(", arguments);
+      case Kind::kGreatest:
+        return append_list("GREATEST(", arguments);
+      case Kind::kLeast:
+        return append_list("LEAST(", arguments);
+      case Kind::kRow:
+        return append_list("ROW(", arguments);
+      case Kind::kScalarSubquery:
+      case Kind::kExistsSubquery:
+      case Kind::kInSubquery:
+        TESSERA_CHECK(false, "cannot format the subquery at position {}", expression.position);
+    }
+  }
+
+ private:
+  void append_part(std::string_view text) { text_ += text; }
+  void append_part(const ast::Expression& expression) { append_expression(expression); }
+
+  template <typename... Parts>
+  void append(const Parts&... parts) {
+    (append_part(parts), ...);
+  }
+
+  void append_number(std::string_view number) {
+    number.starts_with('-') ? append("(", number, ")") : append(number);
+  }
+
+  void append_quoted(std::string_view text, char quote) {
+    text_ += quote;
+    for (const char character : text) text_.append(character == quote ? 2 : 1, character);
+    text_ += quote;
+  }
+
+  // Appends `opening`, the elements and a closing parenthesis.
+  void append_list(std::string_view opening, std::span<const ast::Expression> elements,
+                   std::string_view separator = ", ") {
+    append(opening);
+    for (const ast::Expression& element : elements) {
+      append(&element == elements.data() ? "" : separator, element);
+    }
+    append(")");
+  }
+
+  void append_column(const ast::Expression& column) {
+    if (!column.qualifier.empty()) {
+      append_quoted(column.qualifier, '"');
+      append(".");
+    }
+    column.kind == Kind::kStar ? append("*") : append_quoted(column.text, '"');
+  }
+
+  void append_function(const ast::Expression& function) {
+    const ast::AggregateClauses* clauses = function.call.get();
+    append_quoted(function.text, '"');
+    if (clauses == nullptr) return append_list("(", function.arguments);
+    append_list(clauses->is_star       ? "(*"
+                : clauses->is_distinct ? "(DISTINCT "
+                                       : "(",
+                function.arguments);
+    if (clauses->filter) append(" FILTER (WHERE ", *clauses->filter, ")");
+  }
+
+  void append_cast(const ast::Expression& argument, const ast::TypeName& type) {
+    append("CAST(", argument, " AS ");
+    append_quoted(type.name, '"');
+    for (size_t index = 0; index < type.modifiers.size(); ++index) {
+      append(index == 0 ? "(" : ", ", std::to_string(type.modifiers[index]));
+    }
+    append(type.modifiers.empty() ? ")" : "))");
+  }
+
+  void append_case_branches(std::span<const ast::Expression> branches) {
+    for (; branches.size() > 1; branches = branches.subspan(2)) {
+      append(" WHEN ", branches[0], " THEN ", branches[1]);
+    }
+    append(" ELSE ", branches[0], " END");
+  }
+
+  std::string text_;
+};
+
+}  // namespace
+
+std::string format_expression(const ast::Expression& expression) {
+  ExpressionFormatter formatter;
+  formatter.append_expression(expression);
+  return formatter.take_text();
+}
+
+}  // namespace tessera

@@ -1,0 +1,100 @@
+#include "sql/parser/parser.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <cstdlib>
+
+#include "sql/parser/raw_tree.h"
+
+namespace tessera {
+namespace {
+
+// libpg_query does not report SQLSTATEs. These are the grammar's errors that are not 42601.
+SqlState classify_grammar_error(std::string_view message) {
+  static constexpr std::pair<std::string_view, SqlState> kFragments[] = {
+      {"memory exhausted", SqlState::kStatementTooComplex},
+      {"stack depth limit exceeded", SqlState::kStatementTooComplex},
+      {"invalid byte sequence", SqlState::kCharacterNotInRepertoire},
+      {"precision for type float", SqlState::kInvalidParameterValue},
+      {"out of memory", SqlState::kOutOfMemory},
+      {"implemented", SqlState::kFeatureNotSupported},
+      {"no longer supported", SqlState::kFeatureNotSupported},
+      {"cannot be marked", SqlState::kFeatureNotSupported},
+  };
+  if (message == "invalid Unicode escape") return SqlState::kInvalidEscapeSequence;
+  // The rest of the message quotes the client's text.
+  message = message.substr(0, message.find(" at or near "));
+  for (const auto& [fragment, sqlstate] : kFragments) {
+    if (message.find(fragment) != std::string_view::npos) return sqlstate;
+  }
+  return SqlState::kSyntaxError;
+}
+
+// Converts a one-based character position in UTF-8 `text` to a one-based byte position.
+int get_byte_position(std::string_view text, int character_position) {
+  if (character_position <= 0) return 0;
+  size_t offset = 0;
+  for (; offset < text.size(); ++offset) {
+    const bool starts_character = (text[offset] & 0xC0) != 0x80;
+    if (starts_character && --character_position == 0) break;
+  }
+  return static_cast<int>(offset) + 1;
+}
+
+ast::Statement convert_raw_statement(const RawStmt& raw_statement, std::string_view text) {
+  // A length of 0 extends to the end of the text.
+  const size_t offset = raw_statement.stmt_location;
+  const size_t length = raw_statement.stmt_len > 0 ? raw_statement.stmt_len : text.size() - offset;
+  ast::Statement statement;
+  try {
+    statement = raw_tree::Converter(text.substr(offset, length), offset)
+                    .convert_statement(raw_statement.stmt);
+  } catch (SqlError& error) {
+    statement.node = ast::RejectedStatement{std::move(error)};
+  }
+  statement.source_offset = offset;
+  statement.source_length = length;
+  return statement;
+}
+
+}  // namespace
+
+std::vector<ast::Statement> parse_statements(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw SqlError(SqlState::kCharacterNotInRepertoire,
+                   "invalid byte sequence for encoding \"UTF8\": 0x00");
+  }
+  const std::string terminated_text(text);
+  MemoryContext memory_context = pg_query_enter_memory_context();
+  const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(terminated_text.c_str());
+  const absl::Cleanup release_result = [&] {
+    if (result.error != nullptr) pg_query_free_error(result.error);
+    std::free(result.stderr_buffer);
+    pg_query_exit_memory_context(memory_context);
+  };
+  if (result.error != nullptr) {
+    SqlError error(classify_grammar_error(result.error->message), "{}", result.error->message);
+    error.position = get_byte_position(text, result.error->cursorpos);
+    throw error;
+  }
+  std::vector<ast::Statement> statements;
+  statements.reserve(list_length(result.tree));
+  for (const ListCell& cell : raw_tree::get_cells(result.tree)) {
+    statements.push_back(convert_raw_statement(raw_tree::cast_node<RawStmt>(cell.ptr_value), text));
+  }
+  return statements;
+}
+
+ast::Expression parse_expression(std::string_view text) {
+  std::vector<ast::Statement> statements = parse_statements(fmt::format("SELECT {}", text));
+  if (statements.size() == 1) {
+    auto& node = statements[0].node;
+    if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
+    auto* select = std::get_if<ast::SelectStatement>(&node);
+    if (select != nullptr && select->items.size() == 1)
+      return std::move(select->items[0].expression);
+  }
+  throw SqlError(SqlState::kSyntaxError, "\"{}\" is not one expression", text);
+}
+
+}  // namespace tessera

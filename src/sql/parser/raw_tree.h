@@ -1,0 +1,124 @@
+#pragma once
+
+// The adapter between libpg_query's raw parse tree and ast.h. Private to this directory.
+// PostgreSQL's headers define macros with common names, so this header is included last.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/sql_error.h"
+#include "sql/parser/ast.h"
+
+extern "C" {
+#include <pg_query.h>
+#include <pg_query/pg_query_internal.h>
+// Requires postgres.h, which the previous header includes.
+#include <nodes/parsenodes.h>
+}
+
+namespace tessera::raw_tree {
+
+// Returns `node` as `Type` if its tag is `tag`, and null otherwise.
+template <typename Type>
+const Type* get_if_tagged(const void* node, NodeTag tag) {
+  return node != nullptr && nodeTag(node) == tag ? static_cast<const Type*>(node) : nullptr;
+}
+
+template <typename Type>
+const Type& cast_node(const void* node) {
+  return *static_cast<const Type*>(node);
+}
+
+// Returns the cells of `list`, which is null if empty.
+inline std::span<const ListCell> get_cells(const void* list) {
+  if (list == nullptr) return {};
+  return {cast_node<List>(list).elements, static_cast<size_t>(cast_node<List>(list).length)};
+}
+
+inline std::string_view get_string(const ListCell& cell) {
+  return cast_node<String>(cell.ptr_value).sval;
+}
+
+inline std::string copy_optional_string(const char* text) { return text != nullptr ? text : ""; }
+
+// `location` is PostgreSQL's zero-based byte offset, or -1.
+[[noreturn]] void throw_at(SqlError error, int location);
+// Throws 0A000 for `construct`.
+[[noreturn]] void throw_unsupported(std::string_view construct, int location = -1);
+
+// Returns the last part of a function, operator or type name, which can only be in pg_catalog.
+std::string get_builtin_name(const List* qualified_name, int location);
+std::vector<std::string> convert_names(const List* names);
+ast::TableName convert_table_name(const RangeVar& table);
+ast::TypeName convert_type_name(const TypeName& type);
+
+// Converts one statement. Every method throws SqlError for a field that the AST cannot represent.
+class Converter {
+ public:
+  // `source` is the statement's text, which starts at `source_offset` of the parsed text.
+  Converter(std::string_view source, size_t source_offset)
+      : source_(source), source_offset_(source_offset) {}
+
+  ast::Statement convert_statement(const Node* node);
+  ast::Expression convert_expression(const void* node);
+
+ private:
+  // Adds to the nesting depth while it exists. Throws 54001 past kMaxExpressionDepth.
+  class DepthGuard {
+   public:
+    DepthGuard(Converter& converter, int level_count);
+    DepthGuard(const DepthGuard&) = delete;
+    DepthGuard& operator=(const DepthGuard&) = delete;
+    ~DepthGuard() { depth_ -= level_count_; }
+
+   private:
+    int& depth_;
+    int level_count_;
+  };
+
+  // convert_expression.cpp
+  void append_expressions(const void* list, std::vector<ast::Expression>& expressions);
+  std::optional<ast::Expression> convert_optional_expression(const Node* node);
+  ast::Expression convert_call(ast::ExpressionKind kind, const List* arguments, int location);
+  ast::Expression convert_unary(ast::ExpressionKind kind, const void* argument, int location);
+  ast::Expression convert_operator(const A_Expr& node);
+  ast::Expression convert_function(const FuncCall& node);
+  ast::Expression convert_boolean_test(const BooleanTest& node);
+  ast::Expression convert_case(const CaseExpr& node);
+  ast::Expression convert_subquery(const SubLink& node);
+
+  // convert_query.cpp
+  ast::SelectStatement convert_select(const SelectStmt& node);
+  ast::InsertStatement convert_insert(const InsertStmt& node);
+  ast::UpdateStatement convert_update(const UpdateStmt& node);
+  ast::DeleteStatement convert_delete(const DeleteStmt& node);
+  std::shared_ptr<const ast::SelectStatement> convert_nested_select(const Node* node);
+  std::vector<ast::SelectItem> convert_select_items(const List* targets);
+  ast::SortItem convert_sort_item(const SortBy& node);
+  ast::FromItem convert_from_item(const Node* node);
+  ast::Assignment convert_assignment(const ResTarget& target);
+  ast::TableName reference_table(const RangeVar& table);
+
+  // convert_definition.cpp
+  ast::CreateTableStatement convert_create_table(const CreateStmt& node);
+  void add_column(const ColumnDef& node, ast::CreateTableStatement& statement);
+  void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
+                      ast::CreateTableStatement& statement);
+  static ast::DropTableStatement convert_drop(const DropStmt& node);
+  static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
+
+  // convert_statement.cpp
+  void convert_statement_node(const Node* node, ast::Statement& statement);
+  std::shared_ptr<const ast::Statement> convert_nested_statement(const Node* node);
+  ast::CopyStatement convert_copy(const CopyStmt& node);
+  [[noreturn]] void reject_statement(NodeTag tag) const;
+
+  std::string_view source_;
+  size_t source_offset_;
+  int depth_ = 0;
+  std::vector<ast::TableName> referenced_tables_;
+};
+
+}  // namespace tessera::raw_tree
