@@ -1,0 +1,317 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/executor/expression.h"
+#include "sql/executor/shard_access.h"
+
+// Physical plans. The planner builds one tree per statement and per subquery, and passes them to
+// create_statement_plan. The subtree below a GatherNode is a fragment: it runs once on each worker
+// event loop, over all of that loop's selected shards. Everything else runs on the coordinator.
+// A kColumn in a node's expression is an index in the rows of the node's input.
+//
+// The executor derives shard pruning, key ranges, the columns to decode, top-N bounds, the cursor's
+// row limit, the snapshot and single-round-trip commits from the tree. With the root first:
+//
+//   SELECT 1                     Values([[1]]), or Project > Filter > Values([[]])
+//   SELECT on one shard (is_single_shard_scan): push everything down and make Gather the root.
+//     ... WHERE buyer_id = $1 AND order_id = $2     Gather > Project > Scan
+//     ... WHERE buyer_id = $1 ORDER BY c LIMIT 10   Gather > Project > Limit > Sort > Scan
+//     ... ORDER BY c LIMIT 1 FOR UPDATE             Gather > Project > Limit > Lock > Sort > Scan
+//   SELECT on several shards
+//     plain                      Gather > Project > Scan
+//     ORDER BY, LIMIT            Project > Limit > Sort > Gather > Limit(partial) > Sort >
+//                                Project > Scan
+//     aggregates                 Project > Filter (HAVING) > Aggregate(final) > Gather >
+//                                Aggregate(partial) > Scan
+//     DISTINCT aggregates        Aggregate(complete) > Gather > Project > Scan
+//     FOR UPDATE                 Gather > Project > Lock > Scan
+//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > Sort > Gather > Project > Scan
+//   INSERT ... VALUES            RoutedInsert > Values
+//   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. GenerateSeries)
+//   COPY FROM                    RoutedInsert > Project > CopySource
+//   UPDATE                       Gather > Update > Scan
+//   DELETE                       Gather > Delete > Scan
+//   SELECT (SELECT sum(a) FROM t) - 1
+//                                Values([[subquery 0 - 1]]), where subqueries[0] is
+//                                Aggregate(final) > Gather > Aggregate(partial) > Scan
+//
+// Session calls can be anywhere in a Values, Filter or Project on the coordinator. Elsewhere, a
+// row-independent one is evaluated once, like a subquery, and any other gives 0A000.
+namespace tessera {
+
+// The rows of `rows`, whose expressions have no kColumn. All rows have the same size, possibly 0.
+struct ValuesNode {
+  std::vector<ExpressionList> rows;
+};
+
+// One column. The expressions have no kColumn. `start` and `stop` have the column's type.
+struct GenerateSeriesNode {
+  ExpressionPtr start;
+  ExpressionPtr stop;
+  // Never null: an integer, a numeric or an interval.
+  ExpressionPtr step;
+  // The operator +(column type, step type). Null for the integer types.
+  const ScalarFunction* add_function = nullptr;
+};
+
+// The rows of SessionServices::open_virtual_table. Coordinator only.
+struct VirtualTableNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+};
+
+// The rows of SessionServices::open_copy_source. Coordinator only.
+struct CopySourceNode {
+  uint32_t column_count = 0;
+};
+
+// What a scan's filter implies about one column. Each expression is row-independent, and
+// can_convert_exactly(its type, the column's type) holds.
+struct ColumnRestriction {
+  uint32_t column_index = 0;
+  // If not empty, the column equals one of these (= or IN).
+  ExpressionList equal_values;
+  // Otherwise, if set, it equals a row of this kIn subquery, whose column has `subquery_type`.
+  std::optional<uint32_t> subquery_index;
+  TypeId subquery_type = TypeId::kUnknown;
+  // Otherwise it is within these bounds, each of which can be null.
+  ExpressionPtr lower_bound;
+  ExpressionPtr upper_bound;
+  bool is_lower_inclusive = true;
+  bool is_upper_inclusive = true;
+};
+
+// Reads a table. Fragments only. With N table columns, a row has N + 2 columns: the table's, the
+// row's shard (int4) and its key (bytea). Columns that no parent uses are not decoded, so end the
+// fragment with a Project. Rows are in primary key order within each shard.
+struct ScanNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // The whole WHERE clause, including the conditions behind `restrictions`. Can be null.
+  ExpressionPtr filter;
+  // At most one per column, in any order. The one for the distribution column prunes shards, and
+  // those for a prefix of the primary key select key ranges. Others are ignored.
+  std::vector<ColumnRestriction> restrictions;
+  // Set by create_statement_plan: reads the keys that a RoutedLock sends, without filtering.
+  bool reads_input_keys = false;
+};
+
+// Whether `scan` reads exactly one shard, whatever the parameters are.
+bool is_single_shard_scan(const ScanNode& scan);
+
+struct FilterNode {
+  ExpressionPtr condition;
+};
+
+struct ProjectNode {
+  ExpressionList expressions;
+};
+
+struct AggregateCall {
+  const AggregateFunction* function = nullptr;
+  ExpressionList arguments;
+  // FILTER (WHERE ...), or null.
+  ExpressionPtr filter;
+  // Only with AggregateMode::kComplete.
+  bool is_distinct = false;
+};
+
+enum class AggregateMode : uint8_t {
+  // Output: the group keys, then one result per aggregate.
+  kComplete,
+  // Output: the group keys, then the state columns of each aggregate.
+  kPartial,
+  // Input: the output of kPartial. Output: as kComplete. Pass a copy of the partial node: only
+  // the number of `group_keys` and each aggregate's `function` are used.
+  kFinal,
+};
+
+// Without `group_keys`, there is always exactly one output row.
+struct AggregateNode {
+  AggregateMode mode = AggregateMode::kComplete;
+  ExpressionList group_keys;
+  std::vector<AggregateCall> aggregates;
+};
+
+// Passes the first row for each value of `keys`, in input order (DISTINCT and DISTINCT ON).
+struct DistinctNode {
+  ExpressionList keys;
+};
+
+struct SortKey {
+  // Evaluated once per row. Project a volatile key first if it is also used elsewhere.
+  ExpressionPtr expression;
+  bool is_descending = false;
+  bool is_nulls_first = false;
+};
+
+// A stable sort of the input rows. Below a Limit (and any Projects), it keeps only the top N.
+struct SortNode {
+  std::vector<SortKey> keys;
+};
+
+// The expressions are integers without kColumn, and each can be null or evaluate to NULL.
+struct LimitNode {
+  ExpressionPtr count;
+  ExpressionPtr offset;
+  // Skips nothing and passes `offset` + `count` rows, for a fragment below the real Limit. The
+  // expressions must then be row-independent.
+  bool is_partial = false;
+};
+
+// FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent
+// requests them. A concurrently updated row is replaced and tested with the scan's filter again.
+struct LockNode {
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+};
+
+// The three modifying nodes output `returning`, evaluated over the table's columns (of the new
+// row, or of the deleted one). If it is empty, they output no rows. `check_constraints` is parallel
+// to RelationDescriptor::check_constraints, over the table's columns.
+
+struct Assignment {
+  uint32_t column_index = 0;
+  // Over the old row, and already cast to the column's type.
+  ExpressionPtr value;
+};
+
+// The root of a fragment. The input is a Scan, whose rows it locks.
+struct UpdateNode {
+  std::vector<Assignment> assignments;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+};
+
+// The root of a fragment. The input is a Scan, whose rows it locks.
+struct DeleteNode {
+  ExpressionList returning;
+};
+
+// A serialized fragment. create_statement_plan fills it in.
+struct Fragment {
+  std::shared_ptr<const RelationDescriptor> relation;
+  std::string program;
+  // The statement's parameters and subqueries that the program uses, in the program's numbering.
+  std::vector<uint32_t> parameter_indexes;
+  std::vector<uint32_t> subquery_indexes;
+  bool takes_locks = false;
+};
+
+// Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
+// request's inputs. Each output row ends with the ordinal that its input row was sent with.
+struct InsertNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+};
+
+// Runs its input as a fragment on the shards that the fragment's Scan selects, and outputs the
+// fragment's rows. Their order is kept only if there is one shard.
+struct GatherNode {
+  Fragment fragment;
+};
+
+// The root of an INSERT or COPY. Each input row has all the table's columns in order, with
+// defaults filled in and cast to the column types. RETURNING rows are in input order.
+struct RoutedInsertNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+  Fragment fragment;
+};
+
+// FOR UPDATE on the coordinator. Each input row identifies a row of `relation` by the last two
+// columns of a Scan. Locks them in input order, as the parent requests them, and outputs the
+// newest versions that still pass `filter`, in the layout of a Scan.
+struct RoutedLockNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // The filter of the Scan, or null.
+  ExpressionPtr filter;
+  // Indexes in the input rows.
+  uint32_t shard_column = 0;
+  uint32_t key_column = 0;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+  Fragment fragment;
+};
+
+using PlanOperation = std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode,
+                                   ScanNode, FilterNode, ProjectNode, AggregateNode, DistinctNode,
+                                   SortNode, LimitNode, LockNode, UpdateNode, DeleteNode,
+                                   InsertNode, GatherNode, RoutedInsertNode, RoutedLockNode>;
+
+struct PlanNode;
+using PlanNodePtr = std::unique_ptr<PlanNode>;
+
+struct PlanNode {
+  PlanOperation operation;
+  // None for a source of rows, otherwise one.
+  std::vector<PlanNodePtr> inputs;
+};
+
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input = nullptr);
+// Returns the number of columns in the output rows of `node`.
+uint32_t count_output_columns(const PlanNode& node);
+
+// An uncorrelated subquery. All are evaluated once, in order, before the main tree, so one can use
+// those before it. A data error is raised only if an expression then uses the result.
+struct Subquery {
+  enum class Kind : uint8_t {
+    // One column. No row gives NULL, and several give 21000.
+    kScalar,
+    kExists,
+    // One column, for kInSubquery.
+    kIn,
+  };
+  Kind kind = Kind::kScalar;
+  PlanNodePtr root;
+};
+
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCopy };
+
+struct ResultColumn {
+  std::string name;
+  DataType type;
+  // For a plain table column: its relation, and its one-based number. Otherwise 0.
+  RelationId relation_id = 0;
+  int16_t column_number = 0;
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+struct StatementDefinition {
+  CommandKind command = CommandKind::kSelect;
+  // Outputs exactly `result_columns`.
+  PlanNodePtr root;
+  std::vector<Subquery> subqueries;
+  std::vector<ResultColumn> result_columns;
+  std::vector<DataType> parameter_types;
+};
+
+// Immutable and independent of parameter values and the shard count: any number of executions, on
+// any threads, can share one.
+struct StatementPlan : StatementDefinition {
+  // The distinct stored tables that the statement reads or writes.
+  std::vector<std::shared_ptr<const RelationDescriptor>> relations;
+  // The Scan of every Gather.
+  std::vector<const ScanNode*> scans;
+  // The statement writes or locks rows.
+  bool takes_locks = false;
+  // The statement opens several cursors, even if it reads only one shard.
+  bool has_several_cursors = false;
+  bool has_session_calls = false;
+
+  // Whether the client gets a result set: SELECT, or RETURNING.
+  [[nodiscard]] bool returns_rows() const {
+    return command == CommandKind::kSelect || !result_columns.empty();
+  }
+};
+
+// Serializes the fragments of `definition`. Throws 0A000 for a misplaced session call.
+std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition definition);
+
+}  // namespace tessera

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "catalog/relation_descriptor.h"
+#include "runtime/task.h"
+#include "sql/executor/expression.h"
+#include "sql/executor/row_batch.h"
+
+namespace tessera {
+
+// Rows that the coordinator supplies to a plan.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+  // Appends the next rows, possibly none, to `batch`, which is empty and has the right column
+  // count. Every value of an appended row must be assigned. Returns false if no rows follow these.
+  virtual Task<bool> read_rows(RowBatch& batch) = 0;
+};
+
+// What a statement needs from its session. All operations can throw SqlError.
+class SessionServices {
+ public:
+  virtual ~SessionServices() = default;
+  // Runs one kSessionCall. `arguments` have the types of its children, and outlive the task.
+  virtual Task<Value> call_function(const SessionFunction& function,
+                                    std::span<const Value> arguments) = 0;
+  // Returns the rows of a VirtualTableNode, with all of the relation's columns.
+  virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) = 0;
+  // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
+  virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+};
+
+}  // namespace tessera
