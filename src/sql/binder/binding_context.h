@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/executor/expression.h"
+#include "types/value_io.h"
+
+namespace tessera {
+
+// One overload of a session function. An argument of type kAny is passed without a cast, and a
+// string literal is then a string of type kUnknown. CURRENT_USER, SESSION_USER, CURRENT_CATALOG
+// and CURRENT_SCHEMA call "current_user", "session_user", "current_database" and "current_schema".
+struct SessionFunctionDefinition : SessionFunction {
+  // Empty, or one name for each argument.
+  std::vector<std::string> argument_names;
+  // The values of the last arguments if a call omits them. A plan always passes all arguments.
+  Row default_arguments;
+};
+
+// Everything that the meaning of a statement depends on.
+struct BindingContext {
+  // Those of ast::Statement::referenced_tables that exist in schema public, in any order. Null
+  // elements are ignored.
+  std::span<const std::shared_ptr<const RelationDescriptor>> tables;
+  // The tables of schema pg_catalog. Only their names and columns matter.
+  std::span<const std::shared_ptr<const RelationDescriptor>> virtual_tables;
+  // They hide built-in functions of the same name. Plans point to the elements.
+  std::span<const SessionFunctionDefinition> session_functions;
+  // The session's settings, for date and time literals.
+  FormatContext format_context;
+};
+
+}  // namespace tessera

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "sql/binder/binding_context.h"
+#include "sql/executor/plan.h"
+#include "sql/parser/ast.h"
+
+// The entry points from syntax trees to plans. All functions are synchronous and thread-safe, and
+// throw SqlError. Results keep no reference to the syntax tree.
+namespace tessera {
+
+struct PlannedStatement {
+  // Valid while the descriptors in StatementPlan::relations are current.
+  std::shared_ptr<const StatementPlan> plan;
+  // False if the plan contains a date or time literal that was interpreted with
+  // BindingContext::format_context. The prepared statement that it was planned for can keep it, as
+  // in PostgreSQL, but it must not enter a cache that is keyed by statement text.
+  bool is_cacheable = true;
+};
+
+// Whether a statement can use parameters beyond the declared ones.
+enum class ParameterPolicy : uint8_t {
+  // For the simple query protocol: they give 42P02.
+  kDeclaredOnly,
+  // For Parse and PREPARE: their types are inferred.
+  kInferUndeclared,
+};
+
+// Plans a statement for which is_plannable() holds. A parameter type of kUnknown is inferred.
+PlannedStatement plan_statement(
+    const ast::Statement& statement, const BindingContext& context,
+    std::span<const DataType> declared_parameter_types = {},
+    ParameterPolicy parameter_policy = ParameterPolicy::kInferUndeclared);
+
+struct PlannedCopy {
+  std::shared_ptr<const StatementPlan> plan;
+  std::shared_ptr<const RelationDescriptor> relation;
+  // For each value in a row of SessionServices::open_copy_source, its index in the relation's
+  // columns. The value must have that column's type, typmod included.
+  std::vector<uint32_t> column_indexes;
+};
+
+// Plans COPY FROM. Columns that are not listed get their defaults. Options are not examined.
+PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context);
+
+// Plans the arguments of EXECUTE as a query without parameters. Its only row has the values for
+// `parameter_types`.
+std::shared_ptr<const StatementPlan> plan_execute_arguments(
+    const ast::ExecuteStatement& statement, std::span<const DataType> parameter_types,
+    const BindingContext& context);
+
+// Validates CREATE TABLE, except that the name is unused, and returns the descriptor. The caller
+// sets `id`, `version` and `placement`.
+RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,
+                                             const BindingContext& context);
+
+// Resolves a type name, as for the parameters of PREPARE.
+DataType resolve_type(const ast::TypeName& type_name);
+
+}  // namespace tessera
