@@ -19,6 +19,11 @@ using Callback = absl::AnyInvocable<void()>;
 // Identifies a pending timer. Never 0.
 using TimerId = uint64_t;
 
+// Returns `time` + `duration`, or TimePoint::max() if that overflows.
+constexpr TimePoint add_saturating(TimePoint time, Duration duration) {
+  return duration > 0ns && time > TimePoint::max() - duration ? TimePoint::max() : time + duration;
+}
+
 class Network;
 
 // Separate thread pools keep log syncs from queueing behind scans.
@@ -67,7 +72,9 @@ class EventLoop {
   Task<> run_blocking(BlockingPool pool, Callback work);
 
  protected:
+  // Afterwards, spawn_task destroys its task without running it, until enable_spawning.
   void destroy_spawned_tasks();
+  void enable_spawning();
 
  private:
   struct SpawnedTasks;

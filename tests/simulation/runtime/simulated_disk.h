@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <random>
@@ -45,7 +44,7 @@ class SimulatedDisk : public FileSystem {
   // A failing sync throws EIO. As on Linux, the file's unsynced sectors stay readable, but no later
   // sync makes them durable.
   void set_sync_failure_probability(double probability) { sync_failure_probability_ = probability; }
-  // While frozen, syncs return without making anything durable.
+  // While frozen, writes, syncs, renames and removals return without any effect.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Returns the number of sync_data calls.
   [[nodiscard]] uint64_t get_sync_count() const { return sync_count_; }

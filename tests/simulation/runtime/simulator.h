@@ -6,7 +6,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
-#include <optional>
+#include <random>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
@@ -95,6 +95,7 @@ class SimulatedProcess : public Runtime {
  private:
   friend class SimulatedLoop;
   friend class SimulatedNetwork;
+  friend class Simulator;
 
   Simulator& simulator_;
   std::string name_;
@@ -105,8 +106,8 @@ class SimulatedProcess : public Runtime {
   std::vector<std::function<void(const CrashOptions&)>> crash_handlers_;
   Duration monotonic_clock_offset_;
   Duration wall_clock_offset_;
-  // Incremented when the process stops running, which invalidates its pending events.
-  uint64_t generation_ = 0;
+  // Counts the crashes.
+  uint64_t crash_count_ = 0;
   bool is_running_ = true;
   bool is_paused_ = false;
   bool is_silent_ = false;
