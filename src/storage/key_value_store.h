@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace tessera {
+
+// Iterates in byte order over the entries that existed when the cursor was opened. One thread may
+// use it at a time. Views are valid until it moves.
+class KeyValueCursor {
+ public:
+  virtual ~KeyValueCursor() = default;
+  // Moves to the first key at or after `key`.
+  virtual void seek_key(std::string_view key) = 0;
+  // Requires is_valid().
+  virtual void move_next() = 0;
+  [[nodiscard]] virtual bool is_valid() const = 0;
+  // True if the cursor is invalid because its last move would have blocked. It must then be closed.
+  [[nodiscard]] virtual bool is_incomplete() const = 0;
+  [[nodiscard]] virtual std::string_view get_key() const = 0;
+  [[nodiscard]] virtual std::string_view get_value() const = 0;
+};
+
+struct CursorOptions {
+  // False for cursors on an event loop, which become incomplete instead of waiting for the disk.
+  bool may_block = true;
+  // Every seek key is a version key (key_format.h), and only versions of the same row are needed:
+  // other entries may be omitted. Enables the bloom filters.
+  bool is_point_lookup = false;
+  // If not empty, entries at or after this key may be omitted.
+  std::string_view end_key;
+};
+
+// Changes that become visible and durable together. Every method may block.
+class KeyValueBatch {
+ public:
+  virtual ~KeyValueBatch() = default;
+  // Deletes the entries of earlier batches from `start_key` up to, but excluding, `end_key`.
+  virtual void delete_range(std::string_view start_key, std::string_view end_key) = 0;
+  // Keys must be strictly ascending. An empty `value` deletes the entry.
+  virtual void write_entry(std::string_view key, std::optional<std::string_view> value) = 0;
+  // Returns when the batch, which must not be empty, is durable.
+  virtual void commit_batch() = 0;
+};
+
+// The sorted, durable map of one worker. It takes large sorted batches; MvccStore buffers writes
+// to form them. Thread-safe. An I/O error or corruption is thrown as std::runtime_error. Cursors
+// and batches must be destroyed before the store.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Never blocks.
+  virtual std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) = 0;
+  virtual std::unique_ptr<KeyValueBatch> create_batch() = 0;
+  // Lets compactions remove what a VersionFilter with `horizon` rejects.
+  virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
+  // Compacts all entries now. Blocks.
+  virtual void compact_entries() = 0;
+  // True while compactions are behind.
+  [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // Returns the bytes of the memory budget that are reserved for the write buffers of all loops.
+  [[nodiscard]] virtual size_t get_write_buffer_budget() const = 0;
+};
+
+}  // namespace tessera

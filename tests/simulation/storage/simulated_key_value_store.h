@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <string>
+
+#include "storage/key_value_store.h"
+
+namespace tessera {
+
+// A deterministic in-memory KeyValueStore that stands for a worker's disk. Single-threaded.
+//
+// Keep it across the worker's restarts. A crash or power loss needs no call: committed batches are
+// durable, and the writes still buffered in the destroyed StorageEngine are lost. The seed selects
+// the buffer size, and so the surviving prefix of unflushed writes; also the cache misses and the
+// entries that each partial compaction sees. Copy the store to save a disk image, and assign the
+// copy back while the worker is down to model an old disk.
+class SimulatedKeyValueStore final : public KeyValueStore {
+ public:
+  using EntryMap = std::map<std::string, std::string, std::less<>>;
+
+  explicit SimulatedKeyValueStore(uint64_t seed);
+
+  std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override;
+  std::unique_ptr<KeyValueBatch> create_batch() override;
+  void raise_garbage_collection_horizon(Timestamp horizon) override;
+  void compact_entries() override;
+  [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
+
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // Takes effect in the next StorageEngine.
+  void set_write_buffer_budget(size_t byte_count) { write_buffer_budget_ = byte_count; }
+
+ private:
+  class Batch;
+
+  // Copies the entries first if a cursor or another store shares them.
+  EntryMap& get_mutable_entries();
+  // Filters a random subset of the entries, as a compaction of some levels and files does.
+  void compact_subset(uint64_t included_percent);
+
+  std::mt19937_64 random_;
+  std::shared_ptr<EntryMap> entries_ = std::make_shared<EntryMap>();
+  size_t write_buffer_budget_;
+  uint64_t cache_miss_percent_;
+  Timestamp horizon_ = 0;
+  bool is_overloaded_ = false;
+};
+
+}  // namespace tessera
