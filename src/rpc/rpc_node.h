@@ -76,8 +76,8 @@ class RpcPeer {
                if (status == RpcStatus::kOk &&
                    !result.response.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
                  result.status = RpcStatus::kOutcomeUnknown;
-                 result.error = std::make_unique<SqlError>(SqlState::kConnectionFailure,
-                                                           "malformed RPC response");
+                 result.error = std::make_unique<SqlError>(
+                     SqlError(SqlState::kConnectionFailure, "malformed RPC response"));
                }
                callback(std::move(result));
              });

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "transaction/driver/transaction_state.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+
+// Presumed-abort two-phase commit, from the coordinator's side. The participants other than the
+// home shard prepare in parallel. Then the home shard logs its own writes and the decision in one
+// entry, which is the commit point. The second phase is a message without a response. The
+// coordinator stores nothing, so participants never depend on its return.
+//
+// The home shard must be a participant. Throws 40001 after aborting the transaction, or 08007.
+Task<> run_commit_protocol(SessionState& session);
+
+// Releases the locks of a transaction whose commit has not been requested, or has been refused.
+void send_abort(const TransactionState& transaction);
+
+// Asks the home shard of `id` until it answers. Returns UNAVAILABLE after kUnavailableTimeout.
+Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, bool force_abort);
+
+// Forces the outcome of a commit request that got no answer, and returns the commit timestamp.
+// Throws 40001 after an abort, and 08007 if the home shard stays unavailable.
+Task<Timestamp> resolve_commit(SessionState& session);
+
+SqlError make_unknown_outcome_error(TransactionId id);
+
+}  // namespace tessera

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "metadata/cluster_client.h"
+
+namespace tessera {
+
+// How long an operation waits for a shard that has no reachable primary.
+inline constexpr Duration kUnavailableTimeout = 3s;
+
+// What the sessions of one coordinator event loop share.
+struct DriverContext {
+  EventLoop& loop;
+  ClusterView& cluster_view;
+  UniqueIdAllocator& id_allocator;
+  uint64_t last_execution_id = 0;
+  // The snapshots in use, which hold back garbage collection.
+  absl::btree_multiset<Timestamp> snapshots;
+};
+
+// Paces the attempts to reach a shard's primary.
+class RetryPacer {
+ public:
+  explicit RetryPacer(DriverContext& context) : context_(context) {}
+
+  // Waits briefly, or until the cluster map changes. Returns false once kUnavailableTimeout has
+  // passed since the first call.
+  Task<bool> wait_before_retry() {
+    const TimePoint now = context_.loop.get_time();
+    if (deadline_ == TimePoint::max()) deadline_ = now + kUnavailableTimeout;
+    if (now >= deadline_) co_return false;
+    co_await context_.cluster_view.wait_for_change(now + delay_);
+    delay_ = std::min(2 * delay_, kMaxDelay);
+    co_return true;
+  }
+
+ private:
+  static constexpr Duration kMaxDelay = 32ms;
+
+  DriverContext& context_;
+  TimePoint deadline_ = TimePoint::max();
+  Duration delay_ = 1ms;
+};
+
+// Returns the 40001 error for a shard that could not be reached because of `cause`.
+inline SqlError make_unreachable_error(ShardId shard_id, const SqlError& cause) {
+  return SqlError(SqlState::kSerializationFailure, "shard {} is unavailable", shard_id)
+      .with_detail(fmt::format("The last attempt failed: {}.", cause.message))
+      .with_hint("The transaction did not commit and can be retried.");
+}
+
+}  // namespace tessera

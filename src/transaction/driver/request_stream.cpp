@@ -1,0 +1,224 @@
+#include "transaction/driver/request_stream.h"
+
+#include <algorithm>
+
+#include "transaction/driver/commit_protocol.h"
+#include "transaction/driver/snapshot_round.h"
+#include "transaction/peer_groups.h"
+
+namespace tessera {
+namespace {
+
+// DDL is a deadlock's victim only if the cycle has nothing else.
+constexpr uint64_t kOrdinaryVictimRank = uint64_t{1} << 63;
+
+}  // namespace
+
+RequestStream::RequestStream(SessionState& session, ShardRequest request,
+                             std::optional<uint64_t> new_relation_version)
+    : session_(session),
+      request_(std::move(request)),
+      new_relation_version_(new_relation_version),
+      transaction_number_(session.transaction_number),
+      command_id_(session.command_id),
+      snapshot_(session.statement.snapshot),
+      shard_count_(request_.shards.size()),
+      retry_pacer_(session.context) {
+  session.streams.push_back(this);
+  if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
+  // Otherwise read_batch takes the transaction's snapshot first.
+  if (snapshot_ != 0 ||
+      session.statement.options.isolation_level == IsolationLevel::kReadCommitted ||
+      request_.program.empty()) {
+    send_calls(std::exchange(request_.shards, {}));
+  }
+}
+
+RequestStream::~RequestStream() {
+  session_.streams.erase(std::ranges::find(session_.streams, this));
+  for (const CallPointer& call : calls_) {
+    call->wakeup = nullptr;
+    cancel_call(*call);
+  }
+}
+
+void RequestStream::cancel_call(const Call& call) {
+  proto::CancelRequest request;
+  request.set_execution_id(call.request.execution_id());
+  call.peer.send_message(request);
+}
+
+void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
+  if (!request_.takes_locks) return;
+  for (const CallPointer& call : calls_) {
+    if (!call->result) call->peer.send_message(probe);
+  }
+}
+
+void RequestStream::send_calls(std::vector<ShardInput> shards) {
+  ClusterView& view = session_.context.cluster_view;
+  TransactionState& transaction = session_.transaction;
+  const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1;
+  std::ranges::sort(shards, {}, &ShardInput::shard_id);
+
+  PeerGroups<CallPointer> groups;
+  for (ShardInput& input : shards) {
+    const auto known = transaction.participants.find(input.shard_id);
+    ParticipantShard participant =
+        known != transaction.participants.end()
+            ? known->second
+            : ParticipantShard{.peer = &view.get_primary_peer(input.shard_id),
+                               .epoch = view.get_map().shards[input.shard_id].epoch};
+    CallPointer& call = groups.open_group(*participant.peer);
+    if (!call) call = std::make_shared<Call>(*participant.peer, &session_.wakeup);
+    auto& shard = *call->request.add_shards();
+    shard.set_shard_id(input.shard_id);
+    shard.set_epoch(participant.epoch);
+    shard.set_prior_request_count(participant.request_count);
+    if (!input.data.empty()) shard.set_input(std::move(input.data));
+    if (request_.takes_locks) {
+      ++participant.request_count;
+      transaction.participants[input.shard_id] = participant;
+    }
+  }
+
+  can_commit_ = request_.takes_locks && request_.is_whole_statement &&
+                session_.statement.options.is_last_statement &&
+                transaction.participants.size() == 1 &&
+                transaction.participants.contains(get_home_shard(transaction.id));
+  for (auto& [peer, call] : groups.get_groups()) {
+    fill_request(call->request, holds_other_locks);
+    send_rpc(call, call->request);
+    calls_.push_back(std::move(call));
+  }
+}
+
+void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_other_locks) {
+  const TransactionState& transaction = session_.transaction;
+  const StatementOptions& options = session_.statement.options;
+  request.set_execution_id(++session_.context.last_execution_id);
+  request.set_program(request_.program.data(), request_.program.size());
+  request.set_arguments(request_.arguments);
+  request.set_relation_id(request_.relation.relation_id);
+  request.set_relation_version(request_.relation.version);
+  request.set_snapshot(snapshot_);
+  request.set_min_timestamp(session_.latest_timestamp);
+  request.set_transaction_id(transaction.id);
+  request.set_command_id(command_id_);
+  if (!request_.takes_locks) return;
+  request.set_takes_locks(true);
+  request.set_commits(can_commit_);
+  request.set_must_log_commit(transaction.is_id_disclosed);
+  request.set_is_repeatable_read(options.isolation_level == IsolationLevel::kRepeatableRead);
+  request.set_lock_timeout_nanoseconds(options.lock_timeout.count());
+  request.set_victim_rank(transaction.start_time |
+                          (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank));
+  request.set_holds_other_locks(holds_other_locks);
+  if (new_relation_version_) request.set_new_relation_version(*new_relation_version_);
+}
+
+template <typename Request>
+void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
+  call->peer.template start_call<proto::ExecuteResponse>(
+      request, kNoTimeout, [call](RpcResult<proto::ExecuteResponse> result) {
+        call->result = std::move(result);
+        if (call->wakeup != nullptr) call->wakeup->notify_all();
+      });
+}
+
+Task<RequestStream::CallPointer> RequestStream::wait_for_result() {
+  while (true) {
+    if (!can_commit_) session_.throw_if_canceled();
+    const auto ready = std::ranges::find_if(
+        calls_, [](const CallPointer& call) { return call->result.has_value(); });
+    if (ready != calls_.end()) {
+      CallPointer call = std::move(*ready);
+      calls_.erase(ready);
+      co_return call;
+    }
+    if (session_.statement.cancellation) cancel_call(*calls_.front());
+    co_await session_.wakeup.wait_for_notification(session_.context.loop);
+  }
+}
+
+Task<bool> RequestStream::read_batch(std::string& batch) {
+  if (transaction_number_ != session_.transaction_number) {
+    throw SqlError(SqlState::kInvalidCursorState, "the statement's transaction has ended");
+  }
+  if (!request_.shards.empty()) {
+    snapshot_ = co_await acquire_transaction_snapshot(session_);
+    send_calls(std::exchange(request_.shards, {}));
+  }
+  while (!calls_.empty()) {
+    const CallPointer call = co_await wait_for_result();
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+    RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
+    call->result.reset();
+    can_commit_ = false;
+    if (result.status != RpcStatus::kOk) {
+      co_await handle_failure(*call, result.status, *result.error);
+      continue;
+    }
+    proto::ExecuteResponse& response = result.response;
+    session_.observe_timestamp(response.timestamp());
+    session_.statement.has_accepted_locking_request |= request_.takes_locks;
+    session_.transaction.is_committed |= response.is_committed();
+    if (response.has_more()) {
+      call->has_received_batch = true;
+      proto::FetchRequest fetch;
+      fetch.set_execution_id(call->request.execution_id());
+      send_rpc(call, fetch);
+      calls_.push_back(call);
+    }
+    if (!response.batch().empty()) {
+      batch = std::move(*response.mutable_batch());
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+bool RequestStream::can_resend(const Call& call, RpcStatus status, const SqlError& error) const {
+  if (call.has_received_batch) return false;
+  const bool had_no_effect =
+      status == RpcStatus::kNotDelivered || error.sqlstate == SqlState::kNotPrimary;
+  if (!had_no_effect && (request_.takes_locks || status != RpcStatus::kOutcomeUnknown))
+    return false;
+  // Any other locking request to one of the shards depends on that primary.
+  const auto& participants = session_.transaction.participants;
+  return std::ranges::all_of(call.request.shards(), [&](const auto& shard) {
+    const auto participant = participants.find(shard.shard_id());
+    return (participant == participants.end() ? 0 : participant->second.request_count) ==
+           (request_.takes_locks ? 1 : 0);
+  });
+}
+
+Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
+  const ShardId first_shard_id = call.request.shards(0).shard_id();
+  if (call.request.commits() && !call.has_received_batch &&
+      (status == RpcStatus::kOutcomeUnknown ||
+       error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
+    // Even if the transaction committed, the statement's results are lost.
+    co_await resolve_commit(session_);
+    throw make_unknown_outcome_error(session_.transaction.id);
+  }
+  session_.throw_if_canceled();
+  if (status == RpcStatus::kRemoteError && error.sqlstate != SqlState::kNotPrimary) {
+    if (error.sqlstate == SqlState::kStalePlan) {
+      session_.statement.stale_relation_id = request_.relation.relation_id;
+    }
+    throw SqlError(error);
+  }
+  if (!can_resend(call, status, error) || !co_await retry_pacer_.wait_before_retry() ||
+      !can_resend(call, status, error)) {
+    throw make_unreachable_error(first_shard_id, error);
+  }
+  std::vector<ShardInput> shards;
+  for (auto& shard : *call.request.mutable_shards()) {
+    session_.transaction.participants.erase(shard.shard_id());
+    shards.push_back({shard.shard_id(), std::move(*shard.mutable_input())});
+  }
+  send_calls(std::move(shards));
+}
+
+}  // namespace tessera

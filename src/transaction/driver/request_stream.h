@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "transaction/driver/transaction_state.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+
+// Sends one ShardRequest to the primaries of its shards and collects the result batches. A part
+// that certainly had no effect is sent again when its shards have a primary.
+//
+// The session's transaction and statement must be set up for the request. The stream must be
+// destroyed before the session.
+class RequestStream final : public ShardStream {
+ public:
+  RequestStream(SessionState& session, ShardRequest request,
+                std::optional<uint64_t> new_relation_version);
+  RequestStream(const RequestStream&) = delete;
+  RequestStream& operator=(const RequestStream&) = delete;
+  ~RequestStream() override;
+
+  Task<bool> read_batch(std::string& batch) override;
+  // Sends `probe` to the workers where this request can be waiting for a lock.
+  void forward_probe(const proto::DeadlockProbe& probe) const;
+
+ private:
+  // The part of the request for one worker event loop.
+  struct Call {
+    RpcPeer& peer;
+    // Null once the stream has dropped this call.
+    WaitQueue* wakeup = nullptr;
+    proto::ExecuteRequest request;
+    bool has_received_batch = false;
+    // Empty while an RPC is outstanding.
+    std::optional<RpcResult<proto::ExecuteResponse>> result;
+  };
+  using CallPointer = std::shared_ptr<Call>;
+
+  void send_calls(std::vector<ShardInput> shards);
+  void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
+  template <typename Request>
+  static void send_rpc(const CallPointer& call, const Request& request);
+  static void cancel_call(const Call& call);
+  Task<CallPointer> wait_for_result();
+  // Sends the call's shards again, or throws.
+  Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
+  [[nodiscard]] bool can_resend(const Call& call, RpcStatus status, const SqlError& error) const;
+
+  SessionState& session_;
+  ShardRequest request_;
+  std::optional<uint64_t> new_relation_version_;
+  uint64_t transaction_number_;
+  uint32_t command_id_;
+  Timestamp snapshot_;
+  size_t shard_count_;
+  // A request that can commit is outstanding, so only its answer may end the stream.
+  bool can_commit_ = false;
+  absl::InlinedVector<CallPointer, 1> calls_;
+  RetryPacer retry_pacer_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,216 @@
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "transaction/driver/commit_protocol.h"
+#include "transaction/driver/request_stream.h"
+#include "transaction/driver/snapshot_round.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+namespace {
+
+// The sessions whose current transaction has an id.
+using SessionIndex = absl::flat_hash_map<TransactionId, SessionState*>;
+
+class SessionTransaction final : public DistributedTransaction {
+ public:
+  SessionTransaction(DriverContext& context, SessionIndex& session_index)
+      : session_{.context = context}, session_index_(session_index), time_slice_(context.loop) {}
+  SessionTransaction(const SessionTransaction&) = delete;
+  SessionTransaction& operator=(const SessionTransaction&) = delete;
+  ~SessionTransaction() override { SessionTransaction::abort_transaction(); }
+
+  [[nodiscard]] uint32_t get_shard_count() const override {
+    return session_.context.cluster_view.get_shard_count();
+  }
+
+  void begin_statement(const StatementOptions& options) override {
+    session_.statement = {.options = options, .snapshot = session_.transaction.snapshot};
+    ++session_.command_id;
+    time_slice_.restart_slice();
+  }
+
+  // DDL locks a relation on all of its shards before it commits on any. So if one shard rejects a
+  // relation version, none can have accepted it within the same statement.
+  [[nodiscard]] bool can_retry_statement() const override {
+    const StatementState& statement = session_.statement;
+    return !statement.has_accepted_locking_request &&
+           (statement.locking_relation_id == 0 ||
+            statement.locking_relation_id == statement.stale_relation_id);
+  }
+
+  void cancel_statement(SqlError error) override {
+    session_.statement.cancellation = std::make_unique<SqlError>(std::move(error));
+    session_.wakeup.notify_all();
+  }
+
+  Task<> yield_if_needed() override {
+    co_await time_slice_.yield_if_expired();
+    session_.throw_if_canceled();
+  }
+
+  Task<> acquire_snapshot(std::span<const RelationId> relations,
+                          std::span<const ShardId> shard_ids) override {
+    session_.statement.snapshot =
+        session_.statement.options.isolation_level == IsolationLevel::kRepeatableRead
+            ? co_await acquire_transaction_snapshot(session_)
+            : co_await collect_snapshot(session_, relations, shard_ids);
+  }
+
+  std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
+    if (request.takes_locks) assign_id(request.shards.front().shard_id);
+    return std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+  }
+
+  Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
+    session_.transaction.has_changed_relation = true;
+    co_await lock_shards({change.relation_id, change.old_version}, change.new_version, shard_ids);
+  }
+
+  Task<> commit_transaction() override {
+    const absl::Cleanup end_on_exit = [this] { end_transaction(); };
+    if (session_.transaction.id == 0 || session_.transaction.is_committed) co_return;
+    session_.statement = {};
+    try {
+      co_await open_home_shard();
+    } catch (const SqlError&) {
+      send_abort(session_.transaction);
+      throw;
+    }
+    co_await run_commit_protocol(session_);
+  }
+
+  void abort_transaction() override {
+    if (!session_.transaction.is_committed) send_abort(session_.transaction);
+    end_transaction();
+  }
+
+  Task<TransactionId> acquire_transaction_id() override {
+    assign_id(choose_random_shard());
+    session_.transaction.is_id_disclosed = true;
+    co_await open_home_shard();
+    co_return session_.transaction.id;
+  }
+
+  TransactionId reserve_next_transaction_id(std::optional<ShardId> home_shard) override {
+    // An id that has been disclosed stays valid, whatever home shard a later call asks for.
+    if (next_id_ == 0) next_id_ = allocate_id(home_shard.value_or(choose_random_shard()));
+    is_next_id_usable_ = false;
+    return next_id_;
+  }
+
+  Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) override {
+    if (get_home_shard(id) >= get_shard_count() || get_id_block(id) == 0) {
+      throw SqlError(SqlState::kInvalidParameterValue, "{} is not a transaction id of this cluster",
+                     id);
+    }
+    const proto::Verdict verdict = co_await fetch_verdict(session_.context, id, force_abort);
+    switch (verdict.status()) {
+      case proto::Verdict::IN_PROGRESS:
+        co_return TransactionStatus::kInProgress;
+      case proto::Verdict::COMMITTED:
+        co_return TransactionStatus::kCommitted;
+      case proto::Verdict::ABORTED:
+        co_return TransactionStatus::kAborted;
+      default:
+        throw SqlError(SqlState::kSerializationFailure,
+                       "could not look up transaction {}: shard {} is unavailable", id,
+                       get_home_shard(id));
+    }
+  }
+
+ private:
+  ShardId choose_random_shard() {
+    return session_.context.loop.generate_random() % get_shard_count();
+  }
+
+  [[nodiscard]] TransactionId allocate_id(ShardId home_shard) const {
+    return make_transaction_id(session_.context.id_allocator.allocate_unique_id(), home_shard);
+  }
+
+  void assign_id(ShardId home_shard) {
+    TransactionState& transaction = session_.transaction;
+    if (transaction.id != 0) return;
+    transaction.is_id_disclosed = next_id_ != 0 && is_next_id_usable_;
+    transaction.id =
+        transaction.is_id_disclosed ? std::exchange(next_id_, 0) : allocate_id(home_shard);
+    transaction.start_time = session_.context.loop.get_wall_time();
+    session_index_.emplace(transaction.id, &session_);
+  }
+
+  Task<> lock_shards(RelationVersion relation, std::optional<uint64_t> new_version,
+                     std::span<const ShardId> shard_ids) {
+    ShardRequest request{.relation = relation, .takes_locks = true};
+    for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
+    assign_id(shard_ids.front());
+    RequestStream stream(session_, std::move(request), new_version);
+    std::string batch;
+    co_await stream.read_batch(batch);
+  }
+
+  // The home shard takes a transaction that it does not know for aborted.
+  Task<> open_home_shard() {
+    const ShardId home_shard = get_home_shard(session_.transaction.id);
+    if (session_.transaction.participants.contains(home_shard)) co_return;
+    co_await lock_shards({}, std::nullopt, {&home_shard, 1});
+  }
+
+  void end_transaction() {
+    TransactionState& transaction = session_.transaction;
+    if (transaction.id != 0) session_index_.erase(transaction.id);
+    if (transaction.oldest_snapshot != 0) {
+      auto& snapshots = session_.context.snapshots;
+      snapshots.erase(snapshots.find(transaction.oldest_snapshot));
+    }
+    transaction = {};
+    session_.command_id = 0;
+    ++session_.transaction_number;
+    is_next_id_usable_ = true;
+  }
+
+  SessionState session_;
+  SessionIndex& session_index_;
+  TimeSlice time_slice_;
+  // The reserved id, which the transaction that reserved it does not use.
+  TransactionId next_id_ = 0;
+  bool is_next_id_usable_ = false;
+};
+
+class LoopTransactionDriver final : public TransactionDriver {
+ public:
+  LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
+                        UniqueIdAllocator& id_allocator)
+      : context_{.loop = rpc_node.get_loop(),
+                 .cluster_view = cluster_view,
+                 .id_allocator = id_allocator} {
+    rpc_node.register_handler<proto::DeadlockProbe>(
+        [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) {
+          const auto target = session_index_.find(probe.target_transaction_id());
+          if (target == session_index_.end()) return;
+          for (const RequestStream* stream : target->second->streams) stream->forward_probe(probe);
+        });
+  }
+
+  std::unique_ptr<DistributedTransaction> create_transaction() override {
+    return std::make_unique<SessionTransaction>(context_, session_index_);
+  }
+
+  void fill_report(LoopReport& report) override {
+    if (context_.snapshots.empty()) return;
+    report.oldest_snapshot = std::min(report.oldest_snapshot, *context_.snapshots.begin());
+  }
+
+ private:
+  DriverContext context_;
+  SessionIndex session_index_;
+};
+
+}  // namespace
+
+std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
+                                                             ClusterView& cluster_view,
+                                                             UniqueIdAllocator& id_allocator) {
+  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator);
+}
+
+}  // namespace tessera

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "transaction/distributed_transaction.h"
+#include "transaction/driver/driver_context.h"
+
+namespace tessera {
+
+class RequestStream;
+
+// A shard that has been sent a locking request.
+struct ParticipantShard {
+  // Later messages go to the same primary, because only it has the locks and writes.
+  RpcPeer* peer = nullptr;
+  Epoch epoch = 0;
+  uint32_t request_count = 0;
+};
+
+// The coordinator's record of one transaction.
+struct TransactionState {
+  // 0 until the transaction takes a lock or a client asks for the id.
+  TransactionId id = 0;
+  Timestamp start_time = 0;
+  // A client knows the id, so the outcome must be recorded even if nothing was written.
+  bool is_id_disclosed = false;
+  bool has_changed_relation = false;
+  // An ExecuteRequest has committed the transaction.
+  bool is_committed = false;
+  // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.
+  Timestamp snapshot = 0;
+  // The entry in DriverContext::snapshots, or 0.
+  Timestamp oldest_snapshot = 0;
+  absl::btree_map<ShardId, ParticipantShard> participants;
+};
+
+struct StatementState {
+  StatementOptions options;
+  // 0 unless the coordinator has fixed the snapshot.
+  Timestamp snapshot = 0;
+  bool has_accepted_locking_request = false;
+  // The relations of the latest locking request and of the latest kStalePlan.
+  RelationId locking_relation_id = 0;
+  RelationId stale_relation_id = 0;
+  std::unique_ptr<SqlError> cancellation;
+};
+
+// What a session's transaction, streams and commit protocol share.
+struct SessionState {
+  DriverContext& context;
+  TransactionState transaction;
+  StatementState statement;
+  // Increase with each transaction and statement.
+  uint64_t transaction_number = 0;
+  uint32_t command_id = 0;
+  // The highest timestamp that the session has seen. Its later reads and commits are above it.
+  Timestamp latest_timestamp = 0;
+  absl::InlinedVector<RequestStream*, 2> streams;
+  // Notified by results and by cancellation.
+  WaitQueue wakeup;
+
+  void observe_timestamp(Timestamp timestamp) {
+    latest_timestamp = std::max(latest_timestamp, timestamp);
+  }
+  // Protects `snapshot` and later ones from garbage collection until the transaction ends.
+  void retain_snapshot(Timestamp snapshot) {
+    if (transaction.oldest_snapshot != 0) return;
+    transaction.oldest_snapshot = snapshot;
+    context.snapshots.insert(snapshot);
+  }
+  void throw_if_canceled() const {
+    if (statement.cancellation && !transaction.is_committed)
+      throw SqlError(*statement.cancellation);
+  }
+};
+
+}  // namespace tessera

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <vector>
+
+#include "storage/mvcc_store.h"
+#include "transaction/log_entries.pb.h"
+
+namespace tessera {
+
+struct Decision {
+  TransactionId transaction_id = 0;
+  Timestamp commit_timestamp = 0;
+};
+
+// The replicated outcomes of the transactions whose home is one shard. Recent commits are in
+// memory; older ones are in the store, in batches keyed by their highest transaction id.
+class DecisionLog {
+ public:
+  DecisionLog(MvccStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
+
+  void record_commit(Decision decision);
+  void record_fence(TransactionId id) { fenced_ids_.insert(id); }
+  // True if no commit of `id` can be recorded any more. It can have been recorded before.
+  [[nodiscard]] bool is_fenced(TransactionId id) const { return fenced_ids_.contains(id); }
+  // Finds every commit that was recorded before the call. This object may be destroyed while the
+  // task is suspended.
+  [[nodiscard]] Task<std::optional<Timestamp>> find_commit(TransactionId id) const;
+
+  void save_state(proto::SavedShardState& state) const;
+  void restore_state(const proto::SavedShardState& state);
+
+ private:
+  void write_batches();
+
+  MvccStore& store_;
+  ShardId shard_id_;
+  std::vector<Decision> recent_decisions_;
+  absl::btree_set<TransactionId> fenced_ids_;
+};
+
+}  // namespace tessera

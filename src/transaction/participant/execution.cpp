@@ -1,0 +1,308 @@
+#include "transaction/participant/execution.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <boost/endian/conversion.hpp>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "transaction/participant/snapshot_cursor.h"
+
+namespace tessera {
+namespace {
+
+// The interval doubles after each probe. The last wait of a cycle finds it with its first probe;
+// later probes cover lost messages and transactions that wait on several shards at once.
+constexpr Duration kFirstProbeDelay = 1ms;
+constexpr Duration kMaxProbeInterval = 256ms;
+constexpr Duration kOverloadPollInterval = 5ms;
+// A prepared transaction is part of the shard's saved state, which is one protobuf message.
+constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
+
+}  // namespace
+
+Execution::Execution(ShardEnvironment& environment, DeadlockDetector& deadlock_detector,
+                     const proto::ExecuteRequest& request, Targets targets)
+    : environment_(environment),
+      deadlock_detector_(deadlock_detector),
+      request_(request),
+      targets_(std::move(targets)),
+      snapshot_(request.snapshot()),
+      time_slice_(environment.loop) {
+  for (const auto& shard : request.shards()) shard_ids_.push_back(shard.shard_id());
+  environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
+}
+
+Execution::Target& Execution::get_target(ShardId shard_id) {
+  const auto found = std::ranges::lower_bound(shard_ids_, shard_id);
+  TESSERA_CHECK(found != shard_ids_.end() && *found == shard_id, "shard {} is not in the request",
+                shard_id);
+  return targets_[found - shard_ids_.begin()];
+}
+
+void Execution::cancel_execution() {
+  is_canceled_ = true;
+  if (current_queue_ != nullptr) current_queue_->notify_all();
+}
+
+Task<> Execution::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
+  current_queue_ = &queue;
+  co_await queue.wait_for_notification(environment_.loop, deadline);
+  current_queue_ = nullptr;
+  time_slice_.restart_slice();
+}
+
+void Execution::check_target(const Target& target) const {
+  if (is_canceled_) throw SqlError(SqlState::kQueryCanceled, "canceling statement");
+  if (target.primary->is_stopped() ||
+      (target.transaction && target.transaction->state != ShardTransaction::State::kActive)) {
+    throw make_unavailable_error(target.primary->get_shard_id());
+  }
+}
+
+Task<> Execution::yield_if_needed() {
+  co_await time_slice_.yield_if_expired();
+  check_target(targets_.front());
+}
+
+Task<> Execution::confirm_leases() {
+  for (const Target& target : targets_) {
+    if (!target.primary->has_lease(snapshot_)) co_await target.primary->wait_for_lease(snapshot_);
+  }
+}
+
+void Execution::check_relation_version(const Target& target) const {
+  const RelationId relation_id = request_.relation_id();
+  ShardState::Relation relation = target.primary->get_state().get_relation(relation_id);
+  if (target.transaction) {
+    const auto* lock = target.transaction->find_relation_lock(relation_id);
+    if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
+  }
+  if (relation.version != request_.relation_version()) {
+    throw SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
+                   relation.version, request_.relation_version());
+  }
+  if (snapshot_ != 0 && snapshot_ < relation.creation_timestamp) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access: the table was created or rewritten after the "
+                   "snapshot");
+  }
+}
+
+Task<> Execution::open_relation() {
+  const RelationId relation_id = request_.relation_id();
+  while (request_.takes_locks() && environment_.store.is_overloaded() && !is_canceled_) {
+    co_await environment_.loop.sleep_for(kOverloadPollInterval);
+  }
+  for (const Target& target : targets_) {
+    check_target(target);
+    LockTable& locks = target.primary->get_locks();
+    if (request_.takes_locks()) {
+      const LockMode mode =
+          request_.has_new_relation_version() ? LockMode::kExclusive : LockMode::kShared;
+      const auto record_lock = [&] {
+        target.transaction->relation_locks.push_back({.relation_id = relation_id});
+      };
+      co_await acquire_lock(target, locks.open_relation_lock(relation_id), mode,
+                            LockWaitPolicy::kWait, record_lock);
+    } else if (auto change = locks.find_undecided_change(relation_id)) {
+      co_await wait_until_ended(target, {std::move(change)});
+    }
+    check_relation_version(target);
+    if (request_.has_new_relation_version()) {
+      target.transaction->find_relation_lock(relation_id)->new_version =
+          request_.new_relation_version();
+      target.transaction->has_writes = true;
+    }
+  }
+}
+
+Task<> Execution::wait_until_ended(const Target& target,
+                                   std::vector<ShardTransactionPointer> transactions) {
+  for (const ShardTransactionPointer& transaction : transactions) {
+    while (transaction->state != ShardTransaction::State::kEnded) {
+      co_await wait_on_queue(transaction->ended);
+      check_target(target);
+    }
+  }
+  check_target(target);
+}
+
+Task<> Execution::stabilize_ranges(const Target& target, RelationId relation_id,
+                                   std::span<const KeyRange> ranges) {
+  check_target(target);
+  const LockTable& locks = target.primary->get_locks();
+  if (snapshot_ == 0) {
+    // A transaction that is prepared here can already be acknowledged, with a commit timestamp
+    // above this clock. Applying its commit advances the clock.
+    auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp);
+    const bool must_wait = !undecided.empty();
+    if (must_wait) co_await wait_until_ended(target, std::move(undecided));
+    snapshot_ = environment_.clock.generate_timestamp();
+    if (!must_wait) co_return;
+  }
+  co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_));
+}
+
+std::unique_ptr<RowCursor> Execution::open_cursor(ShardId shard_id, RelationId relation_id,
+                                                  std::vector<KeyRange> ranges) {
+  return std::make_unique<SnapshotCursor>(*this, get_target(shard_id), relation_id,
+                                          std::move(ranges));
+}
+
+Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockMode mode,
+                                   LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant) {
+  ShardTransaction& transaction = *target.transaction;
+  const bool was_held = lock.is_held_by(transaction);
+  if (lock.try_acquire(transaction, mode)) {
+    if (!was_held) on_grant();
+    co_return true;
+  }
+  if (wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
+  if (wait_policy == LockWaitPolicy::kNoWait) {
+    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock on row");
+  }
+
+  LockWaiter waiter(transaction, lock, mode, on_grant);
+  waiter.victim_rank = request_.victim_rank();
+  lock.enqueue_waiter(waiter);
+  transaction.waiters.push_back(&waiter);
+  deadlock_detector_.add_waiter(waiter);
+  const absl::Cleanup unregister_waiter = [&] {
+    if (waiter.is_linked()) lock.remove_waiter(waiter);
+    transaction.waiters.erase(std::ranges::find(transaction.waiters, &waiter));
+    deadlock_detector_.remove_waiter(waiter);
+  };
+  co_await wait_for_lock(target, waiter);
+  co_return true;
+}
+
+Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
+  EventLoop& loop = environment_.loop;
+  const TimePoint start_time = loop.get_time();
+  const TimePoint timeout_time = request_.lock_timeout_nanoseconds() == 0
+                                     ? TimePoint::max()
+                                     : start_time + Duration(request_.lock_timeout_nanoseconds());
+  // A transaction without row locks can only block DDL, whose own probes find that cycle.
+  const bool sends_probes = request_.holds_other_locks() || request_.has_new_relation_version() ||
+                            !target.transaction->rows.empty();
+  Duration probe_interval = kFirstProbeDelay;
+  TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
+  while (true) {
+    co_await wait_on_queue(waiter.wakeup, std::min(probe_time, timeout_time));
+    check_target(target);
+    if (waiter.is_granted) co_return;
+    if (waiter.is_deadlock_victim) {
+      throw SqlError(SqlState::kDeadlockDetected, "deadlock detected")
+          .with_detail(fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
+                                   target.transaction->id, target.primary->get_shard_id()));
+    }
+    const TimePoint now = loop.get_time();
+    if (now >= timeout_time) {
+      throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    if (now >= probe_time) {
+      deadlock_detector_.start_probe(waiter);
+      probe_interval = std::min(2 * probe_interval, kMaxProbeInterval);
+      probe_time = now + probe_interval;
+    }
+  }
+}
+
+Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId relation_id,
+                                            std::string_view key, LockWaitPolicy wait_policy) {
+  TESSERA_CHECK(request_.takes_locks(), "a request without takes_locks locked a row");
+  check_target(target);
+  const auto row = target.primary->get_locks().open_row(relation_id, key);
+  const auto record_lock = [&] { target.transaction->rows.push_back(row); };
+  const bool is_locked = co_await acquire_lock(target, row->second.lock, LockMode::kExclusive,
+                                               wait_policy, record_lock);
+  co_return is_locked ? &row->second : nullptr;
+}
+
+Task<RowVersion> Execution::read_newest_version(const Target& target, RelationId relation_id,
+                                                std::string_view key) {
+  RowVersion version = co_await environment_.store.read_row(
+      {relation_id, target.primary->get_shard_id()}, key, kMaxTimestamp);
+  check_target(target);
+  co_return version;
+}
+
+Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                    LockWaitPolicy wait_policy) {
+  const Target& target = get_target(shard_id);
+  const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
+  if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  if (!row->writes.empty()) {
+    const bool is_visible = row->writes.back().command_id < request_.command_id();
+    co_return LockedRow{.state =
+                            is_visible ? LockedRow::State::kUnchanged : LockedRow::State::kSkipped};
+  }
+  if (target.primary->get_state().get_max_timestamp() <= snapshot_) co_return LockedRow{};
+
+  RowVersion newest = co_await read_newest_version(target, relation_id, key);
+  if (newest.commit_timestamp <= snapshot_) co_return LockedRow{};
+  if (request_.is_repeatable_read()) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent {}",
+                   newest.value ? "update" : "delete");
+  }
+  if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  co_return LockedRow{.state = LockedRow::State::kUpdated, .value = std::move(*newest.value)};
+}
+
+void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                          std::optional<std::string> value) {
+  const Target& target = get_target(shard_id);
+  check_target(target);
+  RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
+  TESSERA_CHECK(row.lock.is_held_by(*target.transaction), "write to a row that is not locked");
+  buffer_write(target, row, key.size(), std::move(value));
+}
+
+Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                 std::string value) {
+  const Target& target = get_target(shard_id);
+  RowEntry& row = *co_await acquire_row_lock(target, relation_id, key, LockWaitPolicy::kWait);
+  if (row.writes.empty()) {
+    const RowVersion newest = co_await read_newest_version(target, relation_id, key);
+    if (newest.value) co_return false;
+  }
+  // A pipelined request of the same transaction can have written the row during the read.
+  if (!row.writes.empty() && row.writes.back().value) co_return false;
+  buffer_write(target, row, key.size(), std::move(value));
+  co_return true;
+}
+
+void Execution::buffer_write(const Target& target, RowEntry& row, size_t key_size,
+                             std::optional<std::string> value) {
+  ShardTransaction& transaction = *target.transaction;
+  const size_t row_size = key_size + (value ? value->size() : 0);
+  if (row_size > kMaxRowSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                   row_size, kMaxRowSize);
+  }
+  transaction.written_byte_count += row_size;
+  if (transaction.written_byte_count > kMaxShardWriteSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "transaction writes more than {} bytes to shard {}", kMaxShardWriteSize,
+                   target.primary->get_shard_id())
+        .with_hint("Distribute the table before loading it, or use several transactions.");
+  }
+  transaction.has_writes = true;
+  if (row.writes.empty() || row.writes.back().command_id != request_.command_id()) {
+    row.writes.push_back({.command_id = request_.command_id()});
+  }
+  row.writes.back().value = std::move(value);
+}
+
+std::string Execution::generate_row_key(ShardId shard_id) {
+  ShardTransaction& transaction = *get_target(shard_id).transaction;
+  std::string key(2 * sizeof(uint64_t), '\0');
+  auto* bytes = reinterpret_cast<unsigned char*>(key.data());
+  boost::endian::store_big_u64(bytes, transaction.id);
+  boost::endian::store_big_u64(bytes + sizeof(uint64_t), transaction.generated_key_count++);
+  return key;
+}
+
+}  // namespace tessera

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "sql/executor/shard_access.h"
+#include "transaction/participant/deadlock_detector.h"
+#include "transaction/participant/shard_primary.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+
+// One ExecuteRequest's access to its shards: snapshots, locks and buffered writes.
+class Execution final : public ShardAccess {
+ public:
+  struct Target {
+    std::shared_ptr<ShardPrimary> primary;
+    // Null if the transaction has taken no lock on this shard.
+    ShardTransactionPointer transaction;
+  };
+  using Targets = absl::InlinedVector<Target, 1>;
+
+  // `targets` is parallel to the request's shards, which are sorted.
+  Execution(ShardEnvironment& environment, DeadlockDetector& deadlock_detector,
+            const proto::ExecuteRequest& request, Targets targets);
+
+  // Locks the request's relation on each shard, or only waits for undecided DDL if the request
+  // takes no locks. Throws kStalePlan if the relation has another version.
+  Task<> open_relation();
+  // Returns when no shard can have had another primary while this request read from it.
+  Task<> confirm_leases();
+  void cancel_execution();
+  // Waits for a notification of `queue`, or for cancel_execution.
+  Task<> wait_on_queue(WaitQueue& queue, TimePoint deadline = TimePoint::max());
+  [[nodiscard]] bool is_canceled() const { return is_canceled_; }
+  [[nodiscard]] const Targets& get_targets() const { return targets_; }
+  // Returns 0 until a snapshot has been given or taken.
+  [[nodiscard]] Timestamp get_snapshot() const { return snapshot_; }
+
+  [[nodiscard]] std::span<const ShardId> get_shards() const override { return shard_ids_; }
+  std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
+                                         std::vector<KeyRange> ranges) override;
+  Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                           LockWaitPolicy wait_policy) override;
+  void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                 std::optional<std::string> value) override;
+  Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                        std::string value) override;
+  std::string generate_row_key(ShardId shard_id) override;
+  Task<> yield_if_needed() override;
+  EventLoop& get_loop() override { return environment_.loop; }
+
+ private:
+  friend class SnapshotCursor;
+
+  Target& get_target(ShardId shard_id);
+  // Throws if the request cannot continue. Required after every suspension.
+  void check_target(const Target& target) const;
+  void check_relation_version(const Target& target) const;
+  Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
+  // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
+  Task<> stabilize_ranges(const Target& target, RelationId relation_id,
+                          std::span<const KeyRange> ranges);
+  // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
+  // was skipped.
+  Task<bool> acquire_lock(const Target& target, Lock& lock, LockMode mode,
+                          LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant);
+  Task<> wait_for_lock(const Target& target, LockWaiter& waiter);
+  Task<RowEntry*> acquire_row_lock(const Target& target, RelationId relation_id,
+                                   std::string_view key, LockWaitPolicy wait_policy);
+  Task<RowVersion> read_newest_version(const Target& target, RelationId relation_id,
+                                       std::string_view key);
+  void buffer_write(const Target& target, RowEntry& row, size_t key_size,
+                    std::optional<std::string> value);
+
+  ShardEnvironment& environment_;
+  DeadlockDetector& deadlock_detector_;
+  const proto::ExecuteRequest& request_;
+  Targets targets_;
+  absl::InlinedVector<ShardId, 1> shard_ids_;
+  Timestamp snapshot_;
+  TimeSlice time_slice_;
+  bool is_canceled_ = false;
+  WaitQueue* current_queue_ = nullptr;
+};
+
+}  // namespace tessera

@@ -1,0 +1,94 @@
+#include "transaction/participant/lock_table.h"
+
+#include <algorithm>
+
+namespace tessera {
+
+ShardTransactionPointer LockTable::find_transaction(TransactionId id) const {
+  const auto found = transactions_.find(id);
+  return found == transactions_.end() ? nullptr : found->second;
+}
+
+ShardTransactionPointer LockTable::add_transaction(TransactionId id, ConnectionId connection_id) {
+  auto transaction = std::make_shared<ShardTransaction>();
+  transaction->id = id;
+  transaction->connection_id = connection_id;
+  transactions_.emplace(id, transaction);
+  return transaction;
+}
+
+void LockTable::remove_transaction(ShardTransaction& transaction) {
+  transaction.state = ShardTransaction::State::kEnded;
+  transaction.ended.notify_all();
+  for (LockWaiter* waiter : transaction.waiters) {
+    if (waiter->is_linked()) waiter->lock.remove_waiter(*waiter);
+  }
+  transactions_.erase(transaction.id);
+}
+
+bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_count) {
+  for (; max_row_count > 0 && !transaction.rows.empty(); --max_row_count) {
+    const auto row = transaction.rows.back();
+    transaction.rows.pop_back();
+    row->second.writes.clear();
+    row->second.lock.release_lock(transaction);
+    if (row->second.lock.is_free()) rows_.erase(row);
+  }
+  if (!transaction.rows.empty()) return false;
+  for (const auto& held : transaction.relation_locks) {
+    const auto lock = relation_locks_.find(held.relation_id);
+    lock->second.release_lock(transaction);
+    if (lock->second.is_free()) relation_locks_.erase(lock);
+  }
+  transaction.relation_locks.clear();
+  return true;
+}
+
+RowTable::iterator LockTable::open_row(RelationId relation_id, std::string_view key) {
+  const RowIdView row_id(relation_id, key);
+  const auto next = rows_.lower_bound(row_id);
+  if (next != rows_.end() && RowIdView(next->first) == row_id) return next;
+  return rows_.try_emplace(next, RowId(relation_id, key));
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
+    RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp) const {
+  std::vector<ShardTransactionPointer> undecided;
+  for (const KeyRange& range : ranges) {
+    for (auto row = rows_.lower_bound(RowIdView(relation_id, range.start));
+         row != rows_.end() && row->first.first == relation_id &&
+         range.contains_key(row->first.second);
+         ++row) {
+      if (row->second.writes.empty()) continue;
+      ShardTransaction* writer = row->second.lock.get_exclusive_holder();
+      if (writer->is_undecided() && writer->timestamp <= timestamp &&
+          (undecided.empty() || undecided.back().get() != writer)) {
+        undecided.push_back(writer->shared_from_this());
+      }
+    }
+  }
+  return undecided;
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
+    std::span<const RelationId> relation_ids) const {
+  std::vector<ShardTransactionPointer> undecided;
+  for (const auto& [id, transaction] : transactions_) {
+    if (!transaction->is_undecided() || !transaction->has_writes) continue;
+    if (relation_ids.empty() || std::ranges::any_of(relation_ids, [&](RelationId relation_id) {
+          return transaction->find_relation_lock(relation_id) != nullptr;
+        })) {
+      undecided.push_back(transaction);
+    }
+  }
+  return undecided;
+}
+
+ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id) const {
+  const auto lock = relation_locks_.find(relation_id);
+  if (lock == relation_locks_.end()) return nullptr;
+  ShardTransaction* holder = lock->second.get_exclusive_holder();
+  return holder != nullptr && holder->is_undecided() ? holder->shared_from_this() : nullptr;
+}
+
+}  // namespace tessera

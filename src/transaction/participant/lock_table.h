@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/key_range.h"
+#include "transaction/participant/shard_transaction.h"
+
+namespace tessera {
+
+// The open transactions of one shard's primary, with their row and relation locks.
+class LockTable {
+ public:
+  using Transactions = absl::btree_map<TransactionId, ShardTransactionPointer>;
+
+  [[nodiscard]] const Transactions& get_transactions() const { return transactions_; }
+  [[nodiscard]] ShardTransactionPointer find_transaction(TransactionId id) const;
+  ShardTransactionPointer add_transaction(TransactionId id, ConnectionId connection_id);
+  // Sets the state to kEnded and cancels the transaction's lock waits. Its locks stay held until
+  // release_locks.
+  void remove_transaction(ShardTransaction& transaction);
+  // Releases up to `max_row_count` row locks, and the relation locks after the last one. Returns
+  // true if none is left.
+  bool release_locks(ShardTransaction& transaction, size_t max_row_count);
+
+  RowTable& get_rows() { return rows_; }
+  // The entry is created if necessary. The caller must then acquire or wait for its lock.
+  RowTable::iterator open_row(RelationId relation_id, std::string_view key);
+  Lock& open_relation_lock(RelationId relation_id) { return relation_locks_[relation_id]; }
+
+  // Return the undecided transactions with a timestamp at or below `timestamp` that wrote the given
+  // rows, or changed the given relation. Empty `relation_ids` means all relations.
+  [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_in_ranges(
+      RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp) const;
+  [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_in_relations(
+      std::span<const RelationId> relation_ids) const;
+  [[nodiscard]] ShardTransactionPointer find_undecided_change(RelationId relation_id) const;
+
+ private:
+  Transactions transactions_;
+  RowTable rows_;
+  absl::node_hash_map<RelationId, Lock> relation_locks_;
+};
+
+}  // namespace tessera

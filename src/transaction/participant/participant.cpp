@@ -1,0 +1,131 @@
+#include "transaction/participant/participant.h"
+
+#include "runtime/task_group.h"
+
+namespace tessera {
+
+Participant::Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
+                         HybridClock& clock, ProgramRunner& program_runner)
+    : rpc_node_(rpc_node),
+      shards_(rpc_node.get_loop(), store, clock),
+      executions_(rpc_node, shards_, program_runner),
+      recovery_(rpc_node, cluster_view, shards_) {
+  register_method(&Participant::take_snapshot);
+  register_method(&Participant::prepare_shards);
+  register_method(&Participant::commit_on_home);
+  rpc_node.register_handler<proto::FinishRequest>(
+      [this](proto::FinishRequest request, RpcCaller /*caller*/) {
+        rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
+      });
+  rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
+}
+
+template <typename Request, typename Response>
+void Participant::register_method(Task<Response> (Participant::*method)(Request)) {
+  rpc_node_.register_handler<Request>([this, method](Request request, RpcCaller caller) {
+    rpc_node_.get_loop().spawn_task(send_result((this->*method)(std::move(request)), caller));
+  });
+}
+
+template <typename Response>
+Task<> Participant::send_result(Task<Response> task, RpcCaller caller) {
+  try {
+    rpc_node_.send_response(caller, co_await task);
+  } catch (const SqlError& error) {
+    rpc_node_.send_error(caller, error);
+  }
+}
+
+void Participant::fill_report(LoopReport& report) {
+  report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
+  report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+}
+
+std::shared_ptr<ShardPrimary> Participant::get_primary(ShardId shard_id, SqlState sqlstate) {
+  auto primary = shards_.find_primary(shard_id);
+  if (primary) return primary;
+  SqlError error = make_unavailable_error(shard_id);
+  error.sqlstate = sqlstate;
+  throw std::move(error);
+}
+
+// An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
+// is still prepared there. So the clock covers it once the prepared transactions have ended.
+Task<proto::SnapshotResponse> Participant::take_snapshot(proto::SnapshotRequest request) {
+  ShardEnvironment& environment = shards_.get_environment();
+  environment.clock.observe_timestamp(request.min_timestamp());
+  std::vector<std::shared_ptr<ShardPrimary>> primaries;
+  std::vector<ShardTransactionPointer> undecided;
+  for (const ShardId shard_id : request.shard_ids()) {
+    primaries.push_back(get_primary(shard_id, SqlState::kNotPrimary));
+    if (request.is_announcement()) continue;
+    std::ranges::move(
+        primaries.back()->get_locks().find_undecided_in_relations(
+            {request.relation_ids().data(), static_cast<size_t>(request.relation_ids_size())}),
+        std::back_inserter(undecided));
+  }
+  for (const ShardTransactionPointer& transaction : undecided) {
+    while (transaction->state != ShardTransaction::State::kEnded) {
+      co_await transaction->ended.wait_for_notification(environment.loop);
+    }
+  }
+  proto::SnapshotResponse response;
+  response.set_timestamp(environment.clock.generate_timestamp());
+  for (const auto& primary : primaries) co_await primary->wait_for_lease(request.min_timestamp());
+  co_return response;
+}
+
+Task<proto::PrepareResponse> Participant::prepare_shards(proto::PrepareRequest request) {
+  proto::PrepareResponse response;
+  TimeSlice time_slice(rpc_node_.get_loop());
+  TaskGroup votes(rpc_node_.get_loop());
+  for (const ShardId shard_id : request.shard_ids()) {
+    co_await time_slice.yield_if_expired();
+    votes.start_task(prepare_shard(request.transaction_id(), shard_id, response));
+  }
+  co_await votes.wait_for_tasks();
+  co_return response;
+}
+
+Task<> Participant::prepare_shard(TransactionId id, ShardId shard_id,
+                                  proto::PrepareResponse& response) {
+  const Timestamp timestamp =
+      co_await get_primary(shard_id, SqlState::kSerializationFailure)->prepare_transaction(id);
+  response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
+}
+
+Task<proto::CommitResponse> Participant::commit_on_home(proto::CommitRequest request) {
+  const TransactionId id = request.transaction_id();
+  shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
+  const auto primary = get_primary(get_home_shard(id), SqlState::kSerializationFailure);
+  proto::CommitResponse response;
+  response.set_commit_timestamp(
+      co_await primary->commit_transaction(id, request.must_log_commit()));
+  co_return response;
+}
+
+Task<> Participant::finish_shards(proto::FinishRequest request) {
+  TimeSlice time_slice(rpc_node_.get_loop());
+  for (const ShardId shard_id : request.shard_ids()) {
+    co_await time_slice.yield_if_expired();
+    const auto primary = shards_.find_primary(shard_id);
+    if (!primary) continue;
+    if (const auto transaction = primary->get_locks().find_transaction(request.transaction_id())) {
+      primary->finish_transaction(*transaction, request.commit_timestamp());
+    }
+  }
+}
+
+void Participant::handle_disconnect(ConnectionId connection_id) {
+  executions_.cancel_connection(connection_id);
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    std::vector<ShardTransactionPointer> orphans;
+    for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
+      if (transaction->connection_id == connection_id) orphans.push_back(transaction);
+    }
+    for (const auto& transaction : orphans) primary->disconnect_transaction(*transaction);
+  }
+  recovery_.request_pass();
+}
+
+}  // namespace tessera

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "metadata/cluster_client.h"
+#include "transaction/participant/execution_service.h"
+#include "transaction/participant/recovery.h"
+
+namespace tessera {
+
+// The transaction layer of one worker event loop. It serves snapshot rounds and the messages of
+// two-phase commit, and owns the services for statements and recovery.
+class Participant {
+ public:
+  Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store, HybridClock& clock,
+              ProgramRunner& program_runner);
+
+  ShardSet& get_shards() { return shards_; }
+  void fill_report(LoopReport& report);
+
+ private:
+  // Registers `method` as the handler of `Request`. Its result or SqlError is the answer.
+  template <typename Request, typename Response>
+  void register_method(Task<Response> (Participant::*method)(Request));
+  template <typename Response>
+  Task<> send_result(Task<Response> task, RpcCaller caller);
+
+  // Throws `sqlstate` unless this loop is the shard's primary.
+  std::shared_ptr<ShardPrimary> get_primary(ShardId shard_id, SqlState sqlstate);
+  Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
+  Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
+  Task<> prepare_shard(TransactionId id, ShardId shard_id, proto::PrepareResponse& response);
+  Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
+  Task<> finish_shards(proto::FinishRequest request);
+  void handle_disconnect(ConnectionId connection_id);
+
+  RpcNode& rpc_node_;
+  ShardSet shards_;
+  ExecutionService executions_;
+  TransactionRecovery recovery_;
+};
+
+}  // namespace tessera

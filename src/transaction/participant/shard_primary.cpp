@@ -1,0 +1,294 @@
+#include "transaction/participant/shard_primary.h"
+
+#include "common/check.h"
+
+namespace tessera {
+namespace {
+
+using State = ShardTransaction::State;
+
+// Bound the time for which one step of a large transaction occupies the event loop.
+constexpr size_t kChunkSize = size_t{256} << 10;
+constexpr size_t kChunkRowCount = 2048;
+
+constexpr Duration kLeasePollInterval = 1ms;
+
+// Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
+std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
+                         proto::WriteSet& write_set) {
+  write_set.Clear();
+  const size_t end_index = std::min(transaction.rows.size(), row_index + kChunkRowCount);
+  for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
+    const auto& [row_id, entry] = *transaction.rows[row_index];
+    proto::RowWrite& row = *write_set.add_rows();
+    row.set_relation_id(row_id.first);
+    row.set_key(row_id.second);
+    row.set_is_lock_only(entry.writes.empty());
+    if (!entry.writes.empty()) {
+      if (const auto& value = entry.writes.back().value) row.set_value(*value);
+    }
+    byte_count += row.key().size() + row.value().size();
+  }
+  if (row_index == transaction.rows.size()) {
+    for (const auto& held : transaction.relation_locks) {
+      proto::RelationLock& lock = *write_set.add_relations();
+      lock.set_relation_id(held.relation_id);
+      if (held.new_version) lock.set_new_version(*held.new_version);
+    }
+  }
+  return write_set.SerializeAsString();
+}
+
+proto::Verdict make_verdict(proto::Verdict::Status status, Timestamp commit_timestamp = 0) {
+  proto::Verdict verdict;
+  verdict.set_status(status);
+  verdict.set_commit_timestamp(commit_timestamp);
+  return verdict;
+}
+
+}  // namespace
+
+SqlError make_unavailable_error(ShardId shard_id) {
+  return SqlError(SqlState::kSerializationFailure,
+                  "could not complete the transaction: shard {} lost its primary or its locks",
+                  shard_id)
+      .with_hint("The transaction did not commit and can be retried.");
+}
+
+ShardPrimary::ShardPrimary(ShardEnvironment& environment, ShardState& state, Replica& replica,
+                           Epoch epoch)
+    : environment_(environment),
+      state_(state),
+      replica_(replica),
+      shard_id_(state.get_shard_id()),
+      epoch_(epoch) {
+  for (const auto& [id, prepared] : state.get_prepared_transactions()) {
+    restore_prepared(id, prepared);
+  }
+}
+
+void ShardPrimary::restore_prepared(TransactionId id,
+                                    const ShardState::PreparedTransaction& prepared) {
+  ShardTransaction& transaction = *locks_.add_transaction(id, /*connection_id=*/0);
+  transaction.state = State::kPrepared;
+  transaction.timestamp = prepared.prepare_timestamp;
+  transaction.chunk_count = prepared.write_sets.size();
+  transaction.prepare_time = environment_.loop.get_time();
+  transaction.has_writes = true;
+  proto::WriteSet& write_set = environment_.write_set_buffer;
+  for (const std::string& bytes : prepared.write_sets) {
+    TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
+    for (const proto::RowWrite& write : write_set.rows()) {
+      const auto row = locks_.open_row(write.relation_id(), write.key());
+      TESSERA_CHECK(row->second.lock.try_acquire(transaction, LockMode::kExclusive),
+                    "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
+      transaction.rows.push_back(row);
+      // Only the existence of the write matters: the log has the value.
+      if (!write.is_lock_only()) row->second.writes.emplace_back();
+    }
+    for (const proto::RelationLock& lock : write_set.relations()) {
+      const LockMode mode = lock.has_new_version() ? LockMode::kExclusive : LockMode::kShared;
+      TESSERA_CHECK(locks_.open_relation_lock(lock.relation_id()).try_acquire(transaction, mode),
+                    "prepared transaction {} has a relation lock conflict on shard {}", id,
+                    shard_id_);
+      transaction.relation_locks.push_back({.relation_id = lock.relation_id()});
+    }
+  }
+}
+
+void ShardPrimary::stop_primary() {
+  is_stopped_ = true;
+  applied_.notify_all();
+  while (!locks_.get_transactions().empty()) {
+    end_transaction(*locks_.get_transactions().begin()->second);
+  }
+}
+
+void ShardPrimary::report_applied(LogIndex index) {
+  applied_index_ = index;
+  applied_.notify_all();
+}
+
+Task<> ShardPrimary::wait_for_lease(Timestamp timestamp) {
+  while (!has_lease(timestamp)) {
+    if (is_stopped_) throw make_unavailable_error(shard_id_);
+    co_await environment_.loop.sleep_for(kLeasePollInterval);
+  }
+}
+
+LogIndex ShardPrimary::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
+                                    Timestamp timestamp, std::string write_set) {
+  proto::ShardEntry& entry = environment_.entry_buffer;
+  entry.set_kind(kind);
+  entry.set_transaction_id(id);
+  entry.set_timestamp(timestamp);
+  entry.set_write_set(std::move(write_set));
+  return replica_.append_entry(entry.SerializeAsString());
+}
+
+Task<bool> ShardPrimary::wait_until_applied(LogIndex index) {
+  while (applied_index_ < index && !is_stopped_) {
+    co_await applied_.wait_for_notification(environment_.loop);
+  }
+  co_return applied_index_ >= index;
+}
+
+ShardTransactionPointer ShardPrimary::get_idle_transaction(TransactionId id) {
+  ShardTransactionPointer transaction = locks_.find_transaction(id);
+  if (!transaction || transaction->state != State::kActive ||
+      transaction->running_request_count > 0) {
+    throw make_unavailable_error(shard_id_);
+  }
+  return transaction;
+}
+
+Task<Timestamp> ShardPrimary::prepare_transaction(TransactionId id) {
+  const auto self = shared_from_this();
+  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  if (transaction->rows.empty() && !transaction->has_writes) {
+    end_transaction(*transaction);
+    co_return 0;
+  }
+  co_await log_prepare(*transaction);
+  co_return transaction->timestamp;
+}
+
+// A transaction that loses its primary between two PREPARE entries has not voted, so the next
+// primary, which takes it for prepared, learns that it aborted.
+Task<> ShardPrimary::log_prepare(ShardTransaction& transaction) {
+  transaction.state = State::kPreparing;
+  transaction.timestamp = environment_.clock.generate_timestamp();
+  size_t row_index = 0;
+  do {
+    std::string chunk = encode_chunk(transaction, row_index, environment_.write_set_buffer);
+    ++transaction.chunk_count;
+    co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id,
+                                             transaction.timestamp, std::move(chunk)));
+    if (transaction.state != State::kPreparing) throw make_unavailable_error(shard_id_);
+  } while (row_index < transaction.rows.size());
+  transaction.state = State::kPrepared;
+  transaction.prepare_time = environment_.loop.get_time();
+}
+
+Task<Timestamp> ShardPrimary::commit_transaction(TransactionId id, bool must_log) {
+  const auto self = shared_from_this();
+  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  if (!transaction->has_writes && !must_log) {
+    end_transaction(*transaction);
+    co_await wait_for_lease(0);
+    co_return 0;
+  }
+
+  size_t row_index = 0;
+  std::string write_set = encode_chunk(*transaction, row_index, environment_.write_set_buffer);
+  const bool is_chunked = row_index < transaction->rows.size();
+  if (is_chunked) {
+    write_set.clear();
+    co_await log_prepare(*transaction);
+  }
+  if (fencing_ids_.contains(id) || state_.get_decisions().is_fenced(id)) {
+    finish_transaction(*transaction, 0);
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not commit: transaction {} has been resolved as aborted", id);
+  }
+
+  const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
+  transaction->state = State::kCommitting;
+  if (!is_chunked) transaction->timestamp = commit_timestamp;
+  if (!co_await wait_until_applied(
+          append_entry(proto::ShardEntry::COMMIT, id, commit_timestamp, std::move(write_set)))) {
+    throw SqlError(SqlState::kTransactionResolutionUnknown,
+                   "shard {} lost its primary during the commit", shard_id_);
+  }
+  if (is_stopped_) co_return commit_timestamp;
+  if (is_chunked) {
+    environment_.loop.spawn_task(apply_chunks(transaction, commit_timestamp));
+  } else {
+    end_transaction(*transaction);
+  }
+  co_return commit_timestamp;
+}
+
+void ShardPrimary::finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp) {
+  if (commit_timestamp == 0) {
+    if (transaction.state > State::kPrepared) return;
+    if (transaction.chunk_count > 0) {
+      append_entry(proto::ShardEntry::ABORT_PREPARED, transaction.id, 0);
+    }
+    end_transaction(transaction);
+  } else if (transaction.state != State::kPrepared) {
+    return;
+  } else if (transaction.chunk_count > 1) {
+    environment_.loop.spawn_task(apply_chunks(transaction.shared_from_this(), commit_timestamp));
+  } else {
+    // If this entry is lost, so is every later one, and the next primary asks the home shard.
+    append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, commit_timestamp);
+    state_.apply_commit_early(transaction.id, commit_timestamp);
+    end_transaction(transaction);
+  }
+}
+
+// One entry at a time, so that a large transaction neither floods the store nor stalls a loop.
+Task<> ShardPrimary::apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp) {
+  const auto self = shared_from_this();
+  transaction->state = State::kApplying;
+  for (uint32_t index = 0; index < transaction->chunk_count; ++index) {
+    co_await wait_until_applied(
+        append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction->id, commit_timestamp));
+    if (is_stopped_) co_return;
+  }
+  end_transaction(*transaction);
+}
+
+void ShardPrimary::disconnect_transaction(ShardTransaction& transaction) {
+  transaction.connection_id = 0;
+  if (transaction.state < State::kPrepared) finish_transaction(transaction, 0);
+}
+
+void ShardPrimary::end_transaction(ShardTransaction& transaction) {
+  ShardTransactionPointer owner = transaction.shared_from_this();
+  locks_.remove_transaction(transaction);
+  if (!locks_.release_locks(transaction, kChunkRowCount)) {
+    environment_.loop.spawn_task(release_remaining_locks(std::move(owner)));
+  }
+}
+
+Task<> ShardPrimary::release_remaining_locks(ShardTransactionPointer transaction) {
+  const auto self = shared_from_this();
+  do {
+    co_await environment_.loop.yield_thread();
+  } while (!locks_.release_locks(*transaction, kChunkRowCount));
+}
+
+Task<proto::Verdict> ShardPrimary::resolve_transaction(TransactionId id, bool force_abort) {
+  const auto self = shared_from_this();
+  // The second pass runs once the fence is applied, and with it any earlier COMMIT entry.
+  while (!is_stopped_) {
+    const bool was_fenced = state_.get_decisions().is_fenced(id);
+    const auto is_in_progress = [&] {
+      const ShardTransactionPointer transaction = locks_.find_transaction(id);
+      return !force_abort && !was_fenced && transaction && transaction->connection_id != 0 &&
+             transaction->state != State::kApplying;
+    };
+    if (!is_in_progress()) {
+      if (const auto timestamp = co_await state_.get_decisions().find_commit(id)) {
+        co_return make_verdict(proto::Verdict::COMMITTED, *timestamp);
+      }
+      if (is_stopped_) break;
+    }
+    if (is_in_progress()) {
+      if (!has_lease(0)) break;
+      co_return make_verdict(proto::Verdict::IN_PROGRESS);
+    }
+    if (was_fenced) {
+      if (const auto transaction = locks_.find_transaction(id)) finish_transaction(*transaction, 0);
+      co_return make_verdict(proto::Verdict::ABORTED);
+    }
+    fencing_ids_.insert(id);
+    co_await wait_until_applied(append_entry(proto::ShardEntry::FENCE, id, 0));
+    fencing_ids_.erase(id);
+  }
+  co_return make_verdict(proto::Verdict::UNAVAILABLE);
+}
+
+}  // namespace tessera

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+#include "replication/replica.h"
+#include "transaction/messages.pb.h"
+#include "transaction/participant/lock_table.h"
+#include "transaction/participant/shard_state.h"
+
+namespace tessera {
+
+// Returns the 40001 error for a shard that cannot serve a transaction now.
+SqlError make_unavailable_error(ShardId shard_id);
+
+// One term of a replica as its shard's primary: the participant's side of two-phase commit.
+// Coroutines keep it alive through a shared_ptr, and check is_stopped after every suspension,
+// because the replica and its state can be gone by then.
+//
+// Invariants:
+// 1. A transaction commits on its home shard only while that primary has it in memory and no fence
+//    for it has been appended. So a fence without an earlier COMMIT entry is a final abort.
+// 2. A prepare or commit timestamp comes from the clock when the writes become undecided, and a
+//    reader advances the clock first. So once a reader has waited for the undecided writes at or
+//    below its snapshot, no version at or below that snapshot can still appear.
+// 3. Locks are released only after the entry that ends the transaction has been appended, so a log
+//    never holds two prepared transactions that conflict.
+class ShardPrimary : public std::enable_shared_from_this<ShardPrimary> {
+ public:
+  // Takes the locks of the prepared transactions of `state`.
+  ShardPrimary(ShardEnvironment& environment, ShardState& state, Replica& replica, Epoch epoch);
+
+  // Ends every transaction. Logged ones continue on the next primary.
+  void stop_primary();
+  void report_applied(LogIndex index);
+
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] const ShardState& get_state() const { return state_; }
+  LockTable& get_locks() { return locks_; }
+
+  // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
+  bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
+  // Waits for has_lease. Throws 40001 if the primary stops first.
+  Task<> wait_for_lease(Timestamp timestamp);
+
+  // Makes the transaction's writes and locks durable and returns its prepare timestamp, or ends it
+  // and returns 0 if it has none. Throws 40001 for a no vote.
+  Task<Timestamp> prepare_transaction(TransactionId id);
+  // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
+  // and 08007 if the primary stopped after appending the decision.
+  Task<Timestamp> commit_transaction(TransactionId id, bool must_log);
+  // Applies the outcome that the home shard or the coordinator gave; 0 is an abort.
+  void finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
+  // Aborts the transaction unless it is prepared, in which case only the home shard can decide.
+  void disconnect_transaction(ShardTransaction& transaction);
+  // On the home shard: returns the outcome, after making a commit impossible if the transaction
+  // has no connected coordinator or `force_abort` is set.
+  Task<proto::Verdict> resolve_transaction(TransactionId id, bool force_abort);
+
+ private:
+  void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
+  ShardTransactionPointer get_idle_transaction(TransactionId id);
+  LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
+                        std::string write_set = {});
+  // Returns false if the primary stopped first.
+  Task<bool> wait_until_applied(LogIndex index);
+  Task<> log_prepare(ShardTransaction& transaction);
+  Task<> apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  void end_transaction(ShardTransaction& transaction);
+  Task<> release_remaining_locks(ShardTransactionPointer transaction);
+
+  ShardEnvironment& environment_;
+  ShardState& state_;
+  Replica& replica_;
+  ShardId shard_id_;
+  Epoch epoch_;
+  bool is_stopped_ = false;
+  LogIndex applied_index_ = 0;
+  WaitQueue applied_;
+  LockTable locks_;
+  // Ids whose fence has been appended and not yet applied.
+  absl::flat_hash_set<TransactionId> fencing_ids_;
+};
+
+}  // namespace tessera

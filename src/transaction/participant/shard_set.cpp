@@ -1,0 +1,57 @@
+#include "transaction/participant/shard_set.h"
+
+namespace tessera {
+
+class ShardSet::StateMachine final : public ShardStateMachine {
+ public:
+  StateMachine(ShardSet& shards, ShardId shard_id, Replica& replica)
+      : shards_(shards), replica_(replica), state_(shards.environment_, shard_id) {}
+  StateMachine(const StateMachine&) = delete;
+  StateMachine& operator=(const StateMachine&) = delete;
+  ~StateMachine() override { shards_.primaries_.erase(state_.get_shard_id()); }
+
+  void apply_entry(LogIndex index, Epoch /*epoch*/, std::string_view payload) override {
+    state_.apply_entry(payload);
+    update_max_id_block();
+    if (primary_) primary_->report_applied(index);
+  }
+
+  std::string save_state() override { return state_.save_state(); }
+
+  void restore_state(std::string_view state) override {
+    state_.restore_state(state);
+    update_max_id_block();
+  }
+
+  void start_primary(Epoch epoch) override {
+    primary_ = std::make_shared<ShardPrimary>(shards_.environment_, state_, replica_, epoch);
+    shards_.primaries_[state_.get_shard_id()] = primary_;
+  }
+
+  void stop_primary() override {
+    shards_.primaries_.erase(state_.get_shard_id());
+    std::exchange(primary_, nullptr)->stop_primary();
+  }
+
+ private:
+  void update_max_id_block() {
+    shards_.max_id_block_ = std::max(shards_.max_id_block_, state_.get_max_id_block());
+  }
+
+  ShardSet& shards_;
+  Replica& replica_;
+  ShardState state_;
+  std::shared_ptr<ShardPrimary> primary_;
+};
+
+std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_id,
+                                                                  Replica& replica) {
+  return std::make_unique<StateMachine>(*this, shard_id, replica);
+}
+
+std::shared_ptr<ShardPrimary> ShardSet::find_primary(ShardId shard_id) const {
+  const auto found = primaries_.find(shard_id);
+  return found == primaries_.end() ? nullptr : found->second;
+}
+
+}  // namespace tessera

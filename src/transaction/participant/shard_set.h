@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "transaction/participant/shard_primary.h"
+
+namespace tessera {
+
+// The shard replicas of one worker event loop, as replication creates, promotes and removes them.
+class ShardSet {
+ public:
+  using Primaries = absl::btree_map<ShardId, std::shared_ptr<ShardPrimary>>;
+
+  ShardSet(EventLoop& loop, MvccStore& store, HybridClock& clock)
+      : environment_{.loop = loop, .store = store, .clock = clock} {}
+
+  // The result must be destroyed before this object.
+  std::unique_ptr<ShardStateMachine> create_state_machine(ShardId shard_id, Replica& replica);
+
+  ShardEnvironment& get_environment() { return environment_; }
+  [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
+  // Returns null unless this loop is the shard's primary.
+  [[nodiscard]] std::shared_ptr<ShardPrimary> find_primary(ShardId shard_id) const;
+  // The highest id block of any transaction that a replica has applied.
+  [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
+
+ private:
+  class StateMachine;
+
+  ShardEnvironment environment_;
+  Primaries primaries_;
+  uint64_t max_id_block_ = 0;
+};
+
+}  // namespace tessera

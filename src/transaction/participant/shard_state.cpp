@@ -1,0 +1,139 @@
+#include "transaction/participant/shard_state.h"
+
+#include "common/check.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kShardStateFormatVersion = 1;
+
+}  // namespace
+
+void ShardState::apply_entry(std::string_view payload) {
+  proto::ShardEntry& entry = environment_.entry_buffer;
+  TESSERA_CHECK(entry.ParseFromArray(payload.data(), static_cast<int>(payload.size())),
+                "malformed log entry on shard {}", shard_id_);
+  const TransactionId id = entry.transaction_id();
+  observe_timestamp(entry.timestamp());
+  // A fence can name any id that a client typed, so it does not prove that the id was allocated.
+  if (entry.kind() != proto::ShardEntry::FENCE) {
+    max_id_block_ = std::max(max_id_block_, get_id_block(id));
+  }
+  switch (entry.kind()) {
+    case proto::ShardEntry::COMMIT:
+      decisions_.record_commit({id, entry.timestamp()});
+      apply_write_set(entry.write_set(), entry.timestamp());
+      break;
+    case proto::ShardEntry::PREPARE: {
+      PreparedTransaction& prepared = prepared_transactions_[id];
+      prepared.prepare_timestamp = entry.timestamp();
+      prepared.write_sets.push_back(entry.write_set());
+      break;
+    }
+    case proto::ShardEntry::COMMIT_PREPARED:
+      apply_commit_prepared(id, entry.timestamp());
+      break;
+    case proto::ShardEntry::ABORT_PREPARED:
+      prepared_transactions_.erase(id);
+      break;
+    case proto::ShardEntry::FENCE:
+      decisions_.record_fence(id);
+      break;
+    default:
+      TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
+                    shard_id_);
+  }
+}
+
+void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timestamp) {
+  const auto found = prepared_transactions_.find(id);
+  TESSERA_CHECK(found != prepared_transactions_.end(), "transaction {} is not prepared on shard {}",
+                id, shard_id_);
+  PreparedTransaction& prepared = found->second;
+  if (!prepared.is_applied_early) apply_write_set(prepared.write_sets.front(), commit_timestamp);
+  prepared.write_sets.pop_front();
+  if (prepared.write_sets.empty()) prepared_transactions_.erase(found);
+}
+
+void ShardState::apply_commit_early(TransactionId id, Timestamp commit_timestamp) {
+  PreparedTransaction& prepared = prepared_transactions_.at(id);
+  observe_timestamp(commit_timestamp);
+  apply_write_set(prepared.write_sets.front(), commit_timestamp);
+  prepared.is_applied_early = true;
+}
+
+void ShardState::apply_write_set(const std::string& bytes, Timestamp commit_timestamp) {
+  proto::WriteSet& write_set = environment_.write_set_buffer;
+  TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
+  for (const proto::RowWrite& row : write_set.rows()) {
+    if (row.is_lock_only()) continue;
+    environment_.store.write_version(
+        {row.relation_id(), shard_id_}, row.key(), commit_timestamp,
+        row.has_value() ? std::optional<std::string_view>(row.value()) : std::nullopt);
+  }
+  for (const proto::RelationLock& lock : write_set.relations()) {
+    if (!lock.has_new_version()) continue;
+    if (lock.new_version() == 0) {
+      relations_.erase(lock.relation_id());
+      environment_.store.drop_table({lock.relation_id(), shard_id_});
+    } else {
+      relations_.try_emplace(lock.relation_id(), Relation{.creation_timestamp = commit_timestamp})
+          .first->second.version = lock.new_version();
+    }
+  }
+}
+
+void ShardState::observe_timestamp(Timestamp timestamp) {
+  max_timestamp_ = std::max(max_timestamp_, timestamp);
+  environment_.clock.observe_timestamp(timestamp);
+}
+
+ShardState::Relation ShardState::get_relation(RelationId relation_id) const {
+  const auto found = relations_.find(relation_id);
+  return found == relations_.end() ? Relation{} : found->second;
+}
+
+std::string ShardState::save_state() const {
+  proto::SavedShardState state;
+  state.set_format_version(kShardStateFormatVersion);
+  state.set_max_timestamp(max_timestamp_);
+  state.set_max_id_block(max_id_block_);
+  for (const auto& [relation_id, relation] : relations_) {
+    auto& saved = *state.add_relations();
+    saved.set_relation_id(relation_id);
+    saved.set_version(relation.version);
+    saved.set_creation_timestamp(relation.creation_timestamp);
+  }
+  for (const auto& [id, prepared] : prepared_transactions_) {
+    auto& saved = *state.add_prepared_transactions();
+    saved.set_transaction_id(id);
+    saved.set_prepare_timestamp(prepared.prepare_timestamp);
+    saved.mutable_write_sets()->Assign(prepared.write_sets.begin(), prepared.write_sets.end());
+  }
+  decisions_.save_state(state);
+  return state.SerializeAsString();
+}
+
+void ShardState::restore_state(std::string_view bytes) {
+  proto::SavedShardState state;
+  TESSERA_CHECK(state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
+                "malformed saved state of shard {}", shard_id_);
+  TESSERA_CHECK(bytes.empty() || state.format_version() == kShardStateFormatVersion,
+                "shard {} has state format version {}, expected {}", shard_id_,
+                state.format_version(), kShardStateFormatVersion);
+  observe_timestamp(state.max_timestamp());
+  max_id_block_ = state.max_id_block();
+  relations_.clear();
+  for (const auto& saved : state.relations()) {
+    relations_[saved.relation_id()] = {saved.version(), saved.creation_timestamp()};
+  }
+  prepared_transactions_.clear();
+  for (const auto& saved : state.prepared_transactions()) {
+    prepared_transactions_[saved.transaction_id()] = {
+        .prepare_timestamp = saved.prepare_timestamp(),
+        .write_sets = {saved.write_sets().begin(), saved.write_sets().end()}};
+  }
+  decisions_.restore_state(state);
+}
+
+}  // namespace tessera

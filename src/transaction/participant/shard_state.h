@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+#include <string>
+#include <string_view>
+
+#include "replication/hybrid_clock.h"
+#include "transaction/participant/decision_log.h"
+
+namespace tessera {
+
+// What the shards of one worker event loop share.
+struct ShardEnvironment {
+  EventLoop& loop;
+  MvccStore& store;
+  HybridClock& clock;
+  // Reused for each entry, so that applying one allocates nothing.
+  proto::ShardEntry entry_buffer;
+  proto::WriteSet write_set_buffer;
+};
+
+// The state that every replica of a shard derives from its log: rows (in the store), relation
+// versions, prepared transactions and commit decisions.
+class ShardState {
+ public:
+  struct Relation {
+    // 0 if the relation is built in or does not exist.
+    uint64_t version = 0;
+    Timestamp creation_timestamp = 0;
+  };
+
+  struct PreparedTransaction {
+    Timestamp prepare_timestamp = 0;
+    // Serialized WriteSets that have not been applied.
+    std::list<std::string> write_sets;
+    // apply_commit_early has written the only remaining WriteSet. Not replicated.
+    bool is_applied_early = false;
+  };
+
+  ShardState(ShardEnvironment& environment, ShardId shard_id)
+      : environment_(environment), shard_id_(shard_id), decisions_(environment.store, shard_id) {}
+
+  void apply_entry(std::string_view payload);
+  // Makes the writes of a prepared transaction with one WriteSet visible before its
+  // COMMIT_PREPARED entry is applied. The decision must be durable on the home shard, which makes
+  // these writes part of every future of this shard.
+  void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
+  [[nodiscard]] std::string save_state() const;
+  void restore_state(std::string_view bytes);
+
+  [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
+  [[nodiscard]] Relation get_relation(RelationId relation_id) const;
+  [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
+  [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
+  get_prepared_transactions() const {
+    return prepared_transactions_;
+  }
+  // No row version of this shard is newer.
+  [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
+  [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
+
+ private:
+  void observe_timestamp(Timestamp timestamp);
+  void apply_write_set(const std::string& bytes, Timestamp commit_timestamp);
+  void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
+
+  ShardEnvironment& environment_;
+  ShardId shard_id_;
+  Timestamp max_timestamp_ = 0;
+  uint64_t max_id_block_ = 0;
+  absl::btree_map<RelationId, Relation> relations_;
+  absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
+  DecisionLog decisions_;
+};
+
+}  // namespace tessera

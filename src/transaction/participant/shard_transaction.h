@@ -1,0 +1,108 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "common/ids.h"
+#include "rpc/rpc_node.h"
+#include "transaction/participant/lock.h"
+
+namespace tessera {
+
+// A locked row, with the uncommitted writes of its holder.
+struct RowEntry {
+  struct Write {
+    uint32_t command_id = 0;
+    // Empty for a deletion.
+    std::optional<std::string> value;
+  };
+
+  // Returns the newest write of a statement before `command_id`, or null.
+  [[nodiscard]] const Write* find_write_before(uint32_t command_id) const {
+    for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
+      if (write->command_id < command_id) return &*write;
+    }
+    return nullptr;
+  }
+
+  Lock lock;
+  // Oldest first, at most one per statement.
+  absl::InlinedVector<Write, 1> writes;
+};
+
+using RowId = std::pair<RelationId, std::string>;
+using RowIdView = std::pair<RelationId, std::string_view>;
+
+struct RowIdOrder {
+  using is_transparent = void;
+  bool operator()(RowIdView left, RowIdView right) const { return left < right; }
+};
+
+// The lock table and the write buffer of a shard. It is ordered so that scans find the uncommitted
+// rows of a key range, and node-based because waiters and transactions point into it.
+using RowTable = std::map<RowId, RowEntry, RowIdOrder>;
+
+// A transaction's locks and writes on one shard's primary.
+struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
+  enum class State : uint8_t {
+    kActive,
+    // Its PREPARE entries are not all durable.
+    kPreparing,
+    kPrepared,
+    // Its COMMIT entry is not durable.
+    kCommitting,
+    // Committed, with chunks that have not been applied.
+    kApplying,
+    kEnded,
+  };
+
+  struct RelationLock {
+    RelationId relation_id = 0;
+    // Set by DDL, under an exclusive lock.
+    std::optional<uint64_t> new_version;
+  };
+
+  // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
+  [[nodiscard]] bool is_undecided() const {
+    return state != State::kActive && state != State::kEnded;
+  }
+  [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
+    for (RelationLock& lock : relation_locks) {
+      if (lock.relation_id == relation_id) return &lock;
+    }
+    return nullptr;
+  }
+
+  TransactionId id = 0;
+  State state = State::kActive;
+  // The coordinator's connection; 0 once it has closed, and after a failover.
+  ConnectionId connection_id = 0;
+  // A lower bound of the commit timestamp. Set when the state leaves kActive.
+  Timestamp timestamp = 0;
+  // The locking requests that were accepted, and those of them that are running.
+  uint32_t request_count = 0;
+  uint32_t running_request_count = 0;
+  // The number of PREPARE entries.
+  uint32_t chunk_count = 0;
+  uint64_t generated_key_count = 0;
+  size_t written_byte_count = 0;
+  bool has_writes = false;
+  TimePoint prepare_time;
+  // The home shard is being asked for the outcome.
+  bool is_resolving = false;
+  std::vector<RowTable::iterator> rows;
+  absl::InlinedVector<RelationLock, 1> relation_locks;
+  absl::InlinedVector<LockWaiter*, 1> waiters;
+  // Notified when the state becomes kEnded.
+  WaitQueue ended;
+};
+
+using ShardTransactionPointer = std::shared_ptr<ShardTransaction>;
+
+}  // namespace tessera

@@ -1,0 +1,71 @@
+#include "worker/worker.h"
+
+#include <deque>
+
+#include "transaction/participant/participant.h"
+
+namespace tessera {
+namespace {
+
+// What one event loop of the worker owns.
+struct WorkerLoop {
+  WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store)
+      : clock(rpc_node.get_loop()),
+        program_runner(create_fragment_runner()),
+        participant(rpc_node, cluster_view, store, clock, *program_runner) {}
+
+  HybridClock clock;
+  std::unique_ptr<ProgramRunner> program_runner;
+  Participant participant;
+};
+
+}  // namespace
+
+struct Worker::Components {
+  std::unique_ptr<RpcServer> rpc_server;
+  std::unique_ptr<ClusterClient> cluster_client;
+  std::unique_ptr<StorageEngine> storage;
+  std::deque<WorkerLoop> loops;
+  std::unique_ptr<ReplicationService> replication;
+
+  void fill_report(size_t loop_index, LoopReport& report) {
+    replication->fill_report(loop_index, report);
+    loops[loop_index].participant.fill_report(report);
+    storage->get_store(loop_index)
+        .raise_garbage_collection_horizon(cluster_client->get_garbage_collection_horizon());
+  }
+};
+
+Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options)
+    : components_(std::make_unique<Components>()) {
+  Components& parts = *components_;
+  parts.rpc_server =
+      create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
+  parts.cluster_client =
+      create_cluster_client(runtime, *parts.rpc_server, NodeRole::kWorker, options.node);
+  parts.storage = create_storage_engine(runtime, key_value_store);
+
+  std::vector<ReplicationLoopContext> loop_contexts;
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
+    RpcNode& rpc_node = parts.rpc_server->get_node(index);
+    ClusterView& cluster_view = parts.cluster_client->get_view(index);
+    MvccStore& store = parts.storage->get_store(index);
+    WorkerLoop& loop = parts.loops.emplace_back(rpc_node, cluster_view, store);
+    loop_contexts.push_back({.rpc_node = rpc_node,
+                             .cluster_view = cluster_view,
+                             .store = store,
+                             .clock = loop.clock,
+                             .create_state_machine = [&loop](ShardId shard_id, Replica& replica) {
+                               return loop.participant.get_shards().create_state_machine(shard_id,
+                                                                                         replica);
+                             }});
+    parts.cluster_client->add_reporter(
+        index, [&parts, index](LoopReport& report) { parts.fill_report(index, report); });
+  }
+  parts.replication =
+      create_replication_service(runtime, std::move(loop_contexts), options.replication);
+}
+
+Worker::~Worker() = default;
+
+}  // namespace tessera
