@@ -1,0 +1,127 @@
+#include "controller/cluster_state.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+
+#include "controller/controller_records.pb.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// Records share a fixed number of keys, so that any change is one atomic write.
+constexpr size_t kNodeBucketCount = 64;
+constexpr size_t kShardsPerBucket = 256;
+constexpr size_t kBucketCount = kNodeBucketCount + kMaxShardCount / kShardsPerBucket;
+static_assert(kBucketCount + 2 <= kMaxMetadataWriteCount, "the header and leader keys must fit");
+
+template <typename Message>
+Message parse_record(const std::string& key, const MetadataRecord& record) {
+  Message message;
+  if (!message.ParseFromString(record.value)) {
+    throw std::runtime_error(fmt::format("metadata record \"{}\" is malformed", key));
+  }
+  return message;
+}
+
+}  // namespace
+
+RegistrationStatus get_registration_status(const ClusterState& state,
+                                           const proto::NodeHeartbeatRequest& heartbeat) {
+  const proto::ClusterNodeRecord& process = heartbeat.node();
+  const auto entry = state.nodes.find(process.id());
+  if (entry == state.nodes.end()) return RegistrationStatus::kRegistrable;
+  const proto::ClusterNodeRecord& node = entry->second;
+  if (node.process_token() == process.process_token()) return RegistrationStatus::kRegistered;
+  if (process.incarnation() == 0) {
+    return heartbeat.replaced_incarnation() == node.incarnation()
+               ? RegistrationStatus::kRegistrable
+               : RegistrationStatus::kIncarnationMismatch;
+  }
+  return process.incarnation() < node.incarnation() ? RegistrationStatus::kReplaced
+                                                    : RegistrationStatus::kRegistrable;
+}
+
+proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_version) {
+  proto::ClusterMapDelta delta;
+  delta.set_base_version(base_version);
+  delta.set_version(state.version);
+  delta.set_shard_count(state.shards.size());
+  for (const auto& [id, node] : state.nodes) {
+    if (node.version() > base_version) *delta.add_nodes() = node;
+  }
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    if (shard.version() > base_version) *delta.add_shards() = shard;
+  }
+  return delta;
+}
+
+std::map<std::string, std::string> encode_state_change(const ClusterState& state,
+                                                       const std::string& key_prefix) {
+  std::array<proto::ClusterRecordBucket, kBucketCount> buckets;
+  std::array<bool, kBucketCount> is_changed{};
+  for (const auto& [id, node] : state.nodes) {
+    const size_t index = id % kNodeBucketCount;
+    *buckets[index].add_nodes() = node;
+    is_changed[index] |= node.version() == state.version;
+  }
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    const size_t index = kNodeBucketCount + shard.id() / kShardsPerBucket;
+    *buckets[index].add_shards() = shard;
+    is_changed[index] |= shard.version() == state.version;
+  }
+
+  proto::ClusterHeaderRecord header;
+  header.set_format_version(kFormatVersion);
+  header.set_map_version(state.version);
+  header.set_max_epoch(state.max_epoch);
+  header.set_max_id_block(state.max_id_block);
+  header.set_shard_count(state.shards.size());
+  std::map<std::string, std::string> values = {{key_prefix + "header", header.SerializeAsString()}};
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    if (!is_changed[index]) continue;
+    values[fmt::format("{}bucket/{:02}", key_prefix, index)] = buckets[index].SerializeAsString();
+  }
+  return values;
+}
+
+ClusterState decode_state(const MetadataRecords& records, const std::string& key_prefix) {
+  if (records.empty()) return {};
+  const std::string header_key = key_prefix + "header";
+  if (!records.contains(header_key)) {
+    throw std::runtime_error(fmt::format("metadata record \"{}\" is missing", header_key));
+  }
+  const auto header = parse_record<proto::ClusterHeaderRecord>(header_key, records.at(header_key));
+  if (header.format_version() != kFormatVersion) {
+    throw std::runtime_error(fmt::format("metadata format version is {}; expected {}",
+                                         header.format_version(), kFormatVersion));
+  }
+
+  ClusterState state{.version = header.map_version(),
+                     .max_epoch = header.max_epoch(),
+                     .max_id_block = header.max_id_block()};
+  // Bucket keys sort by index, so the shards arrive in id order.
+  for (const auto& [key, record] : records) {
+    if (key == header_key) continue;
+    const auto bucket = parse_record<proto::ClusterRecordBucket>(key, record);
+    for (const proto::ClusterNodeRecord& node : bucket.nodes()) state.nodes[node.id()] = node;
+    state.shards.insert(state.shards.end(), bucket.shards().begin(), bucket.shards().end());
+  }
+  if (state.shards.size() != header.shard_count()) {
+    throw std::runtime_error(fmt::format("metadata has {} shard records; expected {}",
+                                         state.shards.size(), header.shard_count()));
+  }
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    for (const NodeId node_id : shard.replicas()) {
+      if (state.nodes.contains(node_id)) continue;
+      throw std::runtime_error(
+          fmt::format("metadata has no record of node {} of shard {}", node_id, shard.id()));
+    }
+  }
+  return state;
+}
+
+}  // namespace tessera

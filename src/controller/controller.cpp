@@ -1,0 +1,207 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <optional>
+#include <stdexcept>
+
+#include "controller/cluster_state.h"
+#include "controller/leader_election.h"
+#include "controller/node_monitor.h"
+#include "controller/state_planner.h"
+#include "rpc/rpc_node.h"
+
+namespace tessera {
+namespace {
+
+// These limits keep a change of every record below kMaxMetadataWriteSize.
+constexpr size_t kMaxNodeCount = 2000;
+constexpr size_t kMaxNodeRecordSize = 400;
+
+// Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
+std::string find_rejection_reason(const ClusterState& state,
+                                  const proto::NodeHeartbeatRequest& heartbeat) {
+  const proto::ClusterNodeRecord& process = heartbeat.node();
+  if (heartbeat.protocol_version() != kHeartbeatProtocolVersion) {
+    return fmt::format("its heartbeat protocol version is {}; expected {}",
+                       heartbeat.protocol_version(), kHeartbeatProtocolVersion);
+  }
+  if (process.ByteSizeLong() > kMaxNodeRecordSize) {
+    return fmt::format("its name, address and zone take more than {} bytes", kMaxNodeRecordSize);
+  }
+  const auto entry = state.nodes.find(process.id());
+  if (entry == state.nodes.end()) {
+    if (state.nodes.size() < kMaxNodeCount) return "";
+    return fmt::format("the cluster has reached its limit of {} nodes", kMaxNodeCount);
+  }
+  const proto::ClusterNodeRecord& node = entry->second;
+  if (node.name() != process.name()) {
+    return fmt::format(R"(the names "{}" and "{}" have the same node id; choose another name)",
+                       process.name(), node.name());
+  }
+  if (node.role() != process.role()) {
+    return fmt::format(R"(the name "{}" belongs to a node with another role)", node.name());
+  }
+  if (get_registration_status(state, heartbeat) == RegistrationStatus::kReplaced) {
+    return fmt::format(R"(a newer process at {} has registered the name "{}")", node.rpc_address(),
+                       node.name());
+  }
+  return "";
+}
+
+}  // namespace
+
+void validate_bootstrap_options(const BootstrapOptions& options) {
+  if (options.shard_count < 1 || options.shard_count > kMaxShardCount) {
+    throw std::runtime_error(
+        fmt::format("shard count is {}; expected 1 to {}", options.shard_count, kMaxShardCount));
+  }
+  if (options.replica_count < 1 || options.replica_count > kMaxReplicaCount) {
+    throw std::runtime_error(fmt::format("replica count is {}; expected 1 to {}",
+                                         options.replica_count, kMaxReplicaCount));
+  }
+  if (options.worker_count < options.replica_count) {
+    throw std::runtime_error(fmt::format(
+        "cannot place {} replicas of each shard on {} workers: raise --workers or lower --replicas",
+        options.replica_count, options.worker_count));
+  }
+}
+
+class Controller::Service {
+ public:
+  Service(Runtime& runtime, MetadataStore& store, const ControllerOptions& options)
+      : runtime_(runtime),
+        loop_(runtime.get_loop(0)),
+        store_(store),
+        options_(options),
+        state_prefix_(fmt::format("tessera/{}/state/", options.cluster_name)),
+        election_(loop_, store, fmt::format("tessera/{}/leader", options.cluster_name),
+                  options.name),
+        rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
+        rpc_node_(rpc_server_->get_node(0)) {
+    rpc_node_.register_handler<proto::NodeHeartbeatRequest>(
+        [this](const proto::NodeHeartbeatRequest& heartbeat, RpcCaller caller) {
+          rpc_node_.send_response(caller, handle_heartbeat(heartbeat, caller.connection_id));
+        });
+    rpc_node_.register_handler<proto::ClusterStatusRequest>(
+        [this](const proto::ClusterStatusRequest&, RpcCaller caller) {
+          rpc_node_.send_response(
+              caller, is_leader() ? monitor_.build_status(state_) : proto::ClusterStatusResponse());
+        });
+    rpc_node_.add_disconnect_handler(
+        [this](ConnectionId connection_id) { monitor_.record_disconnect(connection_id); });
+    loop_.spawn_task(run_terms());
+    loop_.spawn_task(run_monitor());
+  }
+
+ private:
+  [[nodiscard]] bool is_leader() const { return has_state_ && election_.has_lease(); }
+
+  Task<> run_terms() {
+    // The role's constructor must return before the store is used.
+    co_await loop_.yield_thread();
+    while (true) {
+      if (!co_await election_.acquire_leadership()) {
+        spdlog::info("{} is the leader", options_.name);
+        has_state_ = false;
+        monitor_ = {};
+        horizon_ = 0;
+      }
+      const std::optional<MetadataRecords> records = co_await store_.read_records(state_prefix_);
+      if (!records.has_value()) continue;
+      try {
+        state_ = decode_state(*records, state_prefix_);
+      } catch (const std::runtime_error& error) {
+        runtime_.terminate_process(error.what());
+        co_return;
+      }
+      has_state_ = true;
+      co_await reconcile_state();
+      spdlog::warn("a write of {} to the metadata store failed", options_.name);
+    }
+  }
+
+  // Returns when a write fails.
+  Task<> reconcile_state() {
+    while (true) {
+      std::optional<ClusterState> next = plan_next_state(state_, monitor_, options_.bootstrap);
+      if (next.has_value()) {
+        if (!co_await election_.write_as_leader(encode_state_change(*next, state_prefix_))) break;
+        publish_state(std::move(*next));
+      } else if (election_.needs_renewal()) {
+        if (!co_await election_.write_as_leader({})) break;
+      }
+      co_await loop_.sleep_for(kMonitorTickInterval);
+    }
+  }
+
+  // `state` is durable. A node that misses the delta gets it in its next heartbeat response.
+  void publish_state(ClusterState state) {
+    const uint64_t previous_version = std::exchange(state_, std::move(state)).version;
+    const proto::ClusterMapDelta delta = build_map_delta(state_, previous_version);
+    for (const auto& [id, node] : state_.nodes) {
+      const ConnectionId connection_id = monitor_.get_connection(node);
+      if (connection_id == 0) continue;
+      if (node.incarnation() == state_.version) {
+        rpc_node_.send_to_connection(connection_id, build_map_delta(state_, 0));
+      } else {
+        rpc_node_.send_to_connection(connection_id, delta);
+      }
+    }
+  }
+
+  Task<> run_monitor() {
+    while (true) {
+      co_await loop_.sleep_for(kMonitorTickInterval);
+      if (!is_leader()) continue;
+      monitor_.advance_tick();
+      horizon_ = monitor_.compute_garbage_collection_horizon(state_);
+    }
+  }
+
+  proto::NodeHeartbeatResponse handle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
+                                                ConnectionId connection_id) {
+    proto::NodeHeartbeatResponse response;
+    if (!is_leader()) return response;
+    response.set_is_leader(true);
+    response.set_rejection_reason(find_rejection_reason(state_, heartbeat));
+    if (!response.rejection_reason().empty()) return response;
+
+    response.set_garbage_collection_horizon(horizon_);
+    const RegistrationStatus registration = get_registration_status(state_, heartbeat);
+    if (registration == RegistrationStatus::kIncarnationMismatch) {
+      response.set_incarnation_to_replace(state_.nodes.at(heartbeat.node().id()).incarnation());
+      return response;
+    }
+    monitor_.record_heartbeat(heartbeat, connection_id);
+    if (registration == RegistrationStatus::kRegistered &&
+        heartbeat.map_version() < state_.version) {
+      *response.mutable_delta() = build_map_delta(state_, heartbeat.map_version());
+    }
+    return response;
+  }
+
+  Runtime& runtime_;
+  EventLoop& loop_;
+  MetadataStore& store_;
+  ControllerOptions options_;
+  std::string state_prefix_;
+  LeaderElection election_;
+  // Always a state that was durable in the store.
+  ClusterState state_;
+  bool has_state_ = false;
+  NodeMonitor monitor_;
+  Timestamp horizon_ = 0;
+  std::unique_ptr<RpcServer> rpc_server_;
+  RpcNode& rpc_node_;
+};
+
+Controller::Controller(Runtime& runtime, MetadataStore& metadata_store,
+                       const ControllerOptions& options) {
+  validate_bootstrap_options(options.bootstrap);
+  service_ = std::make_unique<Service>(runtime, metadata_store, options);
+}
+
+Controller::~Controller() = default;
+
+}  // namespace tessera

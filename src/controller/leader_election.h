@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "metadata/metadata_store.h"
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+// Elects one controller through a single key. Each write of the leader is conditional on the key's
+// revision and rewrites the key, so all writes form one chain: a deposed leader's write, or a
+// delayed one, fails. Safety does not depend on the timeouts.
+class LeaderElection {
+ public:
+  LeaderElection(EventLoop& loop, MetadataStore& store, std::string key, std::string name);
+
+  // Returns once this process has written the key. The result is false if another process may have
+  // been the leader since this one last was.
+  Task<bool> acquire_leadership();
+  // Writes `values` and renews the lease. After false, call acquire_leadership and read the state
+  // again: the write may have been applied.
+  Task<bool> write_as_leader(std::map<std::string, std::string> values);
+
+  // True if no standby can have timed out since the last successful write.
+  [[nodiscard]] bool has_lease() const { return loop_.get_time() < lease_expiry_; }
+  [[nodiscard]] bool needs_renewal() const;
+
+ private:
+  EventLoop& loop_;
+  MetadataStore& store_;
+  std::string key_;
+  std::string name_;
+  uint64_t process_token_;
+  int64_t revision_ = 0;
+  bool has_attempted_write_ = false;
+  TimePoint lease_expiry_ = TimePoint::min();
+};
+
+}  // namespace tessera

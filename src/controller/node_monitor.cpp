@@ -1,0 +1,130 @@
+#include "controller/node_monitor.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr Duration kFailureTimeout = 1500ms;
+// Well below kFailureTimeout: when the controller loses contact with all workers, none of them is
+// still responsive by the time the first one has failed, so no primary moves.
+constexpr Duration kResponsiveTimeout = 800ms;
+constexpr Duration kSnapshotReportLifetime = 10s;
+// A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
+constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
+
+}  // namespace
+
+void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
+                                   ConnectionId connection_id) {
+  maxima_.map_version = std::max(maxima_.map_version, heartbeat.map_version());
+  maxima_.epoch = std::max(maxima_.epoch, heartbeat.max_epoch());
+  maxima_.id_block = std::max(maxima_.id_block, heartbeat.max_id_block());
+
+  NodeStatus& status = statuses_[heartbeat.node().id()];
+  if (heartbeat.node().incarnation() == 0 ||
+      heartbeat.node().process_token() != status.heartbeat.node().process_token() ||
+      time_ - status.heartbeat_time >= kFailureTimeout) {
+    status = {};
+  }
+  status.heartbeat = heartbeat;
+  status.connection_id = connection_id;
+  status.heartbeat_time = time_;
+  if (heartbeat.node().incarnation() != 0) {
+    status.reporting_start_time = std::min(status.reporting_start_time, time_);
+  }
+  for (const ShardId shard_id : heartbeat.lagging_shards()) status.lagging_times[shard_id] = time_;
+}
+
+void NodeMonitor::record_disconnect(ConnectionId connection_id) {
+  for (auto& [id, status] : statuses_) {
+    if (status.connection_id == connection_id) status.connection_id = 0;
+  }
+}
+
+std::vector<const proto::NodeHeartbeatRequest*> NodeMonitor::get_heartbeats() const {
+  std::vector<const proto::NodeHeartbeatRequest*> heartbeats;
+  heartbeats.reserve(statuses_.size());
+  for (const auto& [id, status] : statuses_) heartbeats.push_back(&status.heartbeat);
+  return heartbeats;
+}
+
+const NodeMonitor::NodeStatus* NodeMonitor::find_status(
+    const proto::ClusterNodeRecord& node) const {
+  const auto entry = statuses_.find(node.id());
+  const bool is_found = entry != statuses_.end() &&
+                        entry->second.heartbeat.node().process_token() == node.process_token();
+  return is_found ? &entry->second : nullptr;
+}
+
+ConnectionId NodeMonitor::get_connection(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status == nullptr ? 0 : status->connection_id;
+}
+
+bool NodeMonitor::has_initial_reports(const ClusterState& state) const {
+  return time_ >= kFailureTimeout || std::ranges::all_of(state.nodes, [this](const auto& entry) {
+           return !entry.second.is_alive() || statuses_.contains(entry.first);
+         });
+}
+
+bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  if (status == nullptr) return node.is_alive() && time_ < kFailureTimeout;
+  return time_ - status->heartbeat_time < kFailureTimeout;
+}
+
+bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->connection_id != 0 &&
+         time_ - status->heartbeat_time < kResponsiveTimeout;
+}
+
+bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
+                               Duration duration) const {
+  if (!is_responsive(node)) return false;
+  const NodeStatus& status = *find_status(node);
+  const Duration start_time = status.heartbeat_time - duration;
+  const auto lagging = status.lagging_times.find(shard_id);
+  return status.reporting_start_time <= start_time &&
+         (lagging == status.lagging_times.end() || lagging->second < start_time);
+}
+
+Timestamp NodeMonitor::compute_garbage_collection_horizon(const ClusterState& state) const {
+  Timestamp oldest_snapshot = kMaxTimestamp;
+  bool has_worker_clock = false;
+  for (const auto& [id, node] : state.nodes) {
+    const auto entry = statuses_.find(id);
+    if (entry == statuses_.end()) {
+      if (time_ < kSnapshotReportLifetime) return 0;
+      continue;
+    }
+    const NodeStatus& status = entry->second;
+    if (time_ - status.heartbeat_time >= kSnapshotReportLifetime) continue;
+    const Timestamp timestamp = status.heartbeat.oldest_snapshot();
+    oldest_snapshot = std::min(oldest_snapshot, timestamp);
+    has_worker_clock |= get_node_role(node) == NodeRole::kWorker && timestamp != kMaxTimestamp;
+  }
+  if (!has_worker_clock) return 0;
+  return oldest_snapshot - std::min<Timestamp>(oldest_snapshot, kHorizonSlack.count());
+}
+
+proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state) const {
+  proto::ClusterStatusResponse response;
+  response.set_is_leader(true);
+  response.set_map_version(state.version);
+  response.set_shard_count(state.shards.size());
+  std::map<NodeId, uint32_t> primary_counts;
+  for (const proto::ClusterShardRecord& shard : state.shards) ++primary_counts[shard.primary()];
+  for (const auto& [id, node] : state.nodes) {
+    if (!is_responsive(node)) continue;
+    const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
+    if (state.shards.empty() || heartbeat.map_version() != state.version) continue;
+    response.add_ready_nodes(node.name());
+    response.set_serving_shard_count(response.serving_shard_count() +
+                                     std::min(primary_counts[id], heartbeat.serving_shard_count()));
+  }
+  return response;
+}
+
+}  // namespace tessera

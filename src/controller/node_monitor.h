@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "controller/cluster_state.h"
+#include "rpc/rpc_node.h"
+
+namespace tessera {
+
+inline constexpr Duration kMonitorTickInterval = 100ms;
+
+// The highest values that any node has reported.
+struct ReportedMaxima {
+  uint64_t map_version = 0;
+  Epoch epoch = 0;
+  uint64_t id_block = 0;
+};
+
+// What the leader has learned from heartbeats since its election. None of it is durable.
+//
+// Time is counted in ticks that the leader ran, not read from a clock. A pause of the controller
+// therefore counts as one tick, and cannot make a node appear silent.
+class NodeMonitor {
+ public:
+  void advance_tick() { time_ += kMonitorTickInterval; }
+  // `heartbeat` is from the process that is recorded for the node, or is about to replace it.
+  void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat, ConnectionId connection_id);
+  void record_disconnect(ConnectionId connection_id);
+
+  // Returns the last heartbeat of each node.
+  [[nodiscard]] std::vector<const proto::NodeHeartbeatRequest*> get_heartbeats() const;
+  [[nodiscard]] const ReportedMaxima& get_reported_maxima() const { return maxima_; }
+  // Returns the open connection of the process that `node` describes, or 0.
+  [[nodiscard]] ConnectionId get_connection(const proto::ClusterNodeRecord& node) const;
+  // True once every node that `state` records as alive has reported or has had time to.
+  [[nodiscard]] bool has_initial_reports(const ClusterState& state) const;
+  // Returns the value that node.is_alive() should have.
+  [[nodiscard]] bool is_alive(const proto::ClusterNodeRecord& node) const;
+  // Stricter than is_alive: the process is connected and has sent a heartbeat recently.
+  [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
+  // True if `node` is responsive and has reported for `duration` that its replica is not lagging.
+  [[nodiscard]] bool is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
+                                  Duration duration) const;
+
+  [[nodiscard]] Timestamp compute_garbage_collection_horizon(const ClusterState& state) const;
+  [[nodiscard]] proto::ClusterStatusResponse build_status(const ClusterState& state) const;
+
+ private:
+  struct NodeStatus {
+    proto::NodeHeartbeatRequest heartbeat;
+    ConnectionId connection_id = 0;
+    Duration heartbeat_time{};
+    // The start of the current series of heartbeats of a registered process that has no long gap.
+    Duration reporting_start_time = Duration::max();
+    // The last heartbeat that listed each shard as lagging.
+    std::map<ShardId, Duration> lagging_times;
+  };
+
+  // Returns null unless the last heartbeat came from the process that `node` describes.
+  [[nodiscard]] const NodeStatus* find_status(const proto::ClusterNodeRecord& node) const;
+
+  Duration time_{};
+  std::map<NodeId, NodeStatus> statuses_;
+  ReportedMaxima maxima_;
+};
+
+}  // namespace tessera

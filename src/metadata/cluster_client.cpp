@@ -1,0 +1,222 @@
+#include "metadata/cluster_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <optional>
+
+#include "metadata/heartbeat.h"
+#include "metadata/id_block_allocator.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 2s;
+// Heartbeats go to every controller once the leader has not answered for this long.
+constexpr Duration kLeaderSilenceTimeout = 500ms;
+constexpr Duration kMissingLeaderLogInterval = 5s;
+
+void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
+  request.set_serving_shard_count(request.serving_shard_count() + report.serving_shard_count);
+  request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
+  request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
+  request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
+  request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
+}
+
+// All members other than `loops_`, `id_allocator_` and `horizon_` belong to loop 0.
+class HeartbeatClient final : public ClusterClient {
+ public:
+  HeartbeatClient(Runtime& runtime, RpcServer& rpc_server, NodeRole role,
+                  const NodeOptions& options)
+      : runtime_(runtime),
+        loop_(runtime.get_loop(0)),
+        rpc_node_(rpc_server.get_node(0)),
+        controller_addresses_(options.controller_addresses) {
+    for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
+      loops_.emplace_back(rpc_server.get_node(index));
+    }
+    node_.set_id(derive_node_id(options.name));
+    node_.set_name(options.name);
+    node_.set_role(static_cast<uint32_t>(role));
+    node_.set_rpc_address(options.advertised_address.empty() ? options.listen_address
+                                                             : options.advertised_address);
+    node_.set_zone(options.zone);
+    node_.set_loop_count(loops_.size());
+    node_.set_process_token(loop_.generate_random());
+    rpc_node_.register_handler<proto::ClusterMapDelta>(
+        [this](const proto::ClusterMapDelta& delta, RpcCaller) { receive_delta(delta); });
+    loop_.spawn_task(send_heartbeats());
+  }
+
+  ClusterView& get_view(size_t loop_index) override { return loops_[loop_index].view; }
+  void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) override {
+    loops_[loop_index].reporters.push_back(std::move(reporter));
+  }
+  [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
+  uint64_t allocate_unique_id() override { return id_allocator_.allocate_id(); }
+
+ private:
+  struct LoopState {
+    explicit LoopState(RpcNode& rpc_node) : view(rpc_node) {}
+    ClusterView view;
+    std::vector<std::function<void(LoopReport&)>> reporters;
+  };
+
+  [[nodiscard]] bool needs_id_block() const {
+    return get_node_role(node_) == NodeRole::kCoordinator && id_allocator_.needs_block();
+  }
+
+  Task<> send_heartbeats() {
+    // Reporters are added after the constructor returns.
+    co_await loop_.yield_thread();
+    leader_response_time_ = missing_leader_log_time_ = loop_.get_time();
+    while (true) {
+      const TimePoint next_heartbeat_time = loop_.get_time() + kHeartbeatInterval;
+      is_heartbeat_requested_ = false;
+      co_await build_request();
+      send_request();
+      while (!is_heartbeat_requested_ &&
+             co_await progress_.wait_for_notification(loop_, next_heartbeat_time)) {
+      }
+    }
+  }
+
+  // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node.
+  Task<> build_request() {
+    request_.Clear();
+    request_.set_protocol_version(kHeartbeatProtocolVersion);
+    *request_.mutable_node() = node_;
+    request_.set_replaced_incarnation(replaced_incarnation_);
+    request_.set_map_version(map_->version);
+    request_.set_needs_id_block(needs_id_block());
+    request_.set_max_id_block(node_.id_block());
+    request_.set_oldest_snapshot(kMaxTimestamp);
+    // Callbacks run in FIFO order, so each loop installs `map_` before it reports.
+    missing_report_count_ = loops_.size();
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      runtime_.get_loop(index).post_callback([this, index] { collect_report(index); });
+    }
+    while (missing_report_count_ > 0) co_await progress_.wait_for_notification(loop_);
+  }
+
+  // Runs on loop `loop_index`.
+  void collect_report(size_t loop_index) {
+    LoopReport report;
+    for (const auto& reporter : loops_[loop_index].reporters) reporter(report);
+    loop_.post_callback([this, report = std::move(report)] {
+      merge_report(report, request_);
+      if (--missing_report_count_ == 0) progress_.notify_all();
+    });
+  }
+
+  void send_request() {
+    const TimePoint now = loop_.get_time();
+    if (now - leader_response_time_ > kLeaderSilenceTimeout) leader_index_.reset();
+    if (now - std::max(leader_response_time_, missing_leader_log_time_) >
+        kMissingLeaderLogInterval) {
+      missing_leader_log_time_ = now;
+      spdlog::warn("no controller of {} is reachable and leading",
+                   fmt::join(controller_addresses_, ", "));
+    }
+    for (size_t index = 0; index < controller_addresses_.size(); ++index) {
+      if (leader_index_.has_value() && index != *leader_index_) continue;
+      rpc_node_.get_peer(controller_addresses_[index], 0)
+          .start_call<proto::NodeHeartbeatResponse>(
+              request_, kHeartbeatTimeout,
+              [this, index](const RpcResult<proto::NodeHeartbeatResponse>& result) {
+                if (result.status == RpcStatus::kOk && result.response.is_leader()) {
+                  receive_response(index, result.response);
+                } else if (leader_index_ == index) {
+                  leader_index_.reset();
+                }
+              });
+    }
+  }
+
+  void request_heartbeat() {
+    is_heartbeat_requested_ = true;
+    progress_.notify_all();
+  }
+
+  void receive_response(size_t controller_index, const proto::NodeHeartbeatResponse& response) {
+    if (!response.rejection_reason().empty()) {
+      runtime_.terminate_process("the controller rejected this node: " +
+                                 response.rejection_reason());
+      return;
+    }
+    leader_index_ = controller_index;
+    leader_response_time_ = loop_.get_time();
+    horizon_ = response.garbage_collection_horizon();
+    if (response.has_delta()) receive_delta(response.delta());
+    if (response.incarnation_to_replace() != 0) {
+      replaced_incarnation_ = response.incarnation_to_replace();
+      request_heartbeat();
+    }
+  }
+
+  // The controller sends a map only after it has durably recorded this process's token, so the
+  // first map is at least as recent as the start of the process.
+  void receive_delta(const proto::ClusterMapDelta& delta) {
+    if (delta.version() <= map_->version || delta.base_version() > map_->version) return;
+    for (const proto::ClusterNodeRecord& node : delta.nodes()) {
+      if (node.id() == node_.id() && node.process_token() == node_.process_token()) {
+        receive_own_record(node);
+      }
+    }
+    if (node_.incarnation() == 0) return;
+
+    auto map = std::make_shared<ClusterMap>(*map_);
+    apply_map_delta(delta, *map);
+    map_ = std::move(map);
+    const bool lacks_first_id_block = needs_id_block() && node_.id_block() == 0;
+    if (map_->shards.empty() || lacks_first_id_block) return;
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      runtime_.get_loop(index).post_callback(
+          [&view = loops_[index].view, map = map_, node_id = node_.id(),
+           incarnation = node_.incarnation()] { view.install_map(map, node_id, incarnation); });
+    }
+  }
+
+  void receive_own_record(const proto::ClusterNodeRecord& node) {
+    if (node_.incarnation() == 0) {
+      spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
+      node_.set_incarnation(node.incarnation());
+    }
+    if (node.id_block() > node_.id_block()) {
+      node_.set_id_block(node.id_block());
+      if (id_allocator_.needs_block()) id_allocator_.add_block(node.id_block());
+    }
+  }
+
+  Runtime& runtime_;
+  EventLoop& loop_;
+  RpcNode& rpc_node_;
+  std::vector<std::string> controller_addresses_;
+  std::deque<LoopState> loops_;
+  IdBlockAllocator id_allocator_;
+  std::atomic<Timestamp> horizon_ = 0;
+
+  proto::ClusterNodeRecord node_;
+  uint64_t replaced_incarnation_ = 0;
+  std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+
+  std::optional<size_t> leader_index_;
+  TimePoint leader_response_time_;
+  TimePoint missing_leader_log_time_;
+  proto::NodeHeartbeatRequest request_;
+  size_t missing_report_count_ = 0;
+  bool is_heartbeat_requested_ = false;
+  WaitQueue progress_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClusterClient> create_cluster_client(Runtime& runtime, RpcServer& rpc_server,
+                                                     NodeRole role, const NodeOptions& options) {
+  return std::make_unique<HeartbeatClient>(runtime, rpc_server, role, options);
+}
+
+}  // namespace tessera

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "metadata/metadata_store.h"
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+// Returns a client of the JSON gateway of etcd 3.4 or later. `addresses` lists the client
+// addresses ("host:port") of the members; after a failure, the next one is used. The client
+// periodically compacts etcd's history, so the etcd cluster must not serve other applications.
+std::unique_ptr<MetadataStore> create_etcd_store(EventLoop& loop,
+                                                 const std::vector<std::string>& addresses);
+
+}  // namespace tessera

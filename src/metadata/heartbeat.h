@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/ids.h"
+#include "metadata/cluster_map.h"
+#include "metadata/heartbeat.pb.h"
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+inline constexpr uint32_t kHeartbeatProtocolVersion = 1;
+inline constexpr Duration kHeartbeatInterval = 200ms;
+
+// Returns a hash of `name`. Shard logs store node ids, so an id must not change even if the
+// metadata store loses its contents. The controller rejects a name whose id is in use.
+NodeId derive_node_id(std::string_view name);
+
+inline NodeRole get_node_role(const proto::ClusterNodeRecord& node) {
+  return static_cast<NodeRole>(node.role());
+}
+
+// Requires delta.base_version() <= map.version.
+void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map);
+
+}  // namespace tessera

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+
+namespace tessera {
+
+struct HttpResponse {
+  unsigned status_code = 0;
+  std::string body;
+};
+
+// A blocking HTTP/1.1 client of one server, which reuses its connection. Not thread-safe.
+class HttpClient {
+ public:
+  // `address` is "host:port". `timeout` limits each request, including the connection attempt.
+  HttpClient(const std::string& address, std::chrono::milliseconds timeout);
+  ~HttpClient();
+
+  // Both throw std::runtime_error if no complete response arrives.
+  HttpResponse send_get(const std::string& path);
+  HttpResponse send_post(const std::string& path, std::string json_body);
+
+ private:
+  class Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace tessera

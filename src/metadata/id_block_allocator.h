@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "common/ids.h"
+#include "common/sql_error.h"
+
+namespace tessera {
+
+// Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id is thread-safe;
+// the other methods belong to one thread.
+class IdBlockAllocator {
+ public:
+  explicit IdBlockAllocator(int block_bit_count = kIdBlockBitCount)
+      : block_bit_count_(block_bit_count) {}
+
+  // Throws SqlError 40001 if every block is used up.
+  uint64_t allocate_id() {
+    uint64_t sequence_number = next_sequence_number_.load();
+    uint64_t block = 0;
+    do {
+      const uint64_t block_index = sequence_number >> block_bit_count_;
+      if (block_index >= block_count_.load()) {
+        throw SqlError(SqlState::kSerializationFailure,
+                       "could not allocate an id: the controller has not granted an id block");
+      }
+      block = blocks_[block_index % blocks_.size()].load();
+    } while (!next_sequence_number_.compare_exchange_weak(sequence_number, sequence_number + 1));
+    return (block << block_bit_count_) | (sequence_number & (get_block_size() - 1));
+  }
+
+  // True if at most half a block is left.
+  [[nodiscard]] bool needs_block() const {
+    return next_sequence_number_.load() + get_block_size() / 2 >=
+           block_count_.load() * get_block_size();
+  }
+
+  // Requires needs_block(), which implies that the slot being overwritten is used up.
+  void add_block(uint64_t block) {
+    blocks_[block_count_.load() % blocks_.size()].store(block);
+    ++block_count_;
+  }
+
+ private:
+  [[nodiscard]] uint64_t get_block_size() const { return uint64_t{1} << block_bit_count_; }
+
+  int block_bit_count_;
+  std::atomic<uint64_t> next_sequence_number_ = 0;
+  std::atomic<uint64_t> block_count_ = 0;
+  std::array<std::atomic<uint64_t>, 2> blocks_{};
+};
+
+}  // namespace tessera

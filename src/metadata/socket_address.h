@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tessera {
+
+struct SocketAddress {
+  std::string host;
+  std::string port;
+};
+
+// Splits "host:port" or "[IPv6 address]:port". Throws std::runtime_error that names `address`.
+SocketAddress parse_socket_address(std::string_view address);
+
+}  // namespace tessera

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/controller.h"
+#include "metadata/cluster_client.h"
+#include "metadata/heartbeat.h"
+#include "simulation/metadata/simulated_metadata_store.h"
+#include "simulation/runtime/simulator.h"
+
+namespace tessera {
+
+// A process that runs only a ClusterClient. A worker serves whatever the map appoints it to.
+struct TestNode {
+  std::string name;
+  NodeRole role = NodeRole::kWorker;
+  SimulatedProcess* process = nullptr;
+  // Valid while the process is running.
+  ClusterClient* client = nullptr;
+  // The values that it reports. They survive restarts.
+  bool is_lagging = false;
+  Epoch max_epoch = 0;
+  uint64_t max_id_block = 0;
+  Timestamp oldest_snapshot = kMaxTimestamp;
+
+  [[nodiscard]] NodeId get_id() const { return derive_node_id(name); }
+};
+
+// Two controllers, one coordinator and the workers of `bootstrap`. Every map that a node installs
+// is checked: versions and epochs never decrease, and an epoch has one primary process.
+class ControllerTestCluster {
+ public:
+  explicit ControllerTestCluster(uint64_t seed, BootstrapOptions bootstrap = {.shard_count = 48});
+
+  // The node listens on `host`, which defaults to `name`.
+  TestNode& add_node(const std::string& name, NodeRole role, std::string host = "");
+  // Returns the first leader's answer, or a status that is not from a leader.
+  proto::ClusterStatusResponse fetch_status();
+  // Waits until all shards are serving and all running nodes have the current map.
+  [[nodiscard]] bool wait_until_ready(Duration timeout = 10s);
+  // Returns the index of the controller that answers as the leader.
+  size_t find_leader();
+  // Returns the newest map that any node has installed.
+  [[nodiscard]] const ClusterMap& get_map() const { return newest_map_; }
+  [[nodiscard]] size_t count_primaries(const TestNode& worker) const;
+
+  SimulatedMetadataService metadata;
+  std::deque<TestNode> nodes;
+  Simulator simulator;
+  std::vector<SimulatedProcess*> controllers;
+  // Indexed like `controllers`. Valid while the process is running.
+  std::vector<SimulatedMetadataStore*> stores;
+  std::vector<TestNode*> workers;
+  TestNode* coordinator = nullptr;
+
+ private:
+  void start_node(TestNode& node, const std::string& host);
+  void check_map(const ClusterMap& map);
+  proto::ClusterStatusResponse fetch_controller_status(size_t controller_index);
+
+  std::vector<std::string> controller_addresses_;
+  RpcServer* observer_ = nullptr;
+  ClusterMap newest_map_;
+  std::map<std::pair<ShardId, Epoch>, std::pair<NodeId, uint64_t>> appointments_;
+};
+
+}  // namespace tessera
