@@ -1,0 +1,181 @@
+#include "cli/cluster/cluster_command.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/cluster/cluster_launcher.h"
+#include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/cluster_probe.h"
+#include "cli/cluster/node_process.h"
+#include "cli/cluster/port_allocator.h"
+#include "cli/local_files.h"
+#include "cli/node_commands.h"
+#include "controller/controller.h"
+#include "coordinator/coordinator.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kMaxLocalNodeCount = 900;
+
+struct ClusterArguments {
+  std::string data_directory;
+  ClusterSettings settings;
+  std::optional<uint32_t> thread_count;
+  uint32_t timeout_seconds = 120;
+  bool is_json = false;
+};
+
+std::string quote_for_shell(const std::string& text) {
+  const bool is_plain = std::ranges::all_of(text, [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_./").find(character) != std::string_view::npos;
+  });
+  return is_plain ? text : "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
+}
+
+// Returns the port that a user of `node` connects to.
+uint16_t get_client_port(const LocalNode& node) {
+  if (node.role == kCoordinatorRole) return node.sql_port;
+  return node.role == kEtcdRole ? node.http_port : node.internal_port;
+}
+
+void start_cluster(const ClusterArguments& arguments) {
+  ClusterSettings settings = arguments.settings;
+  if (!settings.worker_thread_count) settings.worker_thread_count = arguments.thread_count;
+  if (!settings.coordinator_thread_count) {
+    settings.coordinator_thread_count = arguments.thread_count;
+  }
+  const OpenFile lock = lock_data_directory(arguments.data_directory);
+  ClusterLayout layout = plan_layout(arguments.data_directory, settings);
+  const size_t started_count =
+      launch_cluster(layout, std::chrono::seconds(arguments.timeout_seconds));
+
+  fmt::print("Started {} of {} nodes: {} shards with {} replicas on {} workers accept writes.\n",
+             started_count, layout.nodes.size(), layout.shard_count, layout.replica_count,
+             layout.find_nodes(kWorkerRole).size());
+  for (const LocalNode& node : layout.find_nodes(kCoordinatorRole)) {
+    fmt::print("{} listens on {}\n", node.name, format_loopback_address(node.sql_port));
+  }
+  const std::string program = quote_for_shell(program_invocation_name);
+  const std::string directory = quote_for_shell(arguments.data_directory);
+  fmt::print("Connect: eval \"$({} cluster env --data-dir {})\" && psql\n", program, directory);
+  fmt::print("Stop:    {} cluster stop --data-dir {}\n", program, directory);
+}
+
+void print_json_status(const ClusterLayout& layout) {
+  using Json = nlohmann::ordered_json;
+  Json nodes = Json::array();
+  for (const LocalNode& node : layout.nodes) {
+    const std::optional<pid_t> pid = find_running_pid(layout, node);
+    nodes.push_back({{"name", node.name},
+                     {"role", node.role},
+                     {"pid", pid.has_value() ? Json(*pid) : Json()},
+                     {"running", pid.has_value()},
+                     {"port", get_client_port(node)},
+                     {"http_port", node.http_port},
+                     {"data_dir", layout.get_data_directory(node).string()}});
+  }
+  fmt::print("{}\n", Json{{"nodes", nodes}}.dump(2));
+}
+
+void print_table_status(const ClusterLayout& layout) {
+  static constexpr std::string_view kRowFormat = "{:<16}{:<13}{:<9}{:<9}{:<7}{}\n";
+  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "PORT", "HTTP_PORT");
+  for (const LocalNode& node : layout.nodes) {
+    const std::optional<pid_t> pid = find_running_pid(layout, node);
+    fmt::print(kRowFormat, node.name, node.role, pid.has_value() ? "running" : "stopped",
+               pid.has_value() ? std::to_string(*pid) : "-", get_client_port(node), node.http_port);
+  }
+  if (const auto status = fetch_cluster_status(layout)) {
+    fmt::print("\n{} of {} shards accept writes.\n", status->serving_shard_count(),
+               layout.shard_count);
+  } else {
+    fmt::print("\nThe state of the shards is unknown: no controller is the leader.\n");
+  }
+}
+
+void print_status(const ClusterArguments& arguments) {
+  const ClusterLayout layout = load_layout(arguments.data_directory);
+  arguments.is_json ? print_json_status(layout) : print_table_status(layout);
+}
+
+void print_environment(const ClusterArguments& arguments) {
+  const ClusterLayout layout = load_layout(arguments.data_directory);
+  const CoordinatorOptions defaults;
+  fmt::print(
+      "export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGPASSWORD={}\n"
+      "export PGDATABASE={}\n",
+      kLoopbackHost, layout.port, defaults.user,
+      quote_for_shell(read_password_file(layout.get_password_path())), defaults.database);
+}
+
+void stop_cluster(const ClusterArguments& arguments) {
+  // The first load refuses a directory without a cluster before the lock would create it.
+  const OpenFile lock = lock_data_directory(load_layout(arguments.data_directory).directory);
+  const ClusterLayout layout = load_layout(arguments.data_directory);
+  fmt::print("Stopped {} nodes.\n", stop_nodes(layout, layout.nodes));
+}
+
+void add_start_flags(CLI::App& start, ClusterArguments& arguments) {
+  ClusterSettings& settings = arguments.settings;
+  const auto add_flag = [&start](const std::string& flag, auto& value, const std::string& help,
+                                 uint64_t maximum) {
+    start.add_option(flag, value, help)->check(CLI::Range(uint64_t{1}, maximum).description(""));
+  };
+  add_flag("--workers", settings.worker_count,
+           "Number of workers (default 4); a larger value adds workers", kMaxLocalNodeCount);
+  add_flag("--coordinators", settings.coordinator_count,
+           "Number of coordinators (default 2); a larger value adds coordinators",
+           kMaxLocalNodeCount);
+  add_flag("--shards", settings.shard_count, "Number of shards (default 2048)", kMaxShardCount);
+  add_flag("--replicas", settings.replica_count, "Replicas per shard (default 3)",
+           kMaxReplicaCount);
+  add_flag("--port", settings.port, "SQL port of the first coordinator (default 5433)", UINT16_MAX);
+  add_flag("--threads", arguments.thread_count,
+           "Event loops per worker and coordinator (default: a share of the cores)",
+           kMaxThreadCount);
+  add_flag("--worker-threads", settings.worker_thread_count, "Overrides --threads for workers",
+           kMaxThreadCount);
+  add_flag("--coordinator-threads", settings.coordinator_thread_count,
+           "Overrides --threads for coordinators", kMaxThreadCount);
+  add_flag("--cache-mib", settings.cache_size_mib,
+           "Cache size per worker (default: a share of the memory)", kMaxCacheSizeMib);
+  add_flag("--timeout", arguments.timeout_seconds, "Seconds to wait for the cluster", UINT32_MAX);
+}
+
+}  // namespace
+
+void add_cluster_command(CLI::App& app) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  cluster->require_subcommand(1);
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& help,
+                               void (*run_command)(const ClusterArguments&)) {
+    CLI::App* command = cluster->add_subcommand(name, help);
+    command->add_option("--data-dir", arguments->data_directory, "Directory of the cluster")
+        ->required();
+    command->callback([arguments, run_command] {
+      // Probes of nodes that are not up yet are expected to fail.
+      spdlog::set_level(spdlog::level::off);
+      run_command(*arguments);
+    });
+    return command;
+  };
+  add_start_flags(
+      *add_command("start", "Create the cluster, or start its stopped nodes", start_cluster),
+      *arguments);
+  add_command("status", "List the nodes", print_status)
+      ->add_flag("--json", arguments->is_json, "Print JSON");
+  add_command("env", "Print the PG* variables for clients", print_environment);
+  add_command("stop", "Stop every node", stop_cluster);
+}
+
+}  // namespace tessera

@@ -1,0 +1,182 @@
+#include "cli/cluster/cluster_launcher.h"
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <deque>
+#include <fstream>
+#include <map>
+#include <stdexcept>
+#include <thread>
+#include <utility>
+
+#include "cli/cluster/cluster_probe.h"
+#include "cli/cluster/etcd_membership.h"
+#include "cli/cluster/node_arguments.h"
+#include "cli/cluster/node_process.h"
+#include "cli/cluster/port_allocator.h"
+
+namespace tessera {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::seconds kProgressInterval{5};
+// A killed process can release its ports slightly later than its pid file.
+constexpr std::chrono::milliseconds kPortReleaseTimeout{500};
+constexpr size_t kLogExcerptLineCount = 5;
+
+void check_ports(const LocalNode& node) {
+  const auto deadline = steady_clock::now() + kPortReleaseTimeout;
+  for (const uint16_t port : {node.sql_port, node.internal_port, node.http_port}) {
+    if (port == 0) continue;
+    while (const std::error_code error = probe_port(port)) {
+      if (steady_clock::now() > deadline) {
+        throw std::runtime_error(fmt::format("{} cannot listen on port {} of {}: {}", node.name,
+                                             port, kLoopbackHost, error.message()));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+}
+
+// Returns the last lines of the file at `path` that start at or after `start_offset`.
+std::string read_log_excerpt(const std::filesystem::path& path, uintmax_t start_offset) {
+  std::ifstream file(path);
+  file.seekg(static_cast<std::streamoff>(start_offset));
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back(std::move(line));
+    if (lines.size() > kLogExcerptLineCount) lines.pop_front();
+  }
+  std::string excerpt;
+  for (const std::string& line : lines) excerpt += "\n  " + line;
+  return excerpt;
+}
+
+class ClusterLauncher {
+ public:
+  explicit ClusterLauncher(const ClusterLayout& layout) : layout_(layout) {}
+
+  void run_until_ready(std::chrono::seconds timeout) {
+    const auto start_time = steady_clock::now();
+    auto progress_time = start_time;
+    while (true) {
+      check_started_nodes();
+      // Repeated, because a node that was just killed can still have counted as running.
+      std::string pending_condition = start_stopped_nodes();
+      if (pending_condition.empty()) pending_condition = find_pending_condition();
+      if (pending_condition.empty()) return;
+
+      const auto now = steady_clock::now();
+      if (now - start_time > timeout) {
+        throw std::runtime_error(fmt::format("the cluster is not ready after {} s: {}; see {}",
+                                             timeout.count(), pending_condition,
+                                             (layout_.directory / "logs").string()));
+      }
+      if (now - progress_time > kProgressInterval) {
+        progress_time = now;
+        fmt::print(stderr, "Waiting: {}\n", pending_condition);
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  [[nodiscard]] std::vector<LocalNode> get_started_nodes() const {
+    std::vector<LocalNode> nodes = layout_.nodes;
+    std::erase_if(nodes, [this](const LocalNode& node) { return !children_.contains(node.name); });
+    return nodes;
+  }
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    // The size of the log file before the process started.
+    uintmax_t log_offset = 0;
+  };
+
+  // Returns why a node could not be started yet, or an empty string.
+  std::string start_stopped_nodes() {
+    std::string pending_condition;
+    for (const LocalNode& node : layout_.nodes) {
+      if (children_.contains(node.name) || find_running_pid(layout_, node)) continue;
+      if (needs_etcd_rejoin(layout_, node)) {
+        try {
+          replace_etcd_member(layout_, node);
+        } catch (const std::runtime_error& error) {
+          pending_condition =
+              fmt::format("{} has lost its data and could not rejoin: {}", node.name, error.what());
+          continue;
+        }
+      }
+      check_ports(node);
+      const std::filesystem::path log_path = layout_.get_log_path(node);
+      const uintmax_t log_offset = exists(log_path) ? file_size(log_path) : 0;
+      children_[node.name] = {spawn_node(layout_, node, build_node_command(layout_, node)),
+                              log_offset};
+    }
+    return pending_condition;
+  }
+
+  void check_started_nodes() const {
+    for (const LocalNode& node : get_started_nodes()) {
+      const Child& child = children_.at(node.name);
+      int status = 0;
+      if (waitpid(child.pid, &status, WNOHANG) != child.pid) continue;
+      const std::filesystem::path log_path = layout_.get_log_path(node);
+      throw std::runtime_error(
+          fmt::format("{} exited during startup with {} {}; {} ends with:{}", node.name,
+                      WIFSIGNALED(status) ? "signal" : "status",
+                      WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status),
+                      log_path.string(), read_log_excerpt(log_path, child.log_offset)));
+    }
+  }
+
+  // Returns what the cluster is waiting for, or an empty string if it is ready.
+  [[nodiscard]] std::string find_pending_condition() const {
+    for (const LocalNode& node : layout_.nodes) {
+      if (!is_node_healthy(node)) return node.name + " does not pass its health check";
+    }
+    const std::optional<proto::ClusterStatusResponse> status = fetch_cluster_status(layout_);
+    if (!status.has_value()) return "no controller is the leader";
+    if (status->shard_count() == 0) return "the shards have not been placed";
+    for (const LocalNode& node : layout_.nodes) {
+      if ((node.role == kWorkerRole || node.role == kCoordinatorRole) &&
+          std::ranges::count(status->ready_nodes(), node.name) == 0) {
+        return node.name + " does not have the current shard map";
+      }
+    }
+    if (status->serving_shard_count() == status->shard_count()) return "";
+    return fmt::format("{} of {} shards accept writes", status->serving_shard_count(),
+                       status->shard_count());
+  }
+
+  const ClusterLayout& layout_;
+  std::map<std::string, Child> children_;
+};
+
+}  // namespace
+
+size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout) {
+  // A busy port or a missing program is reported before any setting is recorded.
+  for (const LocalNode& node : layout.nodes) {
+    if (find_running_pid(layout, node)) continue;
+    check_ports(node);
+    build_node_command(layout, node);
+  }
+  save_layout(layout);
+
+  ClusterLauncher launcher(layout);
+  try {
+    launcher.run_until_ready(timeout);
+    if (!std::exchange(layout.is_initialized, true)) save_layout(layout);
+  } catch (const std::exception&) {
+    stop_nodes(layout, launcher.get_started_nodes());
+    throw;
+  }
+  return launcher.get_started_nodes().size();
+}
+
+}  // namespace tessera

@@ -1,0 +1,166 @@
+#include "cli/cluster/cluster_layout.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iterator>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+#include <system_error>
+
+#include "cli/cluster/port_allocator.h"
+#include "cli/local_files.h"
+#include "cli/machine_resources.h"
+#include "controller/controller.h"
+
+namespace tessera {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, internal_port, http_port, sql_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, initial_worker_count,
+                                   shard_count, replica_count, worker_thread_count,
+                                   coordinator_thread_count, cache_size_mib, is_initialized, nodes)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLayoutFileName = "cluster.json";
+constexpr int kFormatVersion = 1;
+constexpr uint32_t kEtcdMemberCount = 3;
+constexpr uint32_t kControllerCount = 2;
+constexpr uint32_t kDefaultCoordinatorCount = 2;
+constexpr uint16_t kDefaultPort = 5433;
+constexpr uint64_t kMinDefaultCacheSizeMib = 16;
+
+std::string generate_random_hex(size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  if (getentropy(bytes.data(), bytes.size()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "could not generate random bytes");
+  }
+  return absl::BytesToHexString(bytes);
+}
+
+// Adds nodes of `role` until there are `node_count`.
+void add_nodes(ClusterLayout& layout, std::string_view role, size_t node_count) {
+  std::set<uint16_t> reserved_ports = {layout.port};
+  for (const LocalNode& node : layout.nodes) {
+    reserved_ports.insert({node.internal_port, node.http_port, node.sql_port});
+  }
+  PortAllocator ports(layout.port, std::move(reserved_ports));
+  for (size_t index = layout.find_nodes(role).size(); index < node_count; ++index) {
+    LocalNode node{.name = fmt::format("{}-{}", role, index + 1),
+                   .role = std::string(role),
+                   .internal_port = ports.allocate_port(),
+                   .http_port = ports.allocate_port()};
+    if (role == kCoordinatorRole) node.sql_port = index == 0 ? layout.port : ports.allocate_port();
+    layout.nodes.push_back(std::move(node));
+  }
+}
+
+ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& settings) {
+  BootstrapOptions size;
+  size.worker_count = settings.worker_count.value_or(size.worker_count);
+  size.shard_count = settings.shard_count.value_or(size.shard_count);
+  size.replica_count = settings.replica_count.value_or(size.replica_count);
+  validate_bootstrap_options(size);
+  const uint32_t coordinator_count = settings.coordinator_count.value_or(kDefaultCoordinatorCount);
+
+  // One event loop per core: at most 5/8 of them on workers, and the rest on coordinators.
+  const uint32_t core_count = count_available_cores();
+  const uint32_t worker_thread_count = std::max(core_count * 5 / 8 / size.worker_count, 1U);
+  const uint32_t remaining_core_count =
+      core_count - std::min(core_count, worker_thread_count * size.worker_count);
+  ClusterLayout layout{
+      .directory = fs::absolute(directory).lexically_normal(),
+      .cluster_name = "local-" + generate_random_hex(4),
+      .port = settings.port.value_or(kDefaultPort),
+      .initial_worker_count = size.worker_count,
+      .shard_count = size.shard_count,
+      .replica_count = size.replica_count,
+      .worker_thread_count = settings.worker_thread_count.value_or(worker_thread_count),
+      .coordinator_thread_count = settings.coordinator_thread_count.value_or(
+          std::max(remaining_core_count / coordinator_count, 1U)),
+      .cache_size_mib = settings.cache_size_mib.value_or(
+          std::max(get_available_memory_mib() / 4 / size.worker_count, kMinDefaultCacheSizeMib))};
+  add_nodes(layout, kEtcdRole, kEtcdMemberCount);
+  add_nodes(layout, kControllerRole, kControllerCount);
+  add_nodes(layout, kCoordinatorRole, coordinator_count);
+  add_nodes(layout, kWorkerRole, size.worker_count);
+  return layout;
+}
+
+template <typename T>
+void check_setting(const ClusterLayout& layout, std::string_view flag, std::optional<T> requested,
+                   T recorded) {
+  if (!requested.has_value() || *requested == recorded) return;
+  throw std::runtime_error(
+      fmt::format("{} {} conflicts with the cluster in \"{}\", which has {}; omit the flag or use "
+                  "another data directory",
+                  flag, *requested, layout.directory.string(), recorded));
+}
+
+void extend_role(ClusterLayout& layout, std::string_view role, std::optional<uint32_t> node_count) {
+  add_nodes(layout, role, node_count.value_or(0));
+  check_setting<uint32_t>(layout, fmt::format("--{}s", role), node_count,
+                          layout.find_nodes(role).size());
+}
+
+}  // namespace
+
+std::vector<LocalNode> ClusterLayout::find_nodes(std::string_view role) const {
+  std::vector<LocalNode> matches;
+  std::ranges::copy_if(nodes, std::back_inserter(matches),
+                       [role](const LocalNode& node) { return node.role == role; });
+  return matches;
+}
+
+ClusterLayout load_layout(const fs::path& directory) {
+  const fs::path path = directory / kLayoutFileName;
+  if (!fs::exists(path)) {
+    throw std::runtime_error(
+        fmt::format("\"{}\" contains no cluster: {} is missing; run `tessera cluster start` first",
+                    directory.string(), kLayoutFileName));
+  }
+  try {
+    const auto json = nlohmann::json::parse(read_file(path));
+    if (json.at("format_version") != kFormatVersion) {
+      throw std::runtime_error(fmt::format("\"{}\" has format version {}; expected {}",
+                                           path.string(), json["format_version"].dump(),
+                                           kFormatVersion));
+    }
+    auto layout = json.get<ClusterLayout>();
+    layout.directory = fs::absolute(directory).lexically_normal();
+    return layout;
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("\"{}\" is malformed: {}", path.string(), error.what()));
+  }
+}
+
+ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& settings) {
+  if (!fs::exists(directory / kLayoutFileName)) return create_layout(directory, settings);
+  ClusterLayout layout = load_layout(directory);
+  check_setting(layout, "--shards", settings.shard_count, layout.shard_count);
+  check_setting(layout, "--replicas", settings.replica_count, layout.replica_count);
+  check_setting(layout, "--port", settings.port, layout.port);
+  check_setting(layout, "--threads or --worker-threads", settings.worker_thread_count,
+                layout.worker_thread_count);
+  check_setting(layout, "--threads or --coordinator-threads", settings.coordinator_thread_count,
+                layout.coordinator_thread_count);
+  check_setting(layout, "--cache-mib", settings.cache_size_mib, layout.cache_size_mib);
+  extend_role(layout, kCoordinatorRole, settings.coordinator_count);
+  extend_role(layout, kWorkerRole, settings.worker_count);
+  return layout;
+}
+
+void save_layout(const ClusterLayout& layout) {
+  if (!fs::exists(layout.get_password_path())) {
+    replace_file(layout.get_password_path(), generate_random_hex(16) + "\n");
+  }
+  nlohmann::json json = layout;
+  json["format_version"] = kFormatVersion;
+  replace_file(layout.directory / kLayoutFileName, json.dump(2) + "\n");
+}
+
+}  // namespace tessera

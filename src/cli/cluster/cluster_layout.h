@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tessera {
+
+inline constexpr std::string_view kEtcdRole = "etcd";
+inline constexpr std::string_view kControllerRole = "controller";
+inline constexpr std::string_view kWorkerRole = "worker";
+inline constexpr std::string_view kCoordinatorRole = "coordinator";
+
+// One process of a local cluster.
+struct LocalNode {
+  std::string name;
+  std::string role;
+  // The RPC port, or etcd's peer port.
+  uint16_t internal_port = 0;
+  // Serves /health. For etcd it is the client port.
+  uint16_t http_port = 0;
+  // Coordinators only.
+  uint16_t sql_port = 0;
+};
+
+// The flags of `cluster start`. An unset value means the recorded one, or else the default.
+struct ClusterSettings {
+  std::optional<uint32_t> worker_count;
+  std::optional<uint32_t> coordinator_count;
+  std::optional<uint32_t> shard_count;
+  std::optional<uint32_t> replica_count;
+  std::optional<uint16_t> port;
+  std::optional<uint32_t> worker_thread_count;
+  std::optional<uint32_t> coordinator_thread_count;
+  std::optional<uint64_t> cache_size_mib;
+};
+
+// The nodes, settings and files of a local cluster, as recorded in its directory.
+struct ClusterLayout {
+  // Absolute. Not recorded, so that a stopped cluster can be moved.
+  std::filesystem::path directory;
+  std::string cluster_name;
+  uint16_t port = 0;
+  uint32_t initial_worker_count = 0;
+  uint32_t shard_count = 0;
+  uint32_t replica_count = 0;
+  uint32_t worker_thread_count = 0;
+  uint32_t coordinator_thread_count = 0;
+  uint64_t cache_size_mib = 0;
+  // True once the cluster has accepted writes.
+  bool is_initialized = false;
+  std::vector<LocalNode> nodes;
+
+  [[nodiscard]] std::vector<LocalNode> find_nodes(std::string_view role) const;
+  [[nodiscard]] std::filesystem::path get_data_directory(const LocalNode& node) const {
+    return directory / node.name;
+  }
+  [[nodiscard]] std::filesystem::path get_log_path(const LocalNode& node) const {
+    return directory / "logs" / (node.name + ".log");
+  }
+  [[nodiscard]] std::filesystem::path get_pid_path(const LocalNode& node) const {
+    return directory / "run" / (node.name + ".pid");
+  }
+  [[nodiscard]] std::filesystem::path get_password_path() const { return directory / "password"; }
+};
+
+// These throw std::runtime_error that names the cause.
+
+// Reads the layout of an existing cluster.
+ClusterLayout load_layout(const std::filesystem::path& directory);
+// Returns the layout that `cluster start` has to run: a new one, or the recorded one with any added
+// nodes. Refuses settings that conflict with the recorded ones. Writes nothing.
+ClusterLayout plan_layout(const std::filesystem::path& directory, const ClusterSettings& settings);
+// Records `layout`, and generates the password if there is none.
+void save_layout(const ClusterLayout& layout);
+
+}  // namespace tessera

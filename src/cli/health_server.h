@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+namespace tessera {
+
+// Answers `GET /health` with 200 on its own thread, from construction to destruction.
+class HealthServer {
+ public:
+  // Throws std::runtime_error, naming `address` ("host:port") and the cause, if it cannot be bound.
+  explicit HealthServer(const std::string& address);
+  ~HealthServer();
+
+ private:
+  class Service;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,252 @@
+#include "cli/node_commands.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <memory>
+#include <optional>
+
+#include "cli/config_file.h"
+#include "cli/health_server.h"
+#include "cli/local_files.h"
+#include "cli/machine_resources.h"
+#include "controller/controller.h"
+#include "coordinator/coordinator.h"
+#include "metadata/etcd_store.h"
+#include "metadata/socket_address.h"
+#include "runtime/process_runtime.h"
+#include "storage/rocksdb_store.h"
+#include "worker/worker.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr const char* kDefaultControllerAddress = "127.0.0.1:7400";
+
+struct NodeArguments {
+  std::string config_path;
+  NodeOptions node{.controller_addresses = {kDefaultControllerAddress}};
+  std::string http_address;
+  std::string data_directory;
+  std::string log_level = "info";
+  uint32_t thread_count = 1;
+  // Controllers only.
+  std::vector<std::string> etcd_addresses = {"127.0.0.1:2379"};
+  BootstrapOptions bootstrap;
+  // Coordinators only.
+  CoordinatorOptions coordinator{.sql_listen_address = "127.0.0.1:5433"};
+  std::string password_path;
+  // Workers only.
+  uint64_t cache_size_mib = 0;
+};
+
+// These two return an error message or an empty string, as CLI11's validators do.
+std::string validate_name(const std::string& name) {
+  const bool is_valid =
+      !name.empty() && name.size() <= kMaxNameLength && std::ranges::all_of(name, [](char letter) {
+        return absl::ascii_isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
+      });
+  return is_valid ? ""
+                  : fmt::format(R"(invalid name "{}": expected 1 to {} letters, digits or "-_.")",
+                                name, kMaxNameLength);
+}
+
+std::string validate_address(const std::string& address) {
+  try {
+    parse_socket_address(address);
+    return "";
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+template <typename Value>
+CLI::Option* add_address_flag(CLI::App& command, const std::string& flag, Value& value,
+                              const std::string& help) {
+  return command.add_option(flag, value, help)->type_name("HOST:PORT")->check(validate_address);
+}
+
+void require_setting(const std::string& value, std::string_view flag) {
+  if (!value.empty()) return;
+  throw std::runtime_error(fmt::format("{} is required, as a flag or in the --config file", flag));
+}
+
+// Binds a worker's directory to its name: a replica must not vote with another replica's log.
+void check_directory_identity(const NodeArguments& arguments) {
+  const auto path = std::filesystem::path(arguments.data_directory) / "identity";
+  const std::string identity = fmt::format(R"(worker "{}" of cluster "{}")", arguments.node.name,
+                                           arguments.node.cluster_name);
+  if (!std::filesystem::exists(path)) replace_file(path, identity);
+  const std::string recorded_identity = read_file(path);
+  if (recorded_identity == identity) return;
+  throw std::runtime_error(fmt::format("data directory \"{}\" belongs to {}, not to {}",
+                                       arguments.data_directory, recorded_identity, identity));
+}
+
+void check_advertised_address(const NodeOptions& node) {
+  const std::string host = parse_socket_address(node.advertised_address).host;
+  if (host != "0.0.0.0" && host != "::") return;
+  throw std::runtime_error(
+      fmt::format("other nodes cannot connect to {}; set --advertise to an address of this machine",
+                  node.advertised_address));
+}
+
+// Runs the role that has been constructed on `runtime` until a signal stops it.
+void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments) {
+  const HealthServer health_server(arguments.http_address);
+  spdlog::info("tessera {} listens on {} with {} event loops", TESSERA_VERSION,
+               arguments.node.listen_address, runtime.get_loop_count());
+  runtime.run_loops();
+}
+
+void run_controller(const NodeArguments& arguments) {
+  const auto runtime = create_process_runtime({.thread_name = "controller"});
+  const auto store = create_etcd_store(runtime->get_loop(0), arguments.etcd_addresses);
+  const Controller controller(*runtime, *store,
+                              {.name = arguments.node.name,
+                               .cluster_name = arguments.node.cluster_name,
+                               .listen_address = arguments.node.listen_address,
+                               .bootstrap = arguments.bootstrap});
+  serve_requests(*runtime, arguments);
+}
+
+void run_coordinator(const NodeArguments& arguments) {
+  require_setting(arguments.password_path, "--password-file");
+  check_advertised_address(arguments.node);
+  CoordinatorOptions options = arguments.coordinator;
+  options.node = arguments.node;
+  options.password = read_password_file(arguments.password_path);
+  const auto runtime = create_process_runtime({.loop_count = arguments.thread_count,
+                                               .thread_name = "coordinator",
+                                               .data_directory = arguments.data_directory});
+  const Coordinator coordinator(*runtime, options);
+  serve_requests(*runtime, arguments);
+}
+
+void run_worker(const NodeArguments& arguments) {
+  require_setting(arguments.data_directory, "--data-dir");
+  check_advertised_address(arguments.node);
+  check_directory_identity(arguments);
+  const auto runtime = create_process_runtime({.loop_count = arguments.thread_count,
+                                               .thread_name = "worker",
+                                               .data_directory = arguments.data_directory});
+  const auto store = open_rocksdb_store(
+      arguments.data_directory + "/rocksdb",
+      {.memory_budget = arguments.cache_size_mib << 20,
+       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
+                                           RocksDbOptions().background_thread_count)});
+  const Worker worker(*runtime, *store, {.node = arguments.node});
+  serve_requests(*runtime, arguments);
+}
+
+void configure_logging(const NodeArguments& arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(arguments.node.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %n: %v");
+  spdlog::set_level(spdlog::level::from_str(arguments.log_level));
+}
+
+// Adds a subcommand with the flags of every role. Its default ports are `rpc_port` and the next.
+std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::string& role,
+                                                      const std::string& help, uint16_t rpc_port,
+                                                      void (*run_role)(const NodeArguments&)) {
+  CLI::App& command = *app.add_subcommand(role, help);
+  const auto arguments = std::make_shared<NodeArguments>();
+  NodeOptions& node = arguments->node;
+  node.listen_address = fmt::format("127.0.0.1:{}", rpc_port);
+  arguments->http_address = fmt::format("127.0.0.1:{}", rpc_port + 1);
+  command.add_option("--config", arguments->config_path, "TOML file with values for these flags")
+      ->check(CLI::ExistingFile)
+      ->configurable(false);
+  command.add_option("--name", node.name, "Name that is unique in the cluster (required)")
+      ->check(validate_name);
+  command.add_option("--cluster-name", node.cluster_name, "The same on all nodes of a cluster")
+      ->check(validate_name);
+  command.add_option("--data-dir", arguments->data_directory,
+                     "Directory of the node's files (required for workers)");
+  add_address_flag(command, "--listen", node.listen_address, "Address for other nodes");
+  add_address_flag(command, "--http-listen", arguments->http_address, "Address for /health");
+  command.add_option("--log-level", arguments->log_level, "Lowest level that is logged")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+
+  command.callback([&command, arguments, run_role] {
+    if (!arguments->config_path.empty()) apply_config_file(command, arguments->config_path);
+    std::optional<OpenFile> directory_lock;
+    if (!arguments->data_directory.empty()) {
+      directory_lock.emplace(lock_data_directory(arguments->data_directory));
+    }
+    require_setting(arguments->node.name, "--name");
+    if (arguments->node.advertised_address.empty()) {
+      arguments->node.advertised_address = arguments->node.listen_address;
+    }
+    configure_logging(*arguments);
+    run_role(*arguments);
+    spdlog::info("stopped");
+  });
+  return {command, *arguments};
+}
+
+// Adds the flags that workers and coordinators share.
+void add_member_flags(CLI::App& command, NodeArguments& arguments) {
+  NodeOptions& node = arguments.node;
+  add_address_flag(command, "--advertise", node.advertised_address,
+                   "Address at which other nodes reach --listen, if it differs");
+  add_address_flag(command, "--controllers", node.controller_addresses,
+                   "Addresses of all controllers")
+      ->delimiter(',');
+  command.add_option("--zone", node.zone, "Failure domain; replicas are spread over zones")
+      ->check(validate_name);
+  arguments.thread_count = std::min(count_available_cores(), kMaxThreadCount);
+  command.add_option("--threads", arguments.thread_count, "Number of event loops")
+      ->check(CLI::Range(1U, kMaxThreadCount));
+}
+
+void add_controller_command(CLI::App& app) {
+  auto [command, arguments] = add_role_command(
+      app, "controller", "Run a controller, which places shards", 7400, run_controller);
+  add_address_flag(command, "--etcd", arguments.etcd_addresses, "Client addresses of etcd members")
+      ->delimiter(',');
+  BootstrapOptions& bootstrap = arguments.bootstrap;
+  command.add_option("--workers", bootstrap.worker_count, "Workers that a new cluster waits for")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--shards", bootstrap.shard_count, "Number of shards of a new cluster")
+      ->check(CLI::Range(1U, kMaxShardCount));
+  command.add_option("--replicas", bootstrap.replica_count, "Replicas per shard of a new cluster")
+      ->check(CLI::Range(1U, kMaxReplicaCount));
+}
+
+void add_coordinator_command(CLI::App& app) {
+  auto [command, arguments] = add_role_command(
+      app, "coordinator", "Run a coordinator, which serves SQL clients", 7410, run_coordinator);
+  add_member_flags(command, arguments);
+  add_address_flag(command, "--sql-listen", arguments.coordinator.sql_listen_address,
+                   "Address for PostgreSQL clients");
+  command.add_option("--user", arguments.coordinator.user, "Name of the role that clients use");
+  command.add_option("--database", arguments.coordinator.database, "Name of the database");
+  command.add_option("--password-file", arguments.password_path,
+                     "File with mode 0600 whose first line is the password (required)");
+}
+
+void add_worker_command(CLI::App& app) {
+  auto [command, arguments] =
+      add_role_command(app, "worker", "Run a worker, which stores shards", 7420, run_worker);
+  add_member_flags(command, arguments);
+  arguments.cache_size_mib = get_available_memory_mib() / 4;
+  command
+      .add_option("--cache-mib", arguments.cache_size_mib,
+                  "Memory for the block cache and write buffers")
+      ->check(CLI::Range(uint64_t{1}, kMaxCacheSizeMib));
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app) {
+  add_controller_command(app);
+  add_coordinator_command(app);
+  add_worker_command(app);
+}
+
+}  // namespace tessera
