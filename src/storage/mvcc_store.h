@@ -54,7 +54,8 @@ class MvccStore {
   virtual ~MvccStore() = default;
 
   // An empty `value` deletes the row. The versions of one key are written in timestamp order,
-  // except that a log replay repeats earlier writes.
+  // except that a log replay repeats earlier writes. Until it has repeated all of a key's later
+  // writes too, a read can return the replayed version.
   virtual void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                              std::optional<std::string_view> value) = 0;
   // Discards all versions eventually. The relation is never read on this shard again.
@@ -87,6 +88,8 @@ class MvccStore {
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
 
   virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;
+  // Takes an exporter's chunks in order, into an empty shard. Waits while the store is overloaded.
+  // Throws std::runtime_error if `chunk` is malformed or has another format version.
   virtual Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
   // Deletes the shard's rows and kShardState records.
   virtual Task<> clear_shard(ShardId shard_id) = 0;
@@ -99,6 +102,8 @@ class StorageEngine {
   virtual MvccStore& get_store(size_t loop_index) = 0;
 };
 
+// Throws std::runtime_error if `key_value_store`, which must outlive the result, has another
+// format version.
 std::unique_ptr<StorageEngine> create_storage_engine(Runtime& runtime,
                                                      KeyValueStore& key_value_store);
 

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/mvcc_store.h"
+
+// The stored format. Integers are big-endian.
+//
+//   engine record    0, loop index (4)
+//   replica record   1, shard id (4), 0, record key
+//   shard record     2, shard id (4), 0, record key
+//   row version      2, shard id (4), 1, relation id (8), row key, ~commit timestamp (8)
+//
+// A shard's copy is one key range. The versions of a row are adjacent, because row keys are
+// prefix-free, and sorted newest first. The value of a row or record is kValueTag followed by the
+// payload. An empty value is a tombstone.
+namespace tessera {
+
+inline constexpr uint32_t kStorageFormatVersion = 1;
+inline constexpr char kValueTag = 1;
+inline constexpr size_t kTimestampSize = sizeof(Timestamp);
+
+namespace key_format_internal {
+
+inline constexpr char kEngineSpace = 0;
+inline constexpr char kReplicaSpace = 1;
+inline constexpr char kShardSpace = 2;
+inline constexpr size_t kKindOffset = 5;
+inline constexpr char kRecordKind = 0;
+inline constexpr char kVersionKind = 1;
+inline constexpr size_t kTablePrefixSize = 14;
+
+template <typename Integer>
+void append_big_endian(std::string& key, Integer value) {
+  boost::endian::native_to_big_inplace(value);
+  key.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+inline std::string make_prefix(char space, uint32_t id) {
+  std::string prefix(1, space);
+  append_big_endian(prefix, id);
+  return prefix;
+}
+
+}  // namespace key_format_internal
+
+inline std::string make_engine_record_key(uint32_t loop_index) {
+  return key_format_internal::make_prefix(key_format_internal::kEngineSpace, loop_index);
+}
+
+inline bool is_engine_record_key(std::string_view key) {
+  return key.starts_with(key_format_internal::kEngineSpace);
+}
+
+// Returns the prefix of the shard's row versions and kShardState records.
+inline std::string make_shard_prefix(ShardId shard_id) {
+  return key_format_internal::make_prefix(key_format_internal::kShardSpace, shard_id);
+}
+
+inline std::string make_record_prefix(RecordSpace space, ShardId shard_id) {
+  using namespace key_format_internal;  // NOLINT(google-build-using-namespace)
+  return make_prefix(space == RecordSpace::kShardState ? kShardSpace : kReplicaSpace, shard_id) +
+         kRecordKind;
+}
+
+inline std::string make_table_prefix(TableShard table) {
+  std::string prefix = make_shard_prefix(table.shard_id) + key_format_internal::kVersionKind;
+  key_format_internal::append_big_endian(prefix, table.relation_id);
+  return prefix;
+}
+
+inline void append_timestamp(std::string& key, Timestamp timestamp) {
+  key_format_internal::append_big_endian(key, ~timestamp);
+}
+
+// Replaces `version_key`, reusing its capacity.
+inline void assign_version_key(std::string& version_key, TableShard table, std::string_view row_key,
+                               Timestamp timestamp) {
+  version_key.assign(make_table_prefix(table)).append(row_key);
+  append_timestamp(version_key, timestamp);
+}
+
+inline bool is_version_key(std::string_view key) {
+  using namespace key_format_internal;  // NOLINT(google-build-using-namespace)
+  return key.size() >= kTablePrefixSize + kTimestampSize && key[kKindOffset] == kVersionKind;
+}
+
+// Returns the part of `version_key` that all versions of its row share.
+inline std::string_view remove_timestamp(std::string_view version_key) {
+  return version_key.substr(0, version_key.size() - kTimestampSize);
+}
+
+inline Timestamp get_timestamp(std::string_view version_key) {
+  return ~boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(
+      version_key.data() + version_key.size() - kTimestampSize));
+}
+
+// Returns nothing for a tombstone.
+inline std::optional<std::string_view> get_payload(std::string_view stored_value) {
+  if (stored_value.empty()) return std::nullopt;
+  return stored_value.substr(1);
+}
+
+// Returns the first key after all keys that start with `prefix`, which has a byte below 0xff.
+inline std::string get_prefix_end(std::string_view prefix) {
+  std::string end_key(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
+  return end_key;
+}
+
+}  // namespace tessera

@@ -1,0 +1,96 @@
+#include "storage/nonblocking_file_system.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <string>
+#include <system_error>
+
+namespace tessera {
+namespace {
+
+thread_local bool is_nonblocking_thread = false;
+
+rocksdb::IOStatus make_errno_status(const std::string& path) {
+  return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
+}
+
+// An immutable file.
+class TableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableFile(std::string path, int descriptor, uint64_t size)
+      : path_(std::move(path)), descriptor_(descriptor), size_(size) {}
+  ~TableFile() override { close(descriptor_); }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t byte_count, const rocksdb::IOOptions& /*options*/,
+                         rocksdb::Slice* result, char* scratch,
+                         rocksdb::IODebugContext* /*debug_context*/) const override {
+    *result = {scratch, 0};
+    byte_count = std::min(byte_count, size_ - std::min(offset, size_));
+    size_t read_count = 0;
+    while (read_count < byte_count) {
+      const iovec target{scratch + read_count, byte_count - read_count};
+      const ssize_t count =
+          preadv2(descriptor_, &target, 1, static_cast<off_t>(offset + read_count),
+                  is_nonblocking_thread ? RWF_NOWAIT : 0);
+      if (count > 0) {
+        read_count += count;
+      } else if (is_nonblocking_thread) {
+        // If this is a real error, the blocking read that follows reports it.
+        return rocksdb::IOStatus::Busy();
+      } else if (count == 0) {
+        break;
+      } else if (errno != EINTR) {
+        return make_errno_status(path_);
+      }
+    }
+    *result = {scratch, read_count};
+    return rocksdb::IOStatus::OK();
+  }
+
+  // The kernel detects sequential reads. Without this, RocksDB would add its own readahead buffer.
+  rocksdb::IOStatus Prefetch(uint64_t /*offset*/, size_t /*byte_count*/,
+                             const rocksdb::IOOptions& /*options*/,
+                             rocksdb::IODebugContext* /*debug_context*/) override {
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  std::string path_;
+  int descriptor_;
+  uint64_t size_;
+};
+
+class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  NonBlockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  [[nodiscard]] const char* Name() const override { return "TesseraNonBlockingFileSystem"; }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* debug_context) override {
+    uint64_t size = 0;
+    rocksdb::IOStatus status = GetFileSize(path, options.io_options, &size, debug_context);
+    if (!status.ok()) return status;
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return make_errno_status(path);
+    *file = std::make_unique<TableFile>(path, descriptor, size);
+    return status;
+  }
+};
+
+}  // namespace
+
+NonBlockingReadScope::NonBlockingReadScope(bool is_enabled) { is_nonblocking_thread = is_enabled; }
+
+NonBlockingReadScope::~NonBlockingReadScope() { is_nonblocking_thread = false; }
+
+std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system() {
+  return std::make_shared<NonBlockingFileSystem>();
+}
+
+}  // namespace tessera

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <memory>
+
+namespace tessera {
+
+// While an enabled scope exists on a thread, that thread's table file reads succeed only from the
+// kernel's page cache. Otherwise they fail with Status::Busy. Scopes do not nest.
+//
+// RocksDB's own non-blocking mode (kBlockCacheTier) would send a read to another thread for every
+// block that a compaction has just rewritten. The scope is thread-local because RocksDB 7.8 does
+// not pass the read options on to the reads of filter partitions.
+class NonBlockingReadScope {
+ public:
+  explicit NonBlockingReadScope(bool is_enabled);
+  ~NonBlockingReadScope();
+  NonBlockingReadScope(const NonBlockingReadScope&) = delete;
+  NonBlockingReadScope& operator=(const NonBlockingReadScope&) = delete;
+};
+
+// Returns the default file system, with random access files that obey NonBlockingReadScope.
+std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system();
+
+}  // namespace tessera

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/row_buffer.h"
+#include "storage/key_value_store.h"
+
+namespace tessera {
+
+// The keys from `prefix` + `start` up to `prefix` + `end`. An empty `end` is unbounded.
+struct ScanRange {
+  std::string_view prefix;
+  std::string_view start;
+  std::string_view end;
+  // If set, the keys are rows, and only each row's newest version at or below it is read.
+  std::optional<Timestamp> snapshot;
+};
+
+struct ScanLimits {
+  // Bounds the work: tombstones and rows without a visible version count too.
+  size_t max_key_count = 0;
+  size_t max_byte_count = 0;
+};
+
+// What one source (the store or a write buffer) holds for the start of a ScanRange.
+struct ScanResult {
+  // Keys without prefix and timestamp, and values in the stored format, tombstones included.
+  RowBuffer entries;
+  // The start of the unread remainder of the range, which is after all of `entries`.
+  std::optional<std::string> resume_key;
+};
+
+// Reads `range` until a limit is reached, but at least one key. If `cursor` becomes incomplete,
+// the result is meaningless.
+ScanResult scan_cursor(KeyValueCursor& cursor, const ScanRange& range, const ScanLimits& limits);
+
+// Merges the result of a newer source for the same range into `result`. For a key that both have,
+// `newer_result` takes precedence. The merged result ends at the smaller resume key.
+void merge_newer_result(ScanResult& result, const ScanResult& newer_result);
+
+}  // namespace tessera

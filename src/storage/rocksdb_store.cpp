@@ -1,0 +1,296 @@
+#include "storage/rocksdb_store.h"
+
+#include <fmt/core.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <stdexcept>
+
+#include "storage/engine_context.h"
+#include "storage/key_format.h"
+#include "storage/nonblocking_file_system.h"
+#include "storage/version_filter.h"
+
+namespace tessera {
+namespace {
+
+// A non-blocking cursor becomes incomplete after skipping this many deleted entries in one move.
+constexpr uint64_t kMaxSkippedEntryCount = 256;
+constexpr int kOverloadLevel0FileCount = 36;
+constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
+
+void check_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) return;
+  throw std::runtime_error(fmt::format("could not {}: {}", operation, status.ToString()));
+}
+
+// Makes the bloom filters hold rows instead of versions.
+class RowPrefixExtractor final : public rocksdb::SliceTransform {
+ public:
+  [[nodiscard]] const char* Name() const override { return "TesseraRowPrefix1"; }
+  [[nodiscard]] rocksdb::Slice Transform(const rocksdb::Slice& key) const override {
+    return remove_timestamp(key.ToStringView());
+  }
+  [[nodiscard]] bool InDomain(const rocksdb::Slice& key) const override {
+    return is_version_key(key.ToStringView());
+  }
+};
+
+class RocksDbCursor final : public KeyValueCursor {
+ public:
+  RocksDbCursor(rocksdb::DB& database, const CursorOptions& options)
+      : may_block_(options.may_block), end_key_(options.end_key), upper_bound_(end_key_) {
+    rocksdb::ReadOptions read_options;
+    read_options.total_order_seek = !options.is_point_lookup;
+    read_options.prefix_same_as_start = options.is_point_lookup;
+    // Long scans must not evict the working set.
+    read_options.fill_cache = options.is_point_lookup || !may_block_;
+    read_options.max_skippable_internal_keys = may_block_ ? 0 : kMaxSkippedEntryCount;
+    if (!end_key_.empty()) read_options.iterate_upper_bound = &upper_bound_;
+    iterator_.reset(database.NewIterator(read_options));
+  }
+
+  void seek_key(std::string_view key) override {
+    const NonBlockingReadScope scope(!may_block_);
+    iterator_->Seek(key);
+    load_entry();
+  }
+  void move_next() override {
+    const NonBlockingReadScope scope(!may_block_);
+    iterator_->Next();
+    load_entry();
+  }
+  [[nodiscard]] bool is_valid() const override { return is_valid_; }
+  [[nodiscard]] bool is_incomplete() const override { return is_incomplete_; }
+  [[nodiscard]] std::string_view get_key() const override { return key_; }
+  [[nodiscard]] std::string_view get_value() const override {
+    return iterator_->value().ToStringView();
+  }
+
+ private:
+  void load_entry() {
+    is_valid_ = iterator_->Valid();
+    if (is_valid_) {
+      key_ = iterator_->key().ToStringView();
+      return;
+    }
+    const rocksdb::Status status = iterator_->status();
+    is_incomplete_ = !may_block_ && (status.IsBusy() || status.IsIncomplete());
+    if (!is_incomplete_) check_status(status, "read from RocksDB");
+  }
+
+  const bool may_block_;
+  const std::string end_key_;
+  const rocksdb::Slice upper_bound_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+  std::string_view key_;
+  bool is_valid_ = false;
+  bool is_incomplete_ = false;
+};
+
+class GarbageFilter final : public rocksdb::CompactionFilter {
+ public:
+  GarbageFilter(Timestamp horizon, KeyValueStore& store) : filter_(horizon, &store) {}
+
+  [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilter"; }
+  bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value,
+              std::string* /*new_value*/, bool* /*is_value_changed*/) const override {
+    try {
+      return filter_.is_garbage(key.ToStringView(), value.ToStringView());
+    } catch (const std::runtime_error& error) {
+      // RocksDB is not exception-safe, and keeping an entry is always correct.
+      spdlog::error("garbage collection kept a tombstone: {}", error.what());
+      return false;
+    }
+  }
+
+ private:
+  mutable VersionFilter filter_;
+};
+
+rocksdb::Options make_database_options(const RocksDbOptions& store_options,
+                                       size_t write_buffer_budget) {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.block_cache =
+      rocksdb::NewLRUCache(store_options.memory_budget - write_buffer_budget);
+  table_options.checksum = rocksdb::kXXH3;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table_options.whole_key_filtering = false;
+  // Partitioned indexes and filters in the block cache keep memory independent of the data size.
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
+  table_options.cache_index_and_filter_blocks = true;
+  table_options.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
+  options.compression = rocksdb::kNoCompression;
+  options.level_compaction_dynamic_level_bytes = true;
+  // A base level smaller than level 0 would only add one more rewrite of every entry.
+  options.max_bytes_for_level_base = std::max<uint64_t>(4 * write_buffer_budget, 64 << 20);
+  options.max_background_compactions = store_options.background_thread_count;
+  options.max_background_flushes = 1;
+  options.bytes_per_sync = 1 << 20;
+  options.avoid_unnecessary_blocking_io = true;
+  // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
+  options.write_buffer_size = 64 << 10;
+  options.max_compaction_bytes = uint64_t{4} << 30;
+  options.allow_fallocate = false;
+  options.max_file_opening_threads = store_options.background_thread_count;
+  options.max_manifest_file_size = 64 << 20;
+  options.max_log_file_size = 8 << 20;
+  options.keep_log_file_num = 3;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// Every batch is written as one table file and ingested.
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(const std::string& directory, const RocksDbOptions& store_options)
+      : staging_directory_(std::filesystem::path(directory) / "staging"),
+        write_buffer_budget_(store_options.memory_budget / 2),
+        environment_(rocksdb::NewCompositeEnv(create_nonblocking_file_system())),
+        options_(make_database_options(store_options, write_buffer_budget_)) {
+    options_.env = environment_.get();
+    options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
+    options_.listeners.push_back(std::make_shared<Listener>(*this));
+    std::filesystem::create_directories(directory);
+    rocksdb::DB* database = nullptr;
+    check_status(rocksdb::DB::Open(options_, directory, &database),
+                 fmt::format("open RocksDB in \"{}\"", directory));
+    database_.reset(database);
+    // The directory lock is held now, so these files belong to a process that has ended.
+    std::filesystem::remove_all(staging_directory_);
+    std::filesystem::create_directory(staging_directory_);
+    update_overload(*database_);
+  }
+
+  // Compaction filters read through database_.
+  ~RocksDbStore() override { rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true); }
+
+  std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override {
+    return std::make_unique<RocksDbCursor>(*database_, options);
+  }
+  std::unique_ptr<KeyValueBatch> create_batch() override { return std::make_unique<Batch>(*this); }
+  void raise_garbage_collection_horizon(Timestamp horizon) override {
+    raise_atomic(horizon_, horizon);
+  }
+  void compact_entries() override {
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    check_status(database_->CompactRange(options, nullptr, nullptr), "compact RocksDB");
+  }
+  [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
+
+ private:
+  class Batch final : public KeyValueBatch {
+   public:
+    explicit Batch(RocksDbStore& store)
+        : store_(store),
+          path_(store.staging_directory_ / fmt::format("{}.sst", store.batch_count_++)),
+          writer_(rocksdb::EnvOptions(store.options_), store.options_, /*column_family=*/nullptr,
+                  /*invalidate_page_cache=*/false) {
+      check_status(writer_.Open(path_), "create a table file");
+    }
+
+    void delete_range(std::string_view start_key, std::string_view end_key) override {
+      check_status(writer_.DeleteRange(start_key, end_key), "write a table file");
+    }
+    void write_entry(std::string_view key, std::optional<std::string_view> value) override {
+      check_status(value ? writer_.Put(key, *value) : writer_.Delete(key), "write a table file");
+    }
+    void commit_batch() override {
+      check_status(writer_.Finish(), "write a table file");
+      rocksdb::IngestExternalFileOptions options;
+      options.move_files = true;
+      options.write_global_seqno = false;
+      check_status(store_.database_->IngestExternalFile({path_}, options), "ingest a table file");
+      store_.update_overload(*store_.database_);
+    }
+
+   private:
+    RocksDbStore& store_;
+    const std::string path_;
+    rocksdb::SstFileWriter writer_;
+  };
+
+  class FilterFactory final : public rocksdb::CompactionFilterFactory {
+   public:
+    explicit FilterFactory(RocksDbStore& store) : store_(store) {}
+
+    [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilterFactory"; }
+    std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
+        const rocksdb::CompactionFilter::Context& /*context*/) override {
+      // The horizon is 0 for compactions that start before database_ is set.
+      const Timestamp horizon = store_.horizon_;
+      return horizon == 0 ? nullptr : std::make_unique<GarbageFilter>(horizon, store_);
+    }
+
+   private:
+    RocksDbStore& store_;
+  };
+
+  class Listener final : public rocksdb::EventListener {
+   public:
+    explicit Listener(RocksDbStore& store) : store_(store) {}
+
+    void OnCompactionCompleted(rocksdb::DB* database,
+                               const rocksdb::CompactionJobInfo& /*info*/) override {
+      store_.update_overload(*database);
+    }
+    void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                           rocksdb::Status* status) override {
+      spdlog::error("a RocksDB compaction failed: {}", status->ToString());
+    }
+
+   private:
+    RocksDbStore& store_;
+  };
+
+  // Properties take RocksDB's mutex, so event loops read only the cached result.
+  void update_overload(rocksdb::DB& database) {
+    const std::lock_guard lock(overload_mutex_);
+    std::string level0_file_count = "0";
+    uint64_t compaction_byte_count = 0;
+    database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
+    database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
+                            &compaction_byte_count);
+    is_overloaded_ = std::stoi(level0_file_count) >= kOverloadLevel0FileCount ||
+                     compaction_byte_count >= kOverloadCompactionByteCount;
+  }
+
+  const std::filesystem::path staging_directory_;
+  const size_t write_buffer_budget_;
+  std::atomic<Timestamp> horizon_ = 0;
+  std::atomic<uint64_t> batch_count_ = 0;
+  // Keeps an older measurement from overwriting a newer one.
+  std::mutex overload_mutex_;
+  std::atomic<bool> is_overloaded_ = false;
+  std::unique_ptr<rocksdb::Env> environment_;
+  rocksdb::Options options_;
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::string& directory,
+                                                  const RocksDbOptions& options) {
+  return std::make_unique<RocksDbStore>(directory, options);
+}
+
+}  // namespace tessera

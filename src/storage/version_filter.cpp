@@ -1,0 +1,28 @@
+#include "storage/version_filter.h"
+
+#include "storage/key_format.h"
+
+namespace tessera {
+
+bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
+  if (!is_version_key(key) || get_timestamp(key) > horizon_) return false;
+  if (remove_timestamp(key) == shadowed_row_) return true;
+  shadowed_row_ = remove_timestamp(key);
+  // A tombstone must outlive every older version of its row. Those can be outside the compaction:
+  // on a lower level, in the next file of any level, or on a higher level after a log replay. So
+  // the whole store is consulted. An older version that is replayed after this check is followed
+  // by a new copy of the tombstone, which this removal does not affect.
+  return value.empty() && store_ != nullptr && !has_older_version(key);
+}
+
+bool VersionFilter::has_older_version(std::string_view version_key) {
+  const Timestamp timestamp = get_timestamp(version_key);
+  if (timestamp == 0) return false;
+  if (!cursor_) cursor_ = store_->open_cursor({.is_point_lookup = true});
+  std::string older_key(remove_timestamp(version_key));
+  append_timestamp(older_key, timestamp - 1);
+  cursor_->seek_key(older_key);
+  return cursor_->is_valid() && cursor_->get_key().starts_with(remove_timestamp(version_key));
+}
+
+}  // namespace tessera

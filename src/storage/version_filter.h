@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "storage/key_value_store.h"
+
+namespace tessera {
+
+// Finds the row versions that no snapshot at or above a horizon can see. It is given any subset of
+// the store's entries in ascending key order, such as the input of one compaction.
+class VersionFilter {
+ public:
+  // If `store` is null, every tombstone that is its row's newest version at `horizon` is kept.
+  VersionFilter(Timestamp horizon, KeyValueStore* store) : horizon_(horizon), store_(store) {}
+
+  // May block if the filter has a store.
+  bool is_garbage(std::string_view key, std::string_view value);
+
+ private:
+  bool has_older_version(std::string_view version_key);
+
+  Timestamp horizon_;
+  KeyValueStore* store_;
+  std::unique_ptr<KeyValueCursor> cursor_;
+  // The last row with a version at or below the horizon, which hides the versions that follow it.
+  std::string shadowed_row_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "runtime/wait_queue.h"
+#include "storage/engine_context.h"
+#include "storage/write_buffer.h"
+
+namespace tessera {
+
+// One event loop's chain of write buffers. The newest one takes writes. The others are sealed, and
+// are committed to the KeyValueStore on a background thread, oldest first and one batch each, so a
+// crash keeps a prefix of the writes.
+class WritePipeline {
+ public:
+  // `on_commit` runs on the loop when a buffer leaves the chain because the store has its contents.
+  WritePipeline(EngineContext& context, size_t loop_index, std::function<void()> on_commit);
+
+  // The caller must call seal_if_full after each group of writes that has to be atomic.
+  WriteBuffer& get_active_buffer() { return *active_buffer_; }
+  void seal_if_full();
+  // Follow WriteBuffer::newer_buffer from it for the rest of the chain.
+  [[nodiscard]] const std::shared_ptr<WriteBuffer>& get_oldest_buffer() const {
+    return oldest_buffer_;
+  }
+  // True if the buffers exceed this loop's share of the memory budget.
+  [[nodiscard]] bool is_overloaded() const { return sealed_count_ - committed_count_ > 1; }
+  // Returns when all earlier writes, and the current horizon, are durable.
+  Task<> flush_writes();
+
+ private:
+  void seal_active_buffer();
+  void start_commit();
+  void finish_commit(Timestamp horizon);
+  // Runs on a background thread.
+  void commit_buffer(const WriteBuffer& buffer, Timestamp horizon) const;
+
+  EngineContext& context_;
+  EventLoop& loop_;
+  const std::string engine_record_key_;
+  const size_t max_buffer_size_;
+  std::function<void()> on_commit_;
+  std::shared_ptr<WriteBuffer> active_buffer_ = std::make_shared<WriteBuffer>();
+  std::shared_ptr<WriteBuffer> oldest_buffer_ = active_buffer_;
+  uint64_t sealed_count_ = 0;
+  uint64_t committed_count_ = 0;
+  Timestamp durable_horizon_;
+  WaitQueue commit_waiters_;
+};
+
+}  // namespace tessera
