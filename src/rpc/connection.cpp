@@ -1,0 +1,236 @@
+#include "rpc/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace tessera {
+namespace {
+
+// After this many reads, the loop's other work gets a turn.
+constexpr int kMaxReadsPerIteration = 8;
+constexpr size_t kMaxIdleBufferCapacity = size_t{256} << 10;
+constexpr std::string_view kClosedByPeer = "connection closed by the other side";
+
+}  // namespace
+
+void RpcConnection::start_outgoing(std::string address, const RpcMessage& handshake,
+                                   Duration delay) {
+  address_ = std::move(address);
+  ByteQueue frame;
+  append_frame(frame, {.type = FrameType::kHandshake}, &handshake);
+  // Nothing closes a connection that has no stream, so this object outlives both callbacks.
+  auto handle_connected = [this, frame = std::string(frame.get_bytes())](
+                              std::unique_ptr<Stream> stream, std::string error) {
+    if (!stream) return close_connection(std::move(error));
+    send_handshake(std::move(stream), frame);
+  };
+  loop_.start_timer(loop_.get_time() + delay, [this, handle_connected] {
+    loop_.get_network().connect_stream(address_, kRpcConnectTimeout, handle_connected);
+  });
+}
+
+void RpcConnection::send_handshake(std::unique_ptr<Stream> stream,
+                                   std::string_view handshake_frame) {
+  stream_ = std::move(stream);
+  stream_->attach_to_loop(loop_, *this);
+  // The empty send buffer of a new connection has space for the whole frame.
+  if (stream_->write_bytes(handshake_frame).byte_count < handshake_frame.size()) {
+    return close_connection(std::string(kClosedByPeer));
+  }
+  handshake_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcConnectTimeout,
+                                          [this] { close_connection("handshake timed out"); });
+}
+
+void RpcConnection::start_incoming(std::unique_ptr<Stream> stream) {
+  is_incoming_ = true;
+  is_established_ = true;
+  stream_ = std::move(stream);
+  stream_->attach_to_loop(loop_, *this);
+  append_frame(output_, {.type = FrameType::kAccept}, nullptr);
+  schedule_flush();
+}
+
+void RpcConnection::send_request(MethodId method_id, const RpcMessage& request, Duration timeout,
+                                 RpcPeer::RawCallback callback) {
+  const uint64_t request_id = callback ? next_request_id_++ : 0;
+  if (!append_frame(output_, {FrameType::kRequest, method_id, request_id}, &request)) {
+    auto error = std::make_unique<SqlError>(make_message_size_error(request));
+    spdlog::error("could not send an RPC request: {}", error->message);
+    if (!callback) {
+      append_frame(output_, {.type = FrameType::kAbort}, nullptr);
+      return schedule_flush();
+    }
+    loop_.defer_callback([callback = std::move(callback), error = std::move(error)]() mutable {
+      callback(RpcStatus::kRemoteError, {}, std::move(error));
+    });
+    return;
+  }
+  schedule_flush();
+  if (!callback) return;
+  PendingCall& call = pending_calls_[request_id];
+  call.callback = std::move(callback);
+  if (timeout == kNoTimeout) return;
+  call.timer_id = loop_.start_timer(add_saturating(loop_.get_time(), timeout), [this, request_id] {
+    finish_call(request_id, RpcStatus::kOutcomeUnknown, {},
+                std::make_unique<SqlError>(
+                    SqlError(SqlState::kConnectionFailure, "request to {} timed out", address_)));
+  });
+}
+
+void RpcConnection::send_response(uint64_t request_id, const RpcMessage& response) {
+  if (!append_frame(output_, {.type = FrameType::kResponse, .request_id = request_id}, &response)) {
+    append_error_frame(output_, request_id, make_message_size_error(response));
+  }
+  schedule_flush();
+}
+
+void RpcConnection::send_error(uint64_t request_id, const SqlError& error) {
+  append_error_frame(output_, request_id, error);
+  schedule_flush();
+}
+
+void RpcConnection::check_keepalive() {
+  if (!is_established_ || is_closed_) return;
+  if (++silent_interval_count_ > kRpcSilenceTimeout / kRpcKeepaliveInterval) {
+    return close_connection(fmt::format("nothing received for {} ms", kRpcSilenceTimeout / 1ms));
+  }
+  if (!std::exchange(has_written_in_interval_, false) && output_.is_empty()) {
+    append_frame(output_, {.type = FrameType::kKeepalive}, nullptr);
+    schedule_flush();
+  }
+}
+
+void RpcConnection::handle_readable() {
+  const std::span<char> buffer = owner_.get_read_buffer();
+  for (int read_count = 0; read_count < kMaxReadsPerIteration; ++read_count) {
+    const IoResult result = stream_->read_bytes(buffer);
+    if (result.is_closed) return close_connection(std::string(kClosedByPeer));
+    if (result.byte_count == 0) return;
+    silent_interval_count_ = 0;
+    const std::string_view bytes(buffer.data(), result.byte_count);
+    if (input_.is_empty()) {
+      input_.append_bytes(bytes.substr(handle_frames(bytes)));
+    } else {
+      input_.append_bytes(bytes);
+      input_.consume_bytes(handle_frames(input_.get_bytes()));
+      input_.release_memory(kMaxIdleBufferCapacity);
+    }
+    if (is_closed_) return;
+  }
+  loop_.cancel_timer(read_timer_id_);
+  read_timer_id_ = loop_.start_timer(loop_.get_time() + 1us, [this] { handle_readable(); });
+}
+
+void RpcConnection::handle_writable() {
+  is_write_blocked_ = false;
+  schedule_flush();
+}
+
+size_t RpcConnection::handle_frames(std::string_view input) {
+  const size_t input_size = input.size();
+  while (!is_closed_) {
+    Frame frame;
+    const FrameParseStatus status =
+        parse_frame(input, is_established_ ? kMaxRpcPayloadSize : kMaxHandshakePayloadSize, frame);
+    if (status == FrameParseStatus::kIncomplete) break;
+    if (status == FrameParseStatus::kMalformed || !handle_frame(frame)) {
+      spdlog::warn("closing RPC connection {} after a malformed frame", id_);
+      close_connection("malformed RPC frame");
+    }
+  }
+  return input_size - input.size();
+}
+
+bool RpcConnection::handle_frame(const Frame& frame) {
+  if (!is_established_) return handle_handshake_reply(frame);
+  switch (frame.header.type) {
+    case FrameType::kRequest:
+      return owner_.handle_request(*this, frame);
+    case FrameType::kResponse:
+      finish_call(frame.header.request_id, RpcStatus::kOk, frame.payload, nullptr);
+      return true;
+    case FrameType::kError: {
+      std::unique_ptr<SqlError> error = parse_error_payload(frame.payload);
+      if (!error) return false;
+      finish_call(frame.header.request_id, RpcStatus::kRemoteError, {}, std::move(error));
+      return true;
+    }
+    case FrameType::kKeepalive:
+      return true;
+    case FrameType::kAbort:
+      close_connection("the other side could not send a message");
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool RpcConnection::handle_handshake_reply(const Frame& frame) {
+  if (frame.header.type == FrameType::kAccept) {
+    loop_.cancel_timer(handshake_timer_id_);
+    is_established_ = true;
+    schedule_flush();
+    return true;
+  }
+  if (frame.header.type != FrameType::kError) return false;
+  const std::unique_ptr<SqlError> error = parse_error_payload(frame.payload);
+  if (error) close_connection(error->message);
+  return error != nullptr;
+}
+
+void RpcConnection::finish_call(uint64_t request_id, RpcStatus status, std::string_view response,
+                                std::unique_ptr<SqlError> error) {
+  auto entry = pending_calls_.extract(request_id);
+  if (entry.empty()) return;
+  if (entry.mapped().timer_id != 0) loop_.cancel_timer(entry.mapped().timer_id);
+  entry.mapped().callback(status, response, std::move(error));
+}
+
+void RpcConnection::schedule_flush() {
+  if (is_flush_scheduled_ || is_write_blocked_ || !is_established_ || is_closed_) return;
+  is_flush_scheduled_ = true;
+  // Deferring twice lets the messages of other deferred callbacks join this write.
+  loop_.defer_callback([this] {
+    if (!is_closed_) loop_.defer_callback([this] { flush_output(); });
+  });
+}
+
+void RpcConnection::flush_output() {
+  is_flush_scheduled_ = false;
+  if (is_closed_) return;
+  if (!output_.write_to_stream(*stream_)) return close_connection(std::string(kClosedByPeer));
+  has_written_in_interval_ = true;
+  is_write_blocked_ = !output_.is_empty();
+  output_.release_memory(kMaxIdleBufferCapacity);
+}
+
+void RpcConnection::close_connection(std::string reason) {
+  if (std::exchange(is_closed_, true)) return;
+  stream_.reset();
+  loop_.cancel_timer(handshake_timer_id_);
+  loop_.cancel_timer(read_timer_id_);
+  // Deferred callbacks run in FIFO order, so a scheduled flush precedes the destruction.
+  loop_.defer_callback([this, reason = std::move(reason)] {
+    fail_pending_calls(reason);
+    owner_.remove_connection(*this);
+  });
+}
+
+void RpcConnection::fail_pending_calls(const std::string& reason) {
+  std::vector<uint64_t> request_ids;
+  request_ids.reserve(pending_calls_.size());
+  for (const auto& [request_id, call] : pending_calls_) request_ids.push_back(request_id);
+  std::sort(request_ids.begin(), request_ids.end());
+  const SqlError error(SqlState::kConnectionFailure, "{} {}: {}",
+                       is_established_ ? "lost the connection to" : "could not connect to",
+                       address_, reason);
+  for (const uint64_t request_id : request_ids) {
+    finish_call(request_id, is_established_ ? RpcStatus::kOutcomeUnknown : RpcStatus::kNotDelivered,
+                {}, std::make_unique<SqlError>(error));
+  }
+}
+
+}  // namespace tessera

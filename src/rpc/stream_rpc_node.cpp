@@ -1,0 +1,154 @@
+#include "rpc/stream_rpc_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "rpc/transport.pb.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kReadBufferSize = size_t{128} << 10;
+// The minimum time between a failed attempt to connect and the next. Requests wait for that next
+// attempt, so a retry loop cannot spin and no request fails on outdated information.
+constexpr Duration kReconnectBackoff = 20ms;
+
+}  // namespace
+
+class StreamRpcNode::Peer : public RpcPeer {
+ public:
+  Peer(StreamRpcNode& node, std::string address, uint32_t loop_index)
+      : node_(node), address_(std::move(address)), loop_index_(loop_index) {}
+
+  [[nodiscard]] size_t get_queued_byte_count() const override {
+    return connection_ != nullptr ? connection_->get_queued_byte_count() : 0;
+  }
+  EventLoop& get_loop() override { return node_.loop_; }
+
+  // Forgets the closed `connection` if it is still the current one.
+  void release_connection(const RpcConnection& connection) {
+    if (connection_ != &connection) return;
+    connection_ = nullptr;
+    if (!connection.is_established())
+      next_attempt_time_ = get_loop().get_time() + kReconnectBackoff;
+  }
+
+ private:
+  void send_raw(MethodId method_id, const RpcMessage& request, Duration timeout,
+                RawCallback callback) override {
+    if (connection_ != nullptr && connection_->is_closed()) release_connection(*connection_);
+    if (connection_ == nullptr) open_connection();
+    connection_->send_request(method_id, request, timeout, std::move(callback));
+  }
+
+  void open_connection() {
+    connection_ = &node_.create_connection();
+    node_.connection_peers_[connection_->get_id()] = this;
+    proto::RpcHandshake handshake;
+    handshake.set_protocol_version(kRpcProtocolVersion);
+    handshake.set_cluster_name(node_.cluster_name_);
+    handshake.set_loop_index(loop_index_);
+    connection_->start_outgoing(address_, handshake,
+                                std::max(next_attempt_time_ - get_loop().get_time(), 0ns));
+  }
+
+  StreamRpcNode& node_;
+  const std::string address_;
+  const uint32_t loop_index_;
+  RpcConnection* connection_ = nullptr;
+  TimePoint next_attempt_time_;
+};
+
+StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name)
+    : loop_(loop), cluster_name_(std::move(cluster_name)), read_buffer_(kReadBufferSize) {}
+
+StreamRpcNode::~StreamRpcNode() { loop_.cancel_timer(keepalive_timer_id_); }
+
+RpcPeer& StreamRpcNode::get_peer(const std::string& address, uint32_t loop_index) {
+  std::unique_ptr<Peer>& peer = peers_[address][loop_index];
+  if (!peer) peer = std::make_unique<Peer>(*this, address, loop_index);
+  return *peer;
+}
+
+void StreamRpcNode::add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> handler) {
+  disconnect_handlers_.push_back(std::move(handler));
+}
+
+void StreamRpcNode::send_response(RpcCaller caller, const RpcMessage& response) {
+  if (caller.request_id == 0) return;
+  if (RpcConnection* connection = find_open_connection(caller.connection_id)) {
+    connection->send_response(caller.request_id, response);
+  }
+}
+
+void StreamRpcNode::send_error(RpcCaller caller, const SqlError& error) {
+  if (caller.request_id == 0) return;
+  if (RpcConnection* connection = find_open_connection(caller.connection_id)) {
+    connection->send_error(caller.request_id, error);
+  }
+}
+
+void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream) {
+  create_connection().start_incoming(std::move(stream));
+}
+
+void StreamRpcNode::register_raw(MethodId method_id, RawHandler handler) {
+  const bool is_new = handlers_.try_emplace(method_id, std::move(handler)).second;
+  TESSERA_CHECK(is_new, "method_id {:#x} already has a handler", method_id);
+}
+
+void StreamRpcNode::send_raw_to_connection(ConnectionId connection_id, MethodId method_id,
+                                           const RpcMessage& request) {
+  if (RpcConnection* connection = find_open_connection(connection_id)) {
+    connection->send_request(method_id, request, kNoTimeout, nullptr);
+  }
+}
+
+bool StreamRpcNode::handle_request(RpcConnection& connection, const Frame& frame) {
+  const RpcCaller caller{connection.get_id(), frame.header.request_id};
+  const auto handler = handlers_.find(frame.header.method_id);
+  if (handler != handlers_.end()) return handler->second(frame.payload, caller);
+  const SqlError error(SqlState::kInternalError, "RPC method_id {:#x} has no handler on this node",
+                       frame.header.method_id);
+  spdlog::warn("{}", error.message);
+  send_error(caller, error);
+  return true;
+}
+
+void StreamRpcNode::remove_connection(RpcConnection& connection) {
+  const ConnectionId connection_id = connection.get_id();
+  if (connection.is_incoming()) {
+    // NOLINTNEXTLINE(modernize-loop-convert): a handler can add another.
+    for (size_t index = 0; index < disconnect_handlers_.size(); ++index) {
+      disconnect_handlers_[index](connection_id);
+    }
+  } else {
+    connection_peers_.extract(connection_id).mapped()->release_connection(connection);
+  }
+  connections_.erase(connection_id);
+}
+
+RpcConnection& StreamRpcNode::create_connection() {
+  if (keepalive_timer_id_ == 0) schedule_keepalive_check();
+  const ConnectionId connection_id = next_connection_id_++;
+  RpcConnectionOwner& owner = *this;
+  return *(connections_[connection_id] =
+               std::make_unique<RpcConnection>(owner, loop_, connection_id));
+}
+
+RpcConnection* StreamRpcNode::find_open_connection(ConnectionId connection_id) {
+  const auto entry = connections_.find(connection_id);
+  return entry == connections_.end() || entry->second->is_closed() ? nullptr : entry->second.get();
+}
+
+void StreamRpcNode::schedule_keepalive_check() {
+  keepalive_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcKeepaliveInterval, [this] {
+    keepalive_timer_id_ = 0;
+    for (const auto& [connection_id, connection] : connections_) connection->check_keepalive();
+    if (!connections_.empty()) schedule_keepalive_check();
+  });
+}
+
+}  // namespace tessera

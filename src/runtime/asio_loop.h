@@ -1,0 +1,88 @@
+#pragma once
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include <array>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "runtime/blocking_thread_pool.h"
+#include "runtime/descriptor_watcher.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "runtime/ready_queue.h"
+#include "runtime/timer_queue.h"
+
+namespace tessera {
+
+// Indexed by BlockingPool.
+using BlockingThreadPools = std::array<BlockingThreadPool, 3>;
+
+// The EventLoop of a real thread. Private to src/runtime.
+//
+// One iteration polls, then handles socket events, posted callbacks and timers, then runs
+// coroutines and deferred callbacks. Input that arrives meanwhile waits for the next iteration, so
+// batches grow with the load and no stage starves.
+class AsioLoop : public EventLoop {
+ public:
+  explicit AsioLoop(BlockingThreadPools& pools);
+  ~AsioLoop() override { drop_queued_work(); }
+
+  [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] uint64_t get_wall_time() const override;
+  uint64_t generate_random() override { return random_(); }
+  Network& get_network() override { return *network_; }
+  void schedule_coroutine(std::coroutine_handle<> handle) override {
+    ready_queue_.add_coroutine(handle);
+  }
+  void defer_callback(Callback callback) override {
+    ready_queue_.add_deferred(std::move(callback));
+  }
+  void post_callback(Callback callback) override;
+  TimerId start_timer(TimePoint deadline, Callback callback) override {
+    return timers_.add_timer(deadline, std::move(callback));
+  }
+  void cancel_timer(TimerId timer_id) override { timers_.cancel_timer(timer_id); }
+  void submit_blocking(BlockingPool pool, Callback work, Callback completion) override;
+
+  // Runs iterations on the calling thread until request_stop.
+  void run_loop();
+  // Thread-safe.
+  void request_stop();
+  void drop_queued_work();
+  using EventLoop::destroy_spawned_tasks;
+
+  boost::asio::io_context& get_context() { return context_; }
+  DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
+
+ private:
+  void poll_events();
+  // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
+  bool prepare_sleep();
+  void run_posted_callbacks();
+
+  BlockingThreadPools& pools_;
+  boost::asio::io_context context_;
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
+  // Armed only before a sleep, and only if it would otherwise expire too late.
+  boost::asio::steady_timer wake_timer_;
+  TimePoint wake_time_ = TimePoint::max();
+  std::unique_ptr<Network> network_;
+  std::mt19937_64 random_;
+  DescriptorWatcher::ReadyList ready_watchers_;
+  ReadyQueue ready_queue_;
+  TimerQueue timers_;
+  std::vector<Callback> running_posted_;
+  bool is_running_ = false;
+
+  // Guards the members below it, which other threads write.
+  alignas(64) std::mutex posted_mutex_;
+  std::vector<Callback> posted_;
+  bool needs_wake_ = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,58 @@
+#include "runtime/blocking_thread_pool.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace tessera {
+
+void set_current_thread_name(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+BlockingThreadPool::BlockingThreadPool(std::string thread_name, size_t max_thread_count)
+    : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {
+  TESSERA_CHECK(max_thread_count > 0, "max_thread_count of pool {} is 0", thread_name_);
+}
+
+void BlockingThreadPool::submit_callback(Callback callback) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return;
+    callbacks_.push_back(std::move(callback));
+    if (callbacks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
+      threads_.emplace_back([this] { run_thread(); });
+    }
+  }
+  condition_.notify_one();
+}
+
+void BlockingThreadPool::stop_threads() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  condition_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+  callbacks_.clear();
+}
+
+void BlockingThreadPool::run_thread() {
+  set_current_thread_name(thread_name_);
+  while (true) {
+    std::unique_lock lock(mutex_);
+    ++idle_thread_count_;
+    condition_.wait(lock, [this] { return is_stopped_ || !callbacks_.empty(); });
+    --idle_thread_count_;
+    if (is_stopped_) return;
+    Callback callback = std::move(callbacks_.front());
+    callbacks_.pop_front();
+    lock.unlock();
+    callback();
+  }
+}
+
+}  // namespace tessera

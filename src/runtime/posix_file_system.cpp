@@ -1,0 +1,133 @@
+#include "runtime/posix_file_system.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <system_error>
+#include <utility>
+
+namespace tessera {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Calls `system_call` until it is not interrupted, and throws if it fails.
+template <typename SystemCall>
+auto run_system_call(std::string_view action, const fs::path& path, SystemCall system_call) {
+  while (true) {
+    const auto result = system_call();
+    if (result >= 0) return result;
+    const int error_number = errno;
+    if (error_number == EINTR) continue;
+    throw std::system_error(error_number, std::generic_category(),
+                            fmt::format("could not {} \"{}\"", action, path.native()));
+  }
+}
+
+class PosixFile : public File {
+ public:
+  PosixFile(fs::path path, int flags)
+      : path_(std::move(path)), descriptor_(run_system_call("open", path_, [&] {
+          return ::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+        })) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(descriptor_); }
+
+  size_t read_at(uint64_t offset, std::span<char> buffer) override {
+    size_t total_byte_count = 0;
+    while (total_byte_count < buffer.size()) {
+      const std::span<char> remainder = buffer.subspan(total_byte_count);
+      const ssize_t byte_count = run_system_call("read", path_, [&] {
+        return ::pread(descriptor_, remainder.data(), remainder.size(),
+                       static_cast<off_t>(offset + total_byte_count));
+      });
+      if (byte_count == 0) break;
+      total_byte_count += byte_count;
+    }
+    return total_byte_count;
+  }
+
+  void write_at(uint64_t offset, std::string_view data) override {
+    while (!data.empty()) {
+      const ssize_t byte_count = run_system_call("write", path_, [&] {
+        return ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
+      });
+      offset += byte_count;
+      data.remove_prefix(byte_count);
+    }
+  }
+
+  void sync_data() override {
+    run_system_call("sync", path_, [&] { return ::fdatasync(descriptor_); });
+  }
+  void sync_all() {
+    run_system_call("sync", path_, [&] { return ::fsync(descriptor_); });
+  }
+
+  uint64_t get_size() override {
+    struct stat status{};
+    run_system_call("stat", path_, [&] { return ::fstat(descriptor_, &status); });
+    return status.st_size;
+  }
+
+ private:
+  const fs::path path_;
+  const int descriptor_;
+};
+
+void sync_directory_entries(const fs::path& path) {
+  PosixFile(path, O_RDONLY | O_DIRECTORY).sync_all();
+}
+
+void create_directories_durably(const fs::path& path) {
+  if (fs::is_directory(path)) return;
+  create_directories_durably(path.parent_path());
+  fs::create_directory(path);
+  sync_directory_entries(path.parent_path());
+}
+
+class PosixFileSystem : public FileSystem {
+ public:
+  explicit PosixFileSystem(const std::string& root_directory)
+      : root_(fs::absolute(root_directory)) {
+    create_directories_durably(root_);
+  }
+
+  std::unique_ptr<File> open_file(const std::string& path) override {
+    return std::make_unique<PosixFile>(root_ / path, O_RDWR | O_CREAT);
+  }
+  void create_directory(const std::string& path) override { fs::create_directory(root_ / path); }
+  std::vector<std::string> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(root_ / path)) {
+      names.push_back(entry.path().filename());
+    }
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+  void rename_file(const std::string& source_path, const std::string& target_path) override {
+    fs::rename(root_ / source_path, root_ / target_path);
+  }
+  void remove_file(const std::string& path) override {
+    const fs::path full_path = root_ / path;
+    run_system_call("remove", full_path, [&] { return ::unlink(full_path.c_str()); });
+  }
+  void sync_directory(const std::string& path) override { sync_directory_entries(root_ / path); }
+
+ private:
+  const fs::path root_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> create_posix_file_system(const std::string& root_directory) {
+  return std::make_unique<PosixFileSystem>(root_directory);
+}
+
+}  // namespace tessera

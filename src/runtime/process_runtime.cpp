@@ -1,0 +1,123 @@
+#include "runtime/process_runtime.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include <csignal>
+#include <cstdlib>
+#include <optional>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "common/check.h"
+#include "runtime/asio_loop.h"
+#include "runtime/posix_file_system.h"
+
+namespace tessera {
+namespace {
+
+// The usual soft limit of 1,024 descriptors is far below a node's connection count.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class AsioRuntime : public ProcessRuntime {
+ public:
+  explicit AsioRuntime(const ProcessRuntimeOptions& options)
+      : thread_name_(options.thread_name),
+        pools_{{{"pool-log", options.log_thread_count},
+                {"pool-read", options.read_thread_count},
+                {"pool-background", options.background_thread_count}}},
+        signals_(main_context_) {
+    TESSERA_CHECK(options.loop_count > 0, "loop_count is 0");
+    raise_descriptor_limit();
+    if (!options.data_directory.empty()) {
+      file_system_ = create_posix_file_system(options.data_directory);
+    }
+    while (loops_.size() < options.loop_count) loops_.push_back(std::make_unique<AsioLoop>(pools_));
+    if (options.should_handle_signals) {
+      signals_.add(SIGTERM);
+      signals_.add(SIGINT);
+    }
+  }
+  // A callback that is queued on one loop can own a stream of another.
+  ~AsioRuntime() override { drop_queued_work(); }
+
+  [[nodiscard]] size_t get_loop_count() const override { return loops_.size(); }
+  EventLoop& get_loop(size_t loop_index) override { return *loops_.at(loop_index); }
+  FileSystem& get_file_system() override {
+    TESSERA_CHECK(file_system_ != nullptr, "data_directory is empty");
+    return *file_system_;
+  }
+  void terminate_process(std::string_view reason) override {
+    spdlog::critical("terminating the process: {}", reason);
+    spdlog::default_logger()->flush();
+    std::_Exit(EXIT_FAILURE);
+  }
+
+  void run_loops() override {
+    std::vector<std::thread> threads;
+    threads.reserve(loops_.size());
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      threads.emplace_back([this, index] {
+        set_current_thread_name(fmt::format("{}-{}", thread_name_, index));
+        loops_[index]->run_loop();
+      });
+    }
+    wait_for_signal();
+    main_context_.run();
+
+    for (auto& loop : loops_) loop->request_stop();
+    for (std::thread& thread : threads) thread.join();
+    for (BlockingThreadPool& pool : pools_) pool.stop_threads();
+    shutdown_task_.reset();
+    drop_queued_work();
+    for (auto& loop : loops_) loop->destroy_spawned_tasks();
+    drop_queued_work();
+  }
+  void request_stop() override { main_context_.stop(); }
+  void set_shutdown_task(Task<> task) override { shutdown_task_ = std::move(task); }
+
+ private:
+  void wait_for_signal() {
+    signals_.async_wait([this](const boost::system::error_code& /*error*/, int signal_number) {
+      spdlog::info("stopping after signal {}", signal_number);
+      if (!shutdown_task_) return request_stop();
+      loops_[0]->post_callback([this, task = std::move(*shutdown_task_)]() mutable {
+        loops_[0]->spawn_task(run_shutdown_task(std::move(task)));
+      });
+      shutdown_task_.reset();
+      wait_for_signal();
+    });
+  }
+  Task<> run_shutdown_task(Task<> task) {
+    co_await task;
+    request_stop();
+  }
+  void drop_queued_work() {
+    for (auto& loop : loops_) loop->drop_queued_work();
+  }
+
+  const std::string thread_name_;
+  std::unique_ptr<FileSystem> file_system_;
+  BlockingThreadPools pools_;
+  std::vector<std::unique_ptr<AsioLoop>> loops_;
+  // Runs on the thread that calls run_loops, and only waits for signals.
+  boost::asio::io_context main_context_;
+  boost::asio::signal_set signals_;
+  std::optional<Task<>> shutdown_task_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProcessRuntime> create_process_runtime(const ProcessRuntimeOptions& options) {
+  return std::make_unique<AsioRuntime>(options);
+}
+
+}  // namespace tessera

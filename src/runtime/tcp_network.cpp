@@ -1,0 +1,262 @@
+#include "runtime/tcp_network.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+#include <stdexcept>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include "runtime/asio_loop.h"
+
+namespace tessera {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr std::string_view kAddressFormatError = "expected host:port with a port from 1 to 65535";
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+std::optional<HostAndPort> parse_address(std::string_view address) {
+  const size_t colon_index = address.rfind(':');
+  uint32_t port = 0;
+  if (colon_index == std::string_view::npos || colon_index == 0 ||
+      !absl::SimpleAtoi(std::string(address.substr(colon_index + 1)), &port) || port == 0 ||
+      port > UINT16_MAX) {
+    return std::nullopt;
+  }
+  std::string_view host = address.substr(0, colon_index);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostAndPort{std::string(host), static_cast<uint16_t>(port)};
+}
+
+class TcpStream : public Stream, private DescriptorWatcher {
+ public:
+  explicit TcpStream(int descriptor) : descriptor_(descriptor) {
+    set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(IPPROTO_TCP, TCP_INQ, 1);
+    // An idle connection to a host that has vanished closes after about a minute.
+    set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+    set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+    set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  }
+  ~TcpStream() override {
+    stop_watching();
+    ::close(descriptor_);
+  }
+
+  void attach_to_loop(EventLoop& loop, StreamObserver& observer) override {
+    auto& asio_loop = dynamic_cast<AsioLoop&>(loop);
+    observer_ = &observer;
+    start_watching(asio_loop.get_context(), asio_loop.get_ready_watchers(), descriptor_);
+  }
+  void detach_from_loop() override { stop_watching(); }
+
+  IoResult read_bytes(std::span<char> buffer) override {
+    if (!may_have_input_) return {};
+    iovec vector{buffer.data(), buffer.size()};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
+    msghdr message{.msg_iov = &vector,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t byte_count = ::recvmsg(descriptor_, &message, MSG_DONTWAIT);
+    if (byte_count < 0 && errno == EAGAIN) {
+      may_have_input_ = false;
+      return {};
+    }
+    if (byte_count <= 0) return {0, true};
+    // A short read does not prove that nothing is left: a FIN can share its event with the data.
+    // TCP_INQ reports the unread byte count, and a nonzero value after a FIN.
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
+      int unread_byte_count = 0;
+      std::memcpy(&unread_byte_count, CMSG_DATA(header), sizeof(unread_byte_count));
+      may_have_input_ = unread_byte_count != 0 || has_seen_exception();
+    }
+    return {static_cast<size_t>(byte_count), false};
+  }
+
+  IoResult write_bytes(std::string_view data) override {
+    const ssize_t result =
+        ::send(descriptor_, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) return {0, true};
+    const size_t byte_count = std::max<ssize_t>(result, 0);
+    if (byte_count < data.size()) watch_writable_once();
+    return {byte_count, false};
+  }
+
+ private:
+  void handle_event(Event event) override {
+    if (event == kWritable) return observer_->handle_writable();
+    may_have_input_ = true;
+    observer_->handle_readable();
+  }
+  void set_option(int level, int name, int value) const {
+    ::setsockopt(descriptor_, level, name, &value, sizeof(value));
+  }
+
+  const int descriptor_;
+  StreamObserver* observer_ = nullptr;
+  bool may_have_input_ = true;
+};
+
+class TcpListener : public Listener, private DescriptorWatcher {
+ public:
+  TcpListener(AsioLoop& loop, int descriptor, Network::AcceptCallback callback)
+      : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {
+    start_watching(loop.get_context(), loop.get_ready_watchers(), descriptor);
+  }
+  ~TcpListener() override {
+    loop_.cancel_timer(retry_timer_id_);
+    stop_watching();
+    ::close(descriptor_);
+  }
+
+ private:
+  void handle_event(Event /*event*/) override {
+    if (retry_timer_id_ == 0) accept_connections();
+  }
+
+  void accept_connections() {
+    retry_timer_id_ = 0;
+    while (true) {
+      const int descriptor = ::accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC);
+      if (descriptor >= 0) {
+        callback_(std::make_unique<TcpStream>(descriptor));
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno != ECONNABORTED) {
+        spdlog::warn("could not accept a connection: {}", std::generic_category().message(errno));
+        retry_timer_id_ = loop_.start_timer(loop_.get_time() + kAcceptRetryDelay,
+                                            [this] { accept_connections(); });
+        return;
+      }
+    }
+  }
+
+  AsioLoop& loop_;
+  const int descriptor_;
+  Network::AcceptCallback callback_;
+  TimerId retry_timer_id_ = 0;
+};
+
+// One call of connect_stream. It is owned by its pending Asio handlers and its timer.
+class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
+ public:
+  ConnectAttempt(AsioLoop& loop, Network::ConnectCallback callback)
+      : loop_(loop),
+        resolver_(loop.get_context()),
+        socket_(loop.get_context()),
+        callback_(std::move(callback)) {}
+
+  void start_attempt(const HostAndPort& address, Duration timeout) {
+    timer_id_ = loop_.start_timer(
+        add_saturating(loop_.get_time(), timeout),
+        [self = shared_from_this()] { self->finish_attempt(boost::asio::error::timed_out); });
+    error_code parse_error;
+    const auto ip_address = boost::asio::ip::make_address(address.host, parse_error);
+    if (!parse_error) return connect_endpoints({{ip_address, address.port}});
+    resolver_.async_resolve(
+        address.host, std::to_string(address.port),
+        [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
+          if (error || !self->callback_) return self->finish_attempt(error);
+          self->connect_endpoints({results.begin(), results.end()});
+        });
+  }
+
+ private:
+  void connect_endpoints(const std::vector<tcp::endpoint>& endpoints) {
+    boost::asio::async_connect(socket_, endpoints,
+                               [self = shared_from_this()](error_code error, const tcp::endpoint&) {
+                                 self->finish_attempt(error);
+                               });
+  }
+
+  void finish_attempt(error_code error) {
+    Network::ConnectCallback callback = std::exchange(callback_, nullptr);
+    if (!callback) return;
+    loop_.cancel_timer(timer_id_);
+    if (error) {
+      resolver_.cancel();
+      socket_.close();
+      return callback(nullptr, error.message());
+    }
+    const int descriptor = socket_.release();
+    ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+    callback(std::make_unique<TcpStream>(descriptor), "");
+  }
+
+  AsioLoop& loop_;
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  Network::ConnectCallback callback_;
+  TimerId timer_id_ = 0;
+};
+
+class TcpNetwork : public Network {
+ public:
+  explicit TcpNetwork(AsioLoop& loop) : loop_(loop) {}
+
+  std::unique_ptr<Listener> create_listener(const std::string& address,
+                                            AcceptCallback callback) override {
+    const auto make_error = [&](std::string_view cause) {
+      return std::runtime_error(fmt::format("could not listen on {}: {}", address, cause));
+    };
+    const std::optional<HostAndPort> parsed = parse_address(address);
+    if (!parsed) throw make_error(kAddressFormatError);
+    try {
+      const tcp::endpoint endpoint =
+          *tcp::resolver(loop_.get_context())
+               .resolve(parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service)
+               .begin();
+      tcp::acceptor acceptor(loop_.get_context(), endpoint, /*reuse_addr=*/true);
+      acceptor.non_blocking(true);
+      ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+      return std::make_unique<TcpListener>(loop_, acceptor.release(), std::move(callback));
+    } catch (const boost::system::system_error& error) {
+      throw make_error(error.code().message());
+    }
+  }
+
+  void connect_stream(const std::string& address, Duration timeout,
+                      ConnectCallback callback) override {
+    if (const std::optional<HostAndPort> parsed = parse_address(address)) {
+      std::make_shared<ConnectAttempt>(loop_, std::move(callback))->start_attempt(*parsed, timeout);
+    } else {
+      loop_.post_callback([callback = std::move(callback)]() mutable {
+        callback(nullptr, std::string(kAddressFormatError));
+      });
+    }
+  }
+
+ private:
+  AsioLoop& loop_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> create_tcp_network(AsioLoop& loop) {
+  return std::make_unique<TcpNetwork>(loop);
+}
+
+}  // namespace tessera

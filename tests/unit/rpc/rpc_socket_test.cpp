@@ -1,0 +1,83 @@
+#include <gmock/gmock.h>
+#include <google/protobuf/wrappers.pb.h>
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "rpc/rpc_node.h"
+#include "runtime/process_runtime.h"
+#include "runtime/task_group.h"
+#include "unit/runtime/listen_on_free_port.h"
+
+namespace tessera {
+namespace {
+
+using google::protobuf::BytesValue;
+
+Task<> run_echo_calls(RpcPeer& peer, size_t payload_size, int call_count, int& success_count) {
+  BytesValue request;
+  for (int index = 0; index < call_count; ++index) {
+    request.set_value(std::string(payload_size, static_cast<char>(index)) + "end");
+    const auto result = co_await peer.call_method<BytesValue>(request, 60s);
+    if (result.status == RpcStatus::kOk && result.response.value() == request.value()) {
+      ++success_count;
+    }
+  }
+}
+
+Task<> run_clients(ProcessRuntime& runtime, RpcNode& node, std::string address,
+                   int& success_count) {
+  TaskGroup group(node.get_loop());
+  for (uint32_t loop_index = 0; loop_index < runtime.get_loop_count(); ++loop_index) {
+    RpcPeer& peer = node.get_peer(address, loop_index);
+    group.start_task(run_echo_calls(peer, 20'000'000, 2, success_count));
+    for (size_t size = 0; size < 10; ++size) {
+      group.start_task(run_echo_calls(peer, size, 200, success_count));
+    }
+  }
+  co_await group.wait_for_tasks();
+  runtime.request_stop();
+}
+
+TEST(RpcSocket, EchoesConcurrentCallsOnEveryLoop) {
+  const auto runtime = create_process_runtime({.loop_count = 3});
+  std::unique_ptr<RpcServer> server;
+  const std::string address = listen_on_free_port(
+      [&](const std::string& candidate) { server = create_rpc_server(*runtime, candidate, "c"); });
+  for (size_t index = 0; index < 3; ++index) {
+    RpcNode& node = server->get_node(index);
+    node.register_handler<BytesValue>([&node](const BytesValue& request, RpcCaller caller) {
+      node.send_response(caller, request);
+    });
+  }
+  int success_count = 0;
+  runtime->get_loop(1).spawn_task(
+      run_clients(*runtime, server->get_node(1), address, success_count));
+  runtime->run_loops();
+  EXPECT_EQ(success_count, 3 * (2 + 10 * 200));
+}
+
+TEST(RpcSocket, ReportsBusyPortAndRefusedConnection) {
+  const auto runtime = create_process_runtime({});
+  std::unique_ptr<RpcServer> server;
+  const std::string address = listen_on_free_port(
+      [&](const std::string& candidate) { server = create_rpc_server(*runtime, candidate, "c"); });
+  EXPECT_THAT([&] { create_rpc_server(*runtime, address, "c"); },
+              testing::ThrowsMessage<std::runtime_error>(
+                  testing::HasSubstr(address + ": Address already in use")));
+
+  server = create_rpc_server(*runtime, "", "c");
+  RpcResult<BytesValue> result;
+  server->get_node(0)
+      .get_peer(address, 0)
+      .start_call<BytesValue>(BytesValue(), kNoTimeout, [&](RpcResult<BytesValue> received) {
+        result = std::move(received);
+        runtime->request_stop();
+      });
+  runtime->run_loops();
+  ASSERT_EQ(result.status, RpcStatus::kNotDelivered);
+  EXPECT_THAT(result.error->message, testing::HasSubstr("Connection refused"));
+}
+
+}  // namespace
+}  // namespace tessera
