@@ -26,8 +26,8 @@ class Coordinator : public SessionFactory {
   Coordinator(Runtime& runtime, const CoordinatorOptions& options);
   ~Coordinator() override;
 
-  // Needs no socket and no login: "user" and "database" default to those of the options. Throws
-  // 57P03 until the loop has a cluster map. The result must be destroyed before this object.
+  // Needs no socket and no login, and ignores "user" and "database". Throws 57P03 until the loop
+  // has a cluster map. The result must be destroyed before this object.
   std::unique_ptr<Session> create_session(size_t loop_index, const SessionStartup& startup,
                                           SessionClient& client) override;
 

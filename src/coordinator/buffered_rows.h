@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/executor/statement_execution.h"
+
+namespace tessera {
+
+// Rows that have been computed in advance, as the input of a plan or as a statement's result.
+class BufferedRows final : public RowSource, public StatementExecution {
+ public:
+  explicit BufferedRows(std::vector<Row> rows) : rows_(std::move(rows)) {}
+
+  Task<bool> read_rows(RowBatch& batch) override { return read_rows(batch, kNoRowLimit); }
+  Task<bool> read_rows(RowBatch& batch, size_t max_row_count) override {
+    batch.reset_rows(rows_.empty() ? batch.get_column_count() : rows_.front().size());
+    while (next_index_ < rows_.size() &&
+           batch.get_row_count() < std::min(max_row_count, kBatchRowCount)) {
+      std::ranges::move(rows_[next_index_++], batch.append_row().begin());
+    }
+    co_return next_index_ < rows_.size();
+  }
+  [[nodiscard]] uint64_t get_affected_row_count() const override { return rows_.size(); }
+
+ private:
+  std::vector<Row> rows_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace tessera

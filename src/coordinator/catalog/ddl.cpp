@@ -1,0 +1,159 @@
+#include "coordinator/catalog/ddl.h"
+
+#include <algorithm>
+
+#include "sql/planner/planner.h"
+#include "types/distribution.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint64_t kNoVersion = 0;
+constexpr uint64_t kFirstVersion = 1;
+
+Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
+                      uint64_t old_version, uint64_t new_version) {
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(relation, session.loop.cluster_view.get_shard_count());
+  session.transaction.begin_statement();
+  co_await session.transaction.get_distributed_transaction().change_relation(
+      {relation.id, old_version, new_version}, shard_ids);
+}
+
+Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation) {
+  return change_version(session, relation, kNoVersion, relation.version);
+}
+
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation) {
+  return change_version(session, relation, relation.version, kNoVersion);
+}
+
+// Returns `definition` as the first version of a new relation.
+std::shared_ptr<RelationDescriptor> allocate_relation(SessionContext& session,
+                                                      RelationDescriptor definition) {
+  definition.id = session.loop.id_allocator.allocate_unique_id();
+  definition.version = kFirstVersion;
+  return std::make_shared<RelationDescriptor>(std::move(definition));
+}
+
+void check_distribution_column(const RelationDescriptor& table, uint32_t column_index) {
+  if (table.primary_key.empty() || std::ranges::count(table.primary_key, column_index) > 0) return;
+  throw SqlError(SqlState::kFeatureNotSupported, R"(cannot distribute table "{}" by column "{}")",
+                 table.name, table.columns[column_index].name)
+      .with_detail("A primary key that does not contain the distribution column is not supported.")
+      .with_hint("Add the column to the primary key, or distribute by a column of the key.");
+}
+
+void check_colocation(const RelationDescriptor& table, uint32_t column_index,
+                      const RelationDescriptor& other) {
+  SqlError error(SqlState::kInvalidParameterValue, R"(cannot colocate tables "{}" and "{}")",
+                 table.name, other.name);
+  if (!other.is_hash_distributed()) {
+    throw std::move(error).with_detail(
+        fmt::format(R"(Table "{}" is not distributed.)", other.name));
+  }
+  const TypeId type = table.columns[column_index].type.id;
+  const TypeId other_type = other.columns[other.placement.distribution_column].type.id;
+  if (type != other_type && !(is_integer_type(type) && is_integer_type(other_type))) {
+    throw std::move(error).with_detail(
+        fmt::format("Their distribution columns have the types {} and {}.", format_type_name(type),
+                    format_type_name(other_type)));
+  }
+}
+
+}  // namespace
+
+Task<> create_table(SessionContext& session, const ast::CreateTableStatement& statement) {
+  session.transaction.check_writable("CREATE TABLE");
+  if (statement.table.schema == "pg_catalog") {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(permission denied to create "pg_catalog.{}")", statement.table.name);
+  }
+  if (statement.table.schema.empty() && !session.settings.get_values().has_public_in_search_path) {
+    throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
+  }
+  const ast::TableName table{.schema = "public", .name = statement.table.name};
+  if (statement.if_not_exists) {
+    if (co_await session.catalog.find_table(table, SessionCatalog::Source::kCatalog)) {
+      SqlError notice = make_duplicate_table_error(table.name);
+      notice.message += ", skipping";
+      session.send_notice(NoticeSeverity::kNotice, notice);
+      co_return;
+    }
+  }
+  const auto relation = allocate_relation(
+      session, build_relation_descriptor(statement, session.create_binding_context({})));
+  relation->placement = {.shard_id =
+                             get_shard_for_value(Value::from_string(relation->name),
+                                                 session.loop.cluster_view.get_shard_count())};
+  co_await session.catalog.insert_table(relation);
+  co_await create_on_shards(session, *relation);
+}
+
+Task<> drop_tables(SessionContext& session, const ast::DropTableStatement& statement) {
+  session.transaction.check_writable("DROP TABLE");
+  // All names are resolved first, because one can repeat.
+  std::map<std::string, DescriptorPtr> relations;
+  for (const ast::TableName& table : statement.tables) {
+    if (DescriptorPtr relation = co_await session.catalog.lock_table(table)) {
+      relations[table.name] = std::move(relation);
+    } else if (statement.if_exists) {
+      session.send_notice(
+          NoticeSeverity::kNotice,
+          {SqlState::kSuccessfulCompletion, R"(table "{}" does not exist, skipping)", table.name});
+    } else {
+      throw SqlError(SqlState::kUndefinedTable, R"(table "{}" does not exist)", table.name);
+    }
+  }
+  for (const auto& [name, relation] : relations) {
+    co_await drop_from_shards(session, *relation);
+    co_await session.catalog.delete_table(name);
+  }
+}
+
+Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
+  session.transaction.check_writable("TRUNCATE TABLE");
+  for (const ast::TableName& table : statement.tables) {
+    const DescriptorPtr old_relation = co_await session.catalog.lock_table(table);
+    if (!old_relation) throw make_undefined_table_error(table);
+    const DescriptorPtr new_relation = allocate_relation(session, *old_relation);
+    co_await drop_from_shards(session, *old_relation);
+    co_await create_on_shards(session, *new_relation);
+    co_await session.catalog.replace_table(new_relation);
+  }
+}
+
+Task<> distribute_table(SessionContext& session, ast::TableName table, std::string column_name,
+                        DescriptorPtr colocated_table) {
+  session.transaction.check_writable("create_distributed_table()");
+  const DescriptorPtr old_relation = co_await session.catalog.lock_table(table);
+  if (!old_relation) throw make_undefined_table_error(table);
+  if (old_relation->is_hash_distributed()) {
+    throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is already distributed)",
+                   table.name);
+  }
+  const std::optional<uint32_t> column_index = old_relation->find_column(column_name);
+  if (!column_index) {
+    throw SqlError(SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                   column_name, table.name);
+  }
+  check_distribution_column(*old_relation, *column_index);
+  if (colocated_table) check_colocation(*old_relation, *column_index, *colocated_table);
+  // The copy needs a snapshot that is taken after the lock, unless nobody else can have written.
+  if (session.transaction.is_repeatable_read() && !session.catalog.has_changed_table(table.name)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "distributing an existing table under REPEATABLE READ is not supported")
+        .with_hint("Use a READ COMMITTED transaction.");
+  }
+
+  const auto new_relation = allocate_relation(session, *old_relation);
+  new_relation->placement = {.kind = RelationPlacement::Kind::kHashDistributed,
+                             .distribution_column = *column_index};
+  co_await change_version(session, *old_relation, old_relation->version, old_relation->version);
+  co_await create_on_shards(session, *new_relation);
+  co_await session.transaction.run_plan(plan_relation_copy(*old_relation, *new_relation));
+  co_await drop_from_shards(session, *old_relation);
+  co_await session.catalog.replace_table(new_relation);
+}
+
+}  // namespace tessera

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/catalog/descriptor_cache.h"
+#include "metadata/cluster_view.h"
+
+// After DDL, every coordinator is told to drop the changed descriptors. Results never depend on
+// this, because shards reject stale plans. It keeps current the answers that involve no shard:
+// Describe, inferred parameter types and EXPLAIN.
+namespace tessera {
+
+void register_invalidation_handler(RpcNode& rpc_node, DescriptorCache& cache);
+
+// Returns when every loop of every coordinator has answered, or after a timeout. Never throws.
+Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
+                              std::vector<std::string> table_names);
+
+}  // namespace tessera

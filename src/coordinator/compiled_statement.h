@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/executor/plan.h"
+#include "sql/parser/ast.h"
+
+namespace tessera {
+
+// The text of a Query or Parse message with its syntax trees.
+struct ParsedText {
+  std::string text;
+  std::vector<ast::Statement> statements;
+};
+
+// A statement that is ready to be described and run. Immutable, and shared between sessions.
+struct CompiledStatement {
+  std::shared_ptr<const ParsedText> source;
+  // Points into `source`. Null for an empty text.
+  const ast::Statement* syntax = nullptr;
+  // For a query or data modification, also inside EXPLAIN or COPY TO. Otherwise null.
+  std::shared_ptr<const StatementPlan> plan;
+  std::vector<DataType> parameter_types;
+  // Whether the client gets RowDescription, with `result_columns`.
+  bool returns_rows = false;
+  std::vector<ResultColumn> result_columns;
+
+  template <typename Node>
+  [[nodiscard]] const Node* find_node() const {
+    return syntax == nullptr ? nullptr : std::get_if<Node>(&syntax->node);
+  }
+};
+
+}  // namespace tessera

@@ -1,0 +1,57 @@
+#include "coordinator/coordinator.h"
+
+#include "coordinator/catalog/invalidation.h"
+#include "coordinator/sql_session.h"
+#include "pgwire/server.h"
+
+namespace tessera {
+
+struct Coordinator::Components {
+  CoordinatorOptions options;
+  std::unique_ptr<RpcServer> rpc_server;
+  std::unique_ptr<ClusterClient> cluster_client;
+  std::vector<std::unique_ptr<LoopContext>> loops;
+  std::unique_ptr<PgwireServer> pgwire_server;
+};
+
+Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
+    : components_(std::make_unique<Components>(options)) {
+  auto& rpc_server = components_->rpc_server;
+  auto& cluster_client = components_->cluster_client;
+  rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
+  cluster_client =
+      create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
+    RpcNode& rpc_node = rpc_server->get_node(index);
+    ClusterView& view = cluster_client->get_view(index);
+    LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
+        components_->options, runtime.get_loop(index), rpc_node, view, *cluster_client,
+        create_transaction_driver(rpc_node, view, *cluster_client),
+        create_default_settings(options.user)));
+    register_invalidation_handler(rpc_node, loop.descriptor_cache);
+    cluster_client->add_reporter(
+        index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
+  }
+  if (options.sql_listen_address.empty()) return;
+  components_->pgwire_server = create_pgwire_server(runtime,
+                                                    {.listen_address = options.sql_listen_address,
+                                                     .user = options.user,
+                                                     .password = options.password,
+                                                     .database = options.database},
+                                                    *this);
+}
+
+Coordinator::~Coordinator() = default;
+
+std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
+                                                     const SessionStartup& startup,
+                                                     SessionClient& client) {
+  LoopContext& loop = *components_->loops[loop_index];
+  if (!loop.cluster_view.has_map()) {
+    throw SqlError(SqlState::kCannotConnectNow, "the database system is starting up")
+        .with_detail("The coordinator has not received the shard map from the controller yet.");
+  }
+  return create_sql_session(loop, startup, client);
+}
+
+}  // namespace tessera

@@ -1,0 +1,123 @@
+#include "coordinator/copy/copy_from.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "coordinator/copy/copy_parser.h"
+#include "sql/planner/planner.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxContextCharacterCount = 100;
+
+std::string quote_for_context(std::string_view text) {
+  const size_t size = get_character_offset(text, kMaxContextCharacterCount);
+  return fmt::format(R"("{}{}")", text.substr(0, size), size < text.size() ? "..." : "");
+}
+
+WireFormat get_field_format(const CopyOptions& options) {
+  return options.format == CopyFormat::kBinary ? WireFormat::kBinary : WireFormat::kText;
+}
+
+// Converts the client's CopyData messages to rows.
+class ClientRowSource final : public RowSource {
+ public:
+  ClientRowSource(SessionContext& session, const PlannedCopy& copy, const CopyOptions& options)
+      : client_(session.client),
+        copy_(copy),
+        format_(get_field_format(options)),
+        format_context_(session.transaction.get_format_context()),
+        parser_(options) {}
+
+  Task<bool> read_rows(RowBatch& batch) override {
+    size_t byte_count = 0;
+    while (batch.get_row_count() < kBatchRowCount && byte_count < kBatchByteCount) {
+      if (parse_row(batch, byte_count)) continue;
+      if (is_input_finished_) co_return false;
+      if (const std::optional<std::string_view> data = co_await client_.read_copy_data()) {
+        parser_.append_input(*data);
+        // Ending the batch lets the executor notice a cancellation, however long the line is.
+        byte_count += data->size();
+      } else {
+        parser_.finish_input();
+        is_input_finished_ = true;
+      }
+    }
+    co_return true;
+  }
+
+ private:
+  bool parse_row(RowBatch& batch, size_t& byte_count) {
+    std::optional<size_t> field_index;
+    try {
+      if (!parser_.parse_row()) return false;
+      const std::span<Value> row = batch.append_row();
+      for (size_t index = 0; index < row.size(); ++index) {
+        field_index = index;
+        row[index] = decode_wire_value(parser_.get_fields()[index], format_, get_column(index).type,
+                                       format_context_);
+        byte_count += row[index].get_memory_size();
+      }
+      return true;
+    } catch (SqlError& error) {
+      error.context = describe_input_position(field_index);
+      throw;
+    }
+  }
+
+  [[nodiscard]] const ColumnDescriptor& get_column(size_t field_index) const {
+    return copy_.relation->columns[copy_.column_indexes[field_index]];
+  }
+
+  [[nodiscard]] std::string describe_input_position(std::optional<size_t> field_index) const {
+    std::string text = "COPY " + copy_.relation->name;
+    if (parser_.get_line_number() > 0) text += fmt::format(", line {}", parser_.get_line_number());
+    WireValue excerpt = parser_.get_line();
+    if (field_index) {
+      text += ", column " + get_column(*field_index).name;
+      if (format_ == WireFormat::kText) excerpt = parser_.get_fields()[*field_index];
+    }
+    return excerpt ? text + ": " + quote_for_context(*excerpt) : text;
+  }
+
+  SessionClient& client_;
+  const PlannedCopy& copy_;
+  const WireFormat format_;
+  const FormatContext format_context_;
+  CopyParser parser_;
+  bool is_input_finished_ = false;
+};
+
+}  // namespace
+
+Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatement& statement) {
+  session.transaction.check_writable("COPY FROM");
+  // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
+  const DescriptorPtr tables[] = {
+      co_await session.catalog.find_table(statement.table, SessionCatalog::Source::kCatalog)};
+  const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables));
+  std::vector<std::string> column_names;
+  column_names.reserve(copy.column_indexes.size());
+  for (const uint32_t index : copy.column_indexes) {
+    column_names.push_back(copy.relation->columns[index].name);
+  }
+  const CopyOptions options = resolve_copy_options(statement.options, true, column_names);
+
+  session.copy_source = std::make_unique<ClientRowSource>(session, copy, options);
+  const absl::Cleanup destroy_source = [&session] { session.copy_source.reset(); };
+  session.statement_uses_tables = true;
+  const auto execution = session.transaction.start_plan(copy.plan, {});
+  session.client.send_copy_in_response(get_field_format(options), column_names.size());
+  RowBatch batch;
+  try {
+    while (co_await execution->read_rows(batch, kNoRowLimit)) {
+    }
+  } catch (SqlError& error) {
+    if (error.context.empty()) error.context = "COPY " + copy.relation->name;
+    throw;
+  }
+  co_return execution->get_affected_row_count();
+}
+
+}  // namespace tessera

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/ast.h"
+
+namespace tessera {
+
+enum class CopyFormat : uint8_t { kText, kCsv, kBinary };
+// kMatch: the header of the input must list the copied columns.
+enum class CopyHeader : uint8_t { kNone, kPresent, kMatch };
+
+inline constexpr std::string_view kBinaryCopySignature{"PGCOPY\n\377\r\n\0", 11};
+
+struct CopyColumn {
+  std::string name;
+  bool force_quote = false;
+  bool force_not_null = false;
+  bool force_null = false;
+};
+
+// The validated options of one COPY.
+struct CopyOptions {
+  CopyFormat format = CopyFormat::kText;
+  CopyHeader header = CopyHeader::kNone;
+  char delimiter = '\t';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text = "\\N";
+  std::vector<CopyColumn> columns;
+};
+
+// Applies PostgreSQL's defaults and rules to `options`, or throws SqlError.
+CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_from,
+                                 std::span<const std::string> column_names);
+
+}  // namespace tessera

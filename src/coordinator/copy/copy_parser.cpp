@@ -1,0 +1,332 @@
+#include "coordinator/copy/copy_parser.h"
+
+#include <absl/strings/ascii.h>
+#include <boost/endian/conversion.hpp>
+
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+// The longest end-of-copy marker: backslash, period, carriage return, newline.
+constexpr size_t kMaxMarkerSize = 4;
+
+[[noreturn]] void throw_format_error(std::string_view message, std::string hint = "") {
+  throw SqlError(SqlState::kBadCopyFileFormat, "{}", message).with_hint(std::move(hint));
+}
+
+void check_line_size(size_t size) {
+  if (size > kMaxCopyLineSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "COPY line is longer than {} bytes",
+                   kMaxCopyLineSize);
+  }
+}
+
+template <typename Integer>
+Integer load_big_endian(const std::string& bytes, size_t offset) {
+  return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
+      reinterpret_cast<const unsigned char*>(bytes.data()) + offset);
+}
+
+bool is_octal_digit(char byte) { return byte >= '0' && byte <= '7'; }
+
+// Decodes the sequence that follows a backslash at `index` of `line`, and advances `index`.
+char decode_escape(std::string_view line, size_t& index) {
+  const char first = line[index++];
+  int code = 0;
+  if (is_octal_digit(first)) {
+    code = first - '0';
+    for (int count = 0; count < 2 && index < line.size() && is_octal_digit(line[index]); ++count) {
+      code = code * 8 + (line[index++] - '0');
+    }
+    return static_cast<char>(code);
+  }
+  if (first == 'x' && index < line.size() && absl::ascii_isxdigit(line[index])) {
+    for (int count = 0; count < 2 && index < line.size() && absl::ascii_isxdigit(line[index]);
+         ++count) {
+      const char digit = absl::ascii_tolower(line[index++]);
+      code = code * 16 + (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+    }
+    return static_cast<char>(code);
+  }
+  const size_t control_index = std::string_view("bfnrtv").find(first);
+  return control_index == std::string_view::npos ? first : "\b\f\n\r\t\v"[control_index];
+}
+
+}  // namespace
+
+void CopyParser::append_input(std::string_view data) {
+  line_.reset();
+  if (has_read_end_marker_ && options_.format != CopyFormat::kBinary) return;
+  input_.erase(0, row_offset_);
+  scan_offset_ -= row_offset_;
+  row_offset_ = 0;
+  input_ += data;
+}
+
+bool CopyParser::parse_row() {
+  if (options_.format == CopyFormat::kBinary) {
+    return (has_read_header_ || parse_binary_header()) && parse_binary_row();
+  }
+  if (options_.header != CopyHeader::kNone && !has_read_header_) {
+    const std::optional<std::string_view> header = read_line();
+    if (!header && !is_input_finished_) return false;
+    if (options_.header == CopyHeader::kMatch) {
+      split_line(header.value_or(""));
+      check_header();
+    }
+    has_read_header_ = true;
+  }
+  const std::optional<std::string_view> line = read_line();
+  if (!line) return false;
+  split_line(*line);
+  check_field_count();
+  return true;
+}
+
+std::optional<std::string_view> CopyParser::read_line() {
+  line_.reset();
+  if (has_read_end_marker_) return std::nullopt;
+  if (!std::exchange(is_row_started_, true)) ++line_number_;
+  const bool is_csv = options_.format == CopyFormat::kCsv;
+  // Bytes are only examined when the longest sequence that can start there has arrived.
+  const size_t scan_end =
+      is_input_finished_ ? input_.size() : input_.size() - std::min(input_.size(), kMaxMarkerSize);
+  for (; scan_offset_ < scan_end; ++scan_offset_) {
+    const char byte = input_[scan_offset_];
+    if (is_in_quotes_) {
+      const char next_byte = input_[scan_offset_ + 1];
+      if (byte == options_.escape && byte != options_.quote &&
+          (next_byte == options_.quote || next_byte == options_.escape)) {
+        ++scan_offset_;
+      } else if (byte == options_.quote) {
+        is_in_quotes_ = false;
+      } else if (byte == (line_end_ == LineEnd::kNewline ? '\n' : '\r')) {
+        ++line_number_;
+      }
+    } else if (is_csv && byte == options_.quote) {
+      is_in_quotes_ = true;
+    } else if (byte == '\n' || byte == '\r') {
+      return take_line(scan_offset_, consume_line_end(scan_offset_));
+    } else if (byte == '\\' && (!is_csv || scan_offset_ == row_offset_)) {
+      if (is_end_marker(scan_offset_)) {
+        has_read_end_marker_ = true;
+        if (scan_offset_ == row_offset_) return std::nullopt;
+        return take_line(scan_offset_, scan_offset_);
+      }
+      if (!is_csv) ++scan_offset_;
+    }
+  }
+  check_line_size(input_.size() - row_offset_);
+  if (!is_input_finished_ || row_offset_ == input_.size()) return std::nullopt;
+  return take_line(input_.size(), input_.size());
+}
+
+// The first line end of the input decides which kind all others must have. Returns the offset after
+// the line end at `offset`.
+size_t CopyParser::consume_line_end(size_t offset) {
+  const bool is_newline = input_[offset] == '\n';
+  LineEnd line_end = is_newline ? LineEnd::kNewline : LineEnd::kCarriageReturn;
+  if (!is_newline && line_end_ != LineEnd::kCarriageReturn && input_[offset + 1] == '\n') {
+    line_end = LineEnd::kBoth;
+  }
+  if (line_end_ != LineEnd::kUnknown && line_end_ != line_end) {
+    const bool is_csv = options_.format == CopyFormat::kCsv;
+    const std::string_view name = is_newline ? "newline" : "carriage return";
+    const std::string_view escape = is_newline ? R"("\n")" : R"("\r")";
+    throw_format_error(
+        fmt::format("{} {} found in data", is_csv ? "unquoted" : "literal", name),
+        fmt::format("Use {} to represent {}.", is_csv ? "quoted CSV field" : escape, name));
+  }
+  line_end_ = line_end;
+  return offset + (line_end == LineEnd::kBoth ? 2 : 1);
+}
+
+// Tests for a backslash and a period at `offset`, followed by a line end. Without the line end,
+// they are data in CSV and an error in the text format.
+bool CopyParser::is_end_marker(size_t offset) const {
+  std::string_view rest = std::string_view(input_).substr(offset + 1);
+  if (!rest.starts_with('.')) return false;
+  rest.remove_prefix(1);
+  const bool is_newline = rest.starts_with('\n');
+  const bool is_return = rest.starts_with('\r');
+  if (line_end_ == LineEnd::kUnknown && (is_newline || is_return)) return true;
+  if (line_end_ == LineEnd::kNewline && is_newline) return true;
+  if (line_end_ == LineEnd::kCarriageReturn && is_return) return true;
+  if (line_end_ == LineEnd::kBoth && rest.starts_with("\r\n")) return true;
+  const bool has_line_end = is_newline || is_return;
+  if (options_.format == CopyFormat::kCsv && (!has_line_end || line_end_ == LineEnd::kBoth)) {
+    return false;
+  }
+  throw_format_error(has_line_end ? "end-of-copy marker does not match previous newline style"
+                                  : "end-of-copy marker corrupt");
+}
+
+std::string_view CopyParser::take_line(size_t end_offset, size_t next_offset) {
+  const std::string_view line(input_.data() + row_offset_, end_offset - row_offset_);
+  check_line_size(line.size());
+  validate_utf8(line);
+  row_offset_ = scan_offset_ = next_offset;
+  is_row_started_ = false;
+  line_ = line;
+  return line;
+}
+
+void CopyParser::split_line(std::string_view line) {
+  fields_.clear();
+  field_storage_.clear();
+  field_storage_.reserve(line.size());
+  if (options_.columns.empty() && line.empty()) return;
+  if (options_.format == CopyFormat::kCsv) {
+    split_csv_line(line);
+  } else {
+    split_text_line(line);
+  }
+}
+
+// Both split functions stop after one field too many, so `fields_` stays small.
+void CopyParser::split_text_line(std::string_view line) {
+  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
+       ++index) {
+    const size_t raw_offset = index;
+    const size_t storage_offset = field_storage_.size();
+    while (index < line.size() && line[index] != options_.delimiter) {
+      const char byte = line[index++];
+      if (byte != '\\') {
+        field_storage_ += byte;
+      } else if (index < line.size()) {
+        field_storage_ += decode_escape(line, index);
+      }
+    }
+    const std::string_view raw_field = line.substr(raw_offset, index - raw_offset);
+    const std::string_view field = std::string_view(field_storage_).substr(storage_offset);
+    if (raw_field == options_.null_text) {
+      fields_.emplace_back();
+      continue;
+    }
+    if (field.size() != raw_field.size()) validate_utf8(field);
+    fields_.emplace_back(field);
+  }
+}
+
+void CopyParser::split_csv_line(std::string_view line) {
+  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
+       ++index) {
+    const size_t storage_offset = field_storage_.size();
+    bool is_quoted = false;
+    bool has_quotes = false;
+    while (index < line.size() && (is_quoted || line[index] != options_.delimiter)) {
+      const char byte = line[index++];
+      if (is_quoted && byte == options_.escape && index < line.size() &&
+          (line[index] == options_.escape || line[index] == options_.quote)) {
+        field_storage_ += line[index++];
+      } else if (byte == options_.quote) {
+        is_quoted = !is_quoted;
+        has_quotes = true;
+      } else {
+        field_storage_ += byte;
+      }
+    }
+    if (is_quoted) throw_format_error("unterminated CSV quoted field");
+    const std::string_view field = std::string_view(field_storage_).substr(storage_offset);
+    bool is_null = field == options_.null_text && !has_quotes;
+    const bool is_header = options_.header != CopyHeader::kNone && !has_read_header_;
+    if (field == options_.null_text && !is_header && fields_.size() < options_.columns.size()) {
+      const CopyColumn& column = options_.columns[fields_.size()];
+      is_null = has_quotes ? column.force_null : !column.force_not_null;
+    }
+    fields_.push_back(is_null ? WireValue() : field);
+  }
+}
+
+void CopyParser::check_header() const {
+  if (fields_.size() != options_.columns.size()) {
+    throw_format_error(fmt::format("wrong number of fields in header line: got {}, expected {}",
+                                   fields_.size(), options_.columns.size()));
+  }
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    const WireValue& field = fields_[index];
+    if (field == options_.columns[index].name) continue;
+    throw_format_error(fmt::format(
+        R"(column name mismatch in header line field {}: got {}, expected "{}")", index + 1,
+        field ? fmt::format(R"("{}")", *field)
+              : fmt::format(R"(null value ("{}"))", options_.null_text),
+        options_.columns[index].name));
+  }
+}
+
+void CopyParser::check_field_count() const {
+  if (fields_.size() > options_.columns.size()) {
+    throw_format_error("extra data after last expected column");
+  }
+  if (fields_.size() < options_.columns.size()) {
+    throw_format_error(
+        fmt::format(R"(missing data for column "{}")", options_.columns[fields_.size()].name));
+  }
+}
+
+// The header is the signature, 32 flag bits, and an extension with a 32-bit length.
+bool CopyParser::parse_binary_header() {
+  constexpr size_t kFlagsOffset = kBinaryCopySignature.size();
+  constexpr size_t kFixedSize = kFlagsOffset + 8;
+  if (input_.size() < kFixedSize && !is_input_finished_) return false;
+  if (!input_.starts_with(kBinaryCopySignature)) {
+    throw_format_error("COPY file signature not recognized");
+  }
+  if (input_.size() < kFixedSize) throw_format_error("invalid COPY file header (missing length)");
+  if (load_big_endian<uint32_t>(input_, kFlagsOffset) >> 16 != 0) {
+    throw_format_error("unrecognized critical flags in COPY file header");
+  }
+  const size_t header_size = kFixedSize + load_big_endian<uint32_t>(input_, kFlagsOffset + 4);
+  if (header_size > (is_input_finished_ ? input_.size() : kMaxCopyLineSize)) {
+    throw_format_error("invalid COPY file header (wrong length)");
+  }
+  if (input_.size() < header_size) return false;
+  row_offset_ = scan_offset_ = header_size;
+  has_read_header_ = true;
+  return true;
+}
+
+// A row is a 16-bit field count, and for each field a 32-bit length (-1 for NULL) and the bytes.
+bool CopyParser::parse_binary_row() {
+  if (!std::exchange(is_row_started_, true)) ++line_number_;
+  if (input_.size() < row_offset_ + 2 && !is_input_finished_) return false;
+  if (input_.size() == row_offset_) return false;
+  const auto has_bytes = [&](size_t end_offset) {
+    check_line_size(end_offset - row_offset_);
+    if (end_offset <= input_.size()) return true;
+    if (is_input_finished_) throw_format_error("unexpected EOF in COPY data");
+    return false;
+  };
+  if (!has_bytes(row_offset_ + 2)) return false;
+  const auto field_count = load_big_endian<int16_t>(input_, row_offset_);
+  if (field_count == -1) {
+    if (input_.size() > row_offset_ + 2) throw_format_error("received copy data after EOF marker");
+    return false;
+  }
+  if (std::cmp_not_equal(field_count, options_.columns.size())) {
+    throw_format_error(
+        fmt::format("row field count is {}, expected {}", field_count, options_.columns.size()));
+  }
+  scan_offset_ = std::max(scan_offset_, row_offset_ + 2);
+  for (; scanned_binary_field_count_ < options_.columns.size(); ++scanned_binary_field_count_) {
+    if (!has_bytes(scan_offset_ + 4)) return false;
+    const auto size = load_big_endian<int32_t>(input_, scan_offset_);
+    if (size < -1) throw_format_error("invalid field size");
+    const size_t end_offset = scan_offset_ + 4 + std::max(size, 0);
+    if (!has_bytes(end_offset)) return false;
+    scan_offset_ = end_offset;
+  }
+  fields_.clear();
+  for (size_t offset = row_offset_ + 2; offset < scan_offset_;) {
+    const auto size = load_big_endian<int32_t>(input_, offset);
+    fields_.push_back(size < 0 ? WireValue() : std::string_view(input_).substr(offset + 4, size));
+    offset += 4 + std::max(size, 0);
+  }
+  row_offset_ = scan_offset_;
+  scanned_binary_field_count_ = 0;
+  is_row_started_ = false;
+  return true;
+}
+
+}  // namespace tessera

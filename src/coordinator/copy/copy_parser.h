@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/copy/copy_options.h"
+#include "pgwire/session.h"
+
+namespace tessera {
+
+// A longer line, or binary row, gets 54000.
+inline constexpr size_t kMaxCopyLineSize = size_t{128} << 20;
+
+// Splits the input of COPY FROM into rows of fields. The result does not depend on how the input is
+// divided into chunks, and each byte is scanned once. Malformed input throws SqlError.
+class CopyParser {
+ public:
+  // `options` must outlive the parser.
+  explicit CopyParser(const CopyOptions& options) : options_(options) {}
+
+  void append_input(std::string_view data);
+  void finish_input() { is_input_finished_ = true; }
+  // Parses the next row. Returns false if that needs more input, or at the end of the data.
+  bool parse_row();
+
+  // One field for each column, valid until the next parse_row or append_input.
+  [[nodiscard]] std::span<const WireValue> get_fields() const { return fields_; }
+  // The one-based line, or binary row, of the last row or error.
+  [[nodiscard]] uint64_t get_line_number() const { return line_number_; }
+  // The text of that line if it is complete and valid UTF-8.
+  [[nodiscard]] std::optional<std::string_view> get_line() const { return line_; }
+
+ private:
+  enum class LineEnd : uint8_t { kUnknown, kNewline, kCarriageReturn, kBoth };
+
+  std::optional<std::string_view> read_line();
+  size_t consume_line_end(size_t offset);
+  [[nodiscard]] bool is_end_marker(size_t offset) const;
+  std::string_view take_line(size_t end_offset, size_t next_offset);
+  void split_line(std::string_view line);
+  void split_text_line(std::string_view line);
+  void split_csv_line(std::string_view line);
+  void check_header() const;
+  void check_field_count() const;
+  bool parse_binary_header();
+  bool parse_binary_row();
+
+  const CopyOptions& options_;
+  std::string input_;
+  // The current row starts at `row_offset_`, and has been scanned up to `scan_offset_`.
+  size_t row_offset_ = 0;
+  size_t scan_offset_ = 0;
+  bool is_in_quotes_ = false;
+  bool is_row_started_ = false;
+  bool is_input_finished_ = false;
+  bool has_read_header_ = false;
+  bool has_read_end_marker_ = false;
+  LineEnd line_end_ = LineEnd::kUnknown;
+  size_t scanned_binary_field_count_ = 0;
+  uint64_t line_number_ = 0;
+  std::optional<std::string_view> line_;
+  // The unescaped fields. Its capacity is reserved first, so views stay valid while it grows.
+  std::string field_storage_;
+  std::vector<WireValue> fields_;
+};
+
+}  // namespace tessera

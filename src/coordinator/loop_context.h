@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/catalog/catalog_plans.h"
+#include "coordinator/catalog/descriptor_cache.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/plan_cache.h"
+#include "coordinator/row_encoder.h"
+#include "coordinator/setting_definitions.h"
+#include "transaction/distributed_transaction.h"
+
+namespace tessera {
+
+// What the sessions of one coordinator event loop share. Not thread-safe.
+struct LoopContext {
+  const CoordinatorOptions& options;
+  EventLoop& event_loop;
+  RpcNode& rpc_node;
+  ClusterView& cluster_view;
+  UniqueIdAllocator& id_allocator;
+  std::unique_ptr<TransactionDriver> transaction_driver;
+  std::shared_ptr<const SettingValues> default_settings;
+  CatalogPlans catalog_plans{};
+  DescriptorCache descriptor_cache{};
+  PlanCache plan_cache{PlanCache::kDefaultCapacity};
+  RowEncoder row_encoder{};
+};
+
+}  // namespace tessera

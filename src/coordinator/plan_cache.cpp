@@ -1,0 +1,70 @@
+#include "coordinator/plan_cache.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr size_t kOfferedHashCount = 4096;
+// One entry can have at most this fraction of the capacity.
+constexpr size_t kMinEntryCount = 16;
+
+uint64_t hash_key(const PlanCache::Key& key) {
+  return XXH3_64bits(key.text.data(), key.text.size()) ^
+         XXH3_64bits(key.parameter_type_oids.data(), key.parameter_type_oids.size_bytes());
+}
+
+size_t get_weight(const CompiledStatement& statement) {
+  return PlanCache::kEntryWeight + statement.source->text.size() +
+         statement.parameter_types.size() * sizeof(DataType);
+}
+
+}  // namespace
+
+PlanCache::PlanCache(size_t capacity) : capacity_(capacity), offered_hashes_(kOfferedHashCount) {}
+
+std::shared_ptr<const CompiledStatement> PlanCache::find_statement(const Key& key,
+                                                                   uint64_t catalog_generation) {
+  select_generation(catalog_generation);
+  const auto found = entries_by_hash_.find(hash_key(key));
+  if (found == entries_by_hash_.end()) return nullptr;
+  const Entry& entry = *found->second;
+  if (entry.statement->source->text != key.text ||
+      !std::ranges::equal(entry.parameter_type_oids, key.parameter_type_oids)) {
+    return nullptr;
+  }
+  entries_.splice(entries_.begin(), entries_, found->second);
+  return entry.statement;
+}
+
+void PlanCache::offer_statement(const Key& key, uint64_t catalog_generation,
+                                std::shared_ptr<const CompiledStatement> statement) {
+  select_generation(catalog_generation);
+  const uint64_t hash = hash_key(key);
+  const size_t weight = get_weight(*statement);
+  if (std::exchange(offered_hashes_[hash % kOfferedHashCount], hash) != hash ||
+      weight > capacity_ / kMinEntryCount || entries_by_hash_.contains(hash)) {
+    return;
+  }
+  entries_.push_front({hash,
+                       {key.parameter_type_oids.begin(), key.parameter_type_oids.end()},
+                       std::move(statement)});
+  entries_by_hash_.emplace(hash, entries_.begin());
+  total_weight_ += weight;
+  while (total_weight_ > capacity_) {
+    total_weight_ -= get_weight(*entries_.back().statement);
+    entries_by_hash_.erase(entries_.back().hash);
+    entries_.pop_back();
+  }
+}
+
+void PlanCache::select_generation(uint64_t catalog_generation) {
+  if (std::exchange(catalog_generation_, catalog_generation) == catalog_generation) return;
+  entries_by_hash_.clear();
+  entries_.clear();
+  total_weight_ = 0;
+}
+
+}  // namespace tessera

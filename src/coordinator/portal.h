@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "coordinator/statement_compiler.h"
+
+namespace tessera {
+
+// A statement with its parameters, and the state of its execution.
+struct Portal {
+  PreparedStatementPtr statement;
+  Row parameters;
+  // As in BindRequest.
+  absl::InlinedVector<WireFormat, 16> result_formats;
+  // A simple query sends RowDescription with its result.
+  bool sends_description = false;
+  bool has_started = false;
+  // Not null while rows remain to be read.
+  std::unique_ptr<StatementExecution> execution;
+};
+
+// The open portals of one session. A running portal is also owned by its caller, so it survives
+// the end of its transaction.
+class PortalTable {
+ public:
+  // The empty name is the unnamed portal. Throws 42P03 if another name is in use.
+  void add_portal(std::string_view name, std::shared_ptr<Portal> portal) {
+    if (name.empty()) {
+      unnamed_portal_ = std::move(portal);
+    } else if (!named_portals_.emplace(name, std::move(portal)).second) {
+      throw SqlError(SqlState::kDuplicateCursor, R"(cursor "{}" already exists)", name);
+    }
+  }
+  // Throws 34000.
+  [[nodiscard]] const std::shared_ptr<Portal>& get_portal(std::string_view name) const {
+    if (name.empty() && unnamed_portal_) return unnamed_portal_;
+    const auto entry = named_portals_.find(name);
+    if (entry == named_portals_.end()) {
+      throw SqlError(SqlState::kInvalidCursorName, R"(portal "{}" does not exist)", name);
+    }
+    return entry->second;
+  }
+  void remove_portal(std::string_view name) {
+    if (name.empty()) {
+      unnamed_portal_.reset();
+    } else {
+      named_portals_.erase(std::string(name));
+    }
+  }
+  void remove_all_portals() {
+    unnamed_portal_.reset();
+    named_portals_.clear();
+  }
+
+ private:
+  std::shared_ptr<Portal> unnamed_portal_;
+  std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_portals_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,160 @@
+#include "coordinator/query_runner.h"
+
+#include "coordinator/copy/copy_formatter.h"
+
+namespace tessera {
+namespace {
+
+// Each further attempt needs another concurrent change of a table's definition.
+constexpr int kMaxPlanAttemptCount = 8;
+
+// Sends the result of one call of run_query. Nothing is sent before the first row or the end, so
+// until then the statement can be planned again with other result columns.
+class ResultWriter {
+ public:
+  // Validates the options of COPY TO, which must happen before the statement has any effect.
+  ResultWriter(SessionContext& session, const Portal& portal)
+      : session_(session),
+        compiled_(*portal.statement->compiled),
+        columns_(compiled_.result_columns),
+        formats_(portal.result_formats),
+        sends_description_(portal.sends_description && compiled_.returns_rows) {
+    if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
+  }
+
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+
+  void send_rows(const RowBatch& batch) {
+    const FormatContext context = session_.transaction.get_format_context();
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      if (row_count_++ == 0) start_result();
+      const std::span<const WireValue> values = session_.loop.row_encoder.encode_values(
+          batch.get_row(index), columns_, formats_, context);
+      if (copy_options_) {
+        append_copy_row(*copy_options_, values, copy_data_);
+        send_copy_data();
+      } else {
+        session_.client.send_data_row(values);
+      }
+    }
+  }
+
+  void finish_result() {
+    if (row_count_ == 0) start_result();
+    if (!copy_options_) return;
+    append_copy_trailer(*copy_options_, copy_data_);
+    send_copy_data();
+    session_.client.send_copy_done();
+  }
+
+ private:
+  void prepare_copy(const ast::CopyStatement& copy) {
+    static constexpr WireFormat kBinaryFormats[] = {WireFormat::kBinary};
+    if (!compiled_.plan->returns_rows()) {
+      throw SqlError(SqlState::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+    }
+    columns_ = compiled_.plan->result_columns;
+    std::vector<std::string> column_names;
+    column_names.reserve(columns_.size());
+    for (const ResultColumn& column : columns_) column_names.push_back(column.name);
+    copy_options_ =
+        std::make_unique<CopyOptions>(resolve_copy_options(copy.options, false, column_names));
+    formats_ = {kBinaryFormats, copy_options_->format == CopyFormat::kBinary ? 1U : 0U};
+  }
+
+  void start_result() {
+    if (copy_options_) {
+      session_.client.send_copy_out_response(get_wire_format(formats_, 0), columns_.size());
+      append_copy_header(*copy_options_, copy_data_);
+      // Clients expect one line per message, and the binary header together with the first row.
+      if (copy_options_->format != CopyFormat::kBinary) send_copy_data();
+    } else if (sends_description_) {
+      session_.client.send_row_description(
+          session_.loop.row_encoder.describe_columns(columns_, formats_));
+    }
+  }
+
+  void send_copy_data() {
+    if (!copy_data_.empty()) session_.client.send_copy_data(copy_data_);
+    copy_data_.clear();
+  }
+
+  SessionContext& session_;
+  const CompiledStatement& compiled_;
+  std::span<const ResultColumn> columns_;
+  std::span<const WireFormat> formats_;
+  const bool sends_description_;
+  std::unique_ptr<CopyOptions> copy_options_;
+  std::string copy_data_;
+  uint64_t row_count_ = 0;
+};
+
+void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
+  const std::shared_ptr<const StatementPlan>& plan = portal.statement->compiled->plan;
+  if (plan->takes_locks) {
+    session.transaction.check_writable(plan->command == CommandKind::kSelect
+                                           ? "SELECT FOR UPDATE"
+                                           : format_command(plan->command));
+  }
+  portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+}
+
+}  // namespace
+
+std::string_view format_command(CommandKind command) {
+  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
+  return kNames[static_cast<size_t>(command)];
+}
+
+Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compiler, Portal& portal,
+                              size_t max_row_count, bool is_last_statement) {
+  PreparedStatement& statement = *portal.statement;
+  const bool starts_plan = !std::exchange(portal.has_started, true);
+  if (!starts_plan && !portal.execution) co_return QueryProgress{};
+  RowBatch batch;
+  for (int attempt_count = 1;; ++attempt_count) {
+    if (starts_plan && !compiler.is_current(statement))
+      co_await compiler.refresh_statement(statement);
+    const StatementPlan* plan = statement.compiled->plan.get();
+    const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
+    session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
+    ResultWriter writer(session, portal);
+    if (starts_plan) {
+      if (session.catalog.needs_snapshot_check()) {
+        co_await session.catalog.check_snapshot(plan->relations);
+      }
+      start_execution(session, portal, is_last_statement);
+    }
+    try {
+      bool has_more = true;
+      while (has_more && writer.get_row_count() < max_row_count) {
+        if (session.client.is_output_full()) co_await session.client.flush_output();
+        has_more = co_await portal.execution->read_rows(
+            batch,
+            max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
+        writer.send_rows(batch);
+      }
+      QueryProgress progress{.is_suspended = writer.get_row_count() == max_row_count,
+                             .row_count = writer.get_row_count()};
+      if (!has_more) {
+        if (!is_select) progress.row_count = portal.execution->get_affected_row_count();
+        portal.execution.reset();
+        writer.finish_result();
+      }
+      co_return progress;
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kStalePlan) throw;
+      for (const DescriptorPtr& relation : plan->relations) {
+        session.loop.descriptor_cache.invalidate_descriptor(relation);
+      }
+      statement.catalog_generation = 0;
+      if (!starts_plan || writer.get_row_count() > 0 || attempt_count == kMaxPlanAttemptCount ||
+          !session.transaction.get_distributed_transaction().can_retry_statement()) {
+        throw;
+      }
+    }
+    portal.execution.reset();
+  }
+}
+
+}  // namespace tessera

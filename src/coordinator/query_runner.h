@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "coordinator/portal.h"
+
+namespace tessera {
+
+struct QueryProgress {
+  // The row limit was reached, and the portal can be run again.
+  bool is_suspended = false;
+  // The count for the command tag.
+  uint64_t row_count = 0;
+};
+
+// Sends the next rows of `portal` to the client, at most `max_row_count`, as DataRow or, for COPY
+// TO, as CopyData. A portal that has not started gets its execution from its statement's plan. If a
+// shard finds that plan stale before it has had any effect, it is made again.
+//
+// `is_last_statement` promises that the caller commits next.
+Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compiler, Portal& portal,
+                              size_t max_row_count, bool is_last_statement);
+
+// Returns "SELECT", "INSERT", "UPDATE", "DELETE" or "COPY".
+std::string_view format_command(CommandKind command);
+
+}  // namespace tessera

@@ -1,0 +1,40 @@
+#include "coordinator/session_context.h"
+
+#include "coordinator/session_functions.h"
+#include "coordinator/virtual_tables.h"
+
+namespace tessera {
+
+SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& startup,
+                               SessionClient& session_client)
+    : loop(loop_context),
+      client(session_client),
+      process_id(startup.process_id),
+      settings(loop.default_settings, startup.parameters),
+      transaction(loop, settings, *this),
+      catalog(loop, settings, transaction) {}
+
+void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
+  const SettingValues& values = settings.get_values();
+  if (severity == NoticeSeverity::kWarning ? values.sends_warnings : values.sends_notices) {
+    client.send_notice(severity, notice);
+  }
+}
+
+BindingContext SessionContext::create_binding_context(std::span<const DescriptorPtr> tables) const {
+  return {.tables = tables,
+          .virtual_tables = get_virtual_tables(),
+          .session_functions = get_session_functions(),
+          .format_context = transaction.get_format_context()};
+}
+
+Task<Value> SessionContext::call_function(const SessionFunction& function,
+                                          std::span<const Value> arguments) {
+  return call_session_function(*this, function, arguments);
+}
+
+std::unique_ptr<RowSource> SessionContext::open_virtual_table(const RelationDescriptor& relation) {
+  return read_virtual_table(relation, loop.cluster_view.get_map());
+}
+
+}  // namespace tessera

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/catalog/session_catalog.h"
+#include "coordinator/loop_context.h"
+#include "coordinator/session_transaction.h"
+#include "coordinator/settings.h"
+#include "sql/binder/binding_context.h"
+
+namespace tessera {
+
+// The state of one session that statements work with.
+struct SessionContext final : SessionServices {
+  SessionContext(LoopContext& loop_context, const SessionStartup& startup,
+                 SessionClient& session_client);
+
+  // Sends `notice` unless client_min_messages suppresses it.
+  void send_notice(NoticeSeverity severity, const SqlError& notice);
+  // The result refers to `tables`.
+  [[nodiscard]] BindingContext create_binding_context(std::span<const DescriptorPtr> tables) const;
+
+  Task<Value> call_function(const SessionFunction& function,
+                            std::span<const Value> arguments) override;
+  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) override;
+  std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+
+  LoopContext& loop;
+  SessionClient& client;
+  const int32_t process_id;
+  SessionSettings settings;
+  SessionTransaction transaction;
+  SessionCatalog catalog;
+  // Set by COPY FROM for its plan.
+  std::unique_ptr<RowSource> copy_source;
+  // Whether the running statement reads or writes a stored table.
+  bool statement_uses_tables = false;
+};
+
+}  // namespace tessera

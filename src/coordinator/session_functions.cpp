@@ -1,0 +1,254 @@
+#include "coordinator/session_functions.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "coordinator/catalog/ddl.h"
+#include "sql/functions/casts.h"
+#include "types/distribution.h"
+
+namespace tessera {
+namespace {
+
+struct Call {
+  SessionContext& session;
+  const SessionFunction& function;
+  std::span<const Value> arguments;
+
+  [[nodiscard]] std::string_view get_text(size_t index) const {
+    return arguments[index].get_string();
+  }
+};
+using Implementation = Task<Value> (*)(Call call);
+
+Value make_void() { return Value::from_string(""); }
+
+// Parses a table name as the regclass type does.
+ast::TableName parse_table_name(std::string_view text) {
+  const auto parts = split_identifiers(text, '.');
+  if (!parts || parts->empty() || parts->size() > 2) {
+    throw SqlError(SqlState::kInvalidName, "invalid name syntax");
+  }
+  ast::TableName table{.schema = parts->size() == 2 ? parts->front() : "", .name = parts->back()};
+  if (parts->size() == 2 && table.schema != "public" && table.schema != "pg_catalog") {
+    throw SqlError(SqlState::kInvalidSchemaName, R"(schema "{}" does not exist)", table.schema);
+  }
+  return table;
+}
+
+Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
+  const ast::TableName table = parse_table_name(text);
+  DescriptorPtr relation = co_await session.catalog.find_table(table);
+  if (!relation) throw make_undefined_table_error(table);
+  co_return relation;
+}
+
+// The arguments are a table name and a value of its distribution column.
+Task<ShardId> route_arguments(Call call) {
+  const DescriptorPtr relation = co_await resolve_table(call.session, call.get_text(0));
+  if (!relation->is_hash_distributed()) co_return relation->placement.shard_id;
+  const DataType column_type = relation->columns[relation->placement.distribution_column].type;
+  // A string literal has been resolved as text.
+  const TypeId value_type = call.function.argument_types[1];
+  const std::optional<Cast> cast =
+      find_cast(value_type == TypeId::kText ? TypeId::kUnknown : value_type, column_type,
+                CastContext::kAssignment);
+  if (!cast) {
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   R"(distribution column of table "{}" is of type {} but value is of type {})",
+                   relation->name, format_type_name(column_type), format_type_name(value_type));
+  }
+  co_return get_shard_for_value(
+      apply_cast(*cast, call.arguments[1], call.session.transaction.get_format_context()),
+      call.session.loop.cluster_view.get_shard_count());
+}
+
+Task<Value> get_shard_id(Call call) {
+  co_return Value::from_integer(co_await route_arguments(call));
+}
+
+Task<Value> create_distributed_table(Call call) {
+  // Its own statements would replace the snapshot that the calling statement reads with.
+  if (call.session.statement_uses_tables) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "create_distributed_table() in a statement that uses a table is not supported");
+  }
+  DescriptorPtr colocated_table;
+  if (call.get_text(2) != "default" && call.get_text(2) != "none") {
+    colocated_table = co_await resolve_table(call.session, call.get_text(2));
+  }
+  co_await distribute_table(call.session, parse_table_name(call.get_text(0)),
+                            std::string(call.get_text(1)), colocated_table);
+  co_return make_void();
+}
+
+Task<Value> create_reference_table(Call /*call*/) {
+  throw SqlError(SqlState::kFeatureNotSupported, "create_reference_table() is not supported");
+}
+
+Task<Value> get_current_transaction_id(Call call) {
+  const TransactionId id =
+      co_await call.session.transaction.get_distributed_transaction().acquire_transaction_id();
+  co_return Value::from_integer(static_cast<int64_t>(id));
+}
+
+Task<Value> reserve_transaction_id(Call call) {
+  std::optional<ShardId> home_shard;
+  if (!call.arguments.empty()) home_shard = co_await route_arguments(call);
+  const TransactionId id =
+      call.session.transaction.get_distributed_transaction().reserve_next_transaction_id(
+          home_shard);
+  co_return Value::from_integer(static_cast<int64_t>(id));
+}
+
+template <bool kForcesAbort>
+Task<Value> resolve_transaction_status(Call call) {
+  const Value argument = call.function.argument_types[0] == TypeId::kText
+                             ? parse_text_value(call.get_text(0), TypeId::kXid8, {})
+                             : call.arguments[0];
+  const auto id = static_cast<TransactionId>(argument.get_integer());
+  if (get_id_block(id) == 0) co_return Value();
+  if (argument.get_integer() < 0 ||
+      get_home_shard(id) >= call.session.loop.cluster_view.get_shard_count()) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   "transaction ID {} was not assigned by this cluster", id);
+  }
+  switch (co_await call.session.transaction.get_distributed_transaction().resolve_transaction(
+      id, kForcesAbort)) {
+    case TransactionStatus::kInProgress:
+      co_return Value::from_string("in progress");
+    case TransactionStatus::kCommitted:
+      co_return Value::from_string("committed");
+    case TransactionStatus::kAborted:
+      co_return Value::from_string("aborted");
+    case TransactionStatus::kUnknown:
+      break;
+  }
+  co_return Value();
+}
+
+Task<Value> sleep_for_seconds(Call call) {
+  // About 100 years, which keeps the deadline within the range of the clock.
+  constexpr double kMaxSeconds = 3e9;
+  const double seconds = call.arguments[0].get_float();
+  if (seconds > 0) {
+    co_await call.session.transaction.sleep_for(
+        std::chrono::ceil<Duration>(std::chrono::duration<double>(std::min(seconds, kMaxSeconds))));
+  }
+  co_return make_void();
+}
+
+Task<Value> get_current_setting(Call call) {
+  const SessionSettings& settings = call.session.settings;
+  if (call.arguments[1].get_bool() && !settings.find_setting(call.get_text(0))) co_return Value();
+  co_return Value::from_string(settings.get_setting(call.get_text(0)));
+}
+
+Task<Value> change_setting(Call call) {
+  if (call.arguments[0].is_null()) {
+    throw SqlError(SqlState::kNullValueNotAllowed, "SET requires parameter name");
+  }
+  call.session.settings.change_setting(
+      call.get_text(0),
+      call.arguments[1].is_null() ? std::nullopt : std::optional(call.get_text(1)),
+      call.arguments[2].is_true());
+  co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));
+}
+
+Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
+
+Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
+
+Task<Value> get_database(Call call) {
+  co_return Value::from_string(call.session.loop.options.database);
+}
+
+Task<Value> get_schema(Call call) {
+  co_return call.session.settings.get_values().has_public_in_search_path
+      ? Value::from_string("public")
+      : Value();
+}
+
+// SessionFunction::id is an index in both vectors.
+class FunctionTable {
+ public:
+  FunctionTable();
+
+  std::vector<SessionFunctionDefinition> definitions;
+  std::vector<Implementation> implementations;
+
+ private:
+  SessionFunctionDefinition& add_function(std::string name, std::vector<TypeId> argument_types,
+                                          TypeId result_type, Volatility volatility,
+                                          Implementation implementation) {
+    SessionFunctionDefinition& definition = definitions.emplace_back();
+    definition.signature = fmt::format(
+        "{}({})", name, absl::StrJoin(argument_types, ",", [](std::string* output, TypeId type) {
+          *output += get_type_info(type).name;
+        }));
+    definition.name = std::move(name);
+    definition.argument_types = std::move(argument_types);
+    definition.result_type = result_type;
+    definition.volatility = volatility;
+    definition.id = implementations.size();
+    implementations.push_back(implementation);
+    return definition;
+  }
+};
+
+FunctionTable::FunctionTable() {
+  using enum TypeId;
+  using enum Volatility;
+  auto& distribute = add_function("create_distributed_table", {kText, kText, kText}, kVoid,
+                                  kVolatile, create_distributed_table);
+  distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
+  distribute.default_arguments = {Value::from_string("default")};
+  add_function("create_reference_table", {kText}, kVoid, kVolatile, create_reference_table);
+  for (const TypeInfo& type : get_all_types()) {
+    if (!is_column_type(type.id)) continue;
+    add_function("get_shard_id_for_distribution_column", {kText, type.id}, kInt8, kStable,
+                 get_shard_id);
+    add_function("tessera_next_xact_id", {kText, type.id}, kInt8, kVolatile,
+                 reserve_transaction_id);
+  }
+
+  add_function("tessera_next_xact_id", {}, kInt8, kVolatile, reserve_transaction_id);
+  add_function("pg_current_xact_id", {}, kXid8, kStable, get_current_transaction_id);
+  add_function("txid_current", {}, kInt8, kStable, get_current_transaction_id);
+  add_function("pg_xact_status", {kXid8}, kText, kVolatile, resolve_transaction_status<false>);
+  add_function("txid_status", {kInt8}, kText, kVolatile, resolve_transaction_status<false>);
+  for (const TypeId type : {kXid8, kInt8, kText}) {
+    add_function("tessera_resolve_xact", {type}, kText, kVolatile,
+                 resolve_transaction_status<true>);
+  }
+
+  add_function("pg_sleep", {kFloat8}, kVoid, kVolatile, sleep_for_seconds);
+  add_function("current_setting", {kText, kBool}, kText, kStable, get_current_setting)
+      .default_arguments = {Value::from_bool(false)};
+  add_function("set_config", {kText, kText, kBool}, kText, kVolatile, change_setting).is_strict =
+      false;
+  add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
+  add_function("current_user", {}, kName, kStable, get_user);
+  add_function("session_user", {}, kName, kStable, get_user);
+  add_function("current_database", {}, kName, kStable, get_database);
+  add_function("current_schema", {}, kName, kStable, get_schema);
+}
+
+const FunctionTable& get_function_table() {
+  static const FunctionTable kTable;
+  return kTable;
+}
+
+}  // namespace
+
+std::span<const SessionFunctionDefinition> get_session_functions() {
+  return get_function_table().definitions;
+}
+
+Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,
+                                  std::span<const Value> arguments) {
+  return get_function_table().implementations[function.id]({session, function, arguments});
+}
+
+}  // namespace tessera

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/session_context.h"
+
+// The SQL functions that need the session or the cluster.
+namespace tessera {
+
+std::span<const SessionFunctionDefinition> get_session_functions();
+
+// `function` is an element of get_session_functions.
+Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,
+                                  std::span<const Value> arguments);
+
+}  // namespace tessera

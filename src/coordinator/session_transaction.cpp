@@ -1,0 +1,145 @@
+#include "coordinator/session_transaction.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "types/time_zone.h"
+
+namespace tessera {
+namespace {
+
+Task<std::optional<Row>> read_first_row(std::unique_ptr<StatementExecution> execution) {
+  std::optional<Row> first_row;
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await execution->read_rows(batch, kNoRowLimit);
+    if (!first_row && batch.get_row_count() > 0) {
+      first_row.emplace(batch.get_row(0).begin(), batch.get_row(0).end());
+    }
+  }
+  co_return first_row;
+}
+
+}  // namespace
+
+SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
+  owner.is_in_statement_ = true;
+  const Duration timeout = owner.settings_.get_values().statement_timeout;
+  if (timeout == Duration::zero()) return;
+  EventLoop& loop = owner.loop_.event_loop;
+  timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
+    timer_id_ = 0;
+    owner_.cancel_statement(
+        {SqlState::kQueryCanceled, "canceling statement due to statement timeout"});
+  });
+}
+
+SessionTransaction::StatementScope::~StatementScope() {
+  if (timer_id_ != 0) owner_.loop_.event_loop.cancel_timer(timer_id_);
+  owner_.is_in_statement_ = false;
+  owner_.cancellation_.reset();
+}
+
+SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& settings,
+                                       SessionServices& services)
+    : loop_(loop),
+      settings_(settings),
+      services_(services),
+      transaction_(loop.transaction_driver->create_transaction()) {}
+
+void SessionTransaction::update_timestamps() {
+  statement_timestamp_ =
+      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop_.event_loop.get_wall_time()));
+  if (!transaction_timestamp_) transaction_timestamp_ = statement_timestamp_;
+}
+
+FormatContext SessionTransaction::get_format_context() const {
+  const SettingValues& values = settings_.get_values();
+  return {.time_zone = values.time_zone,
+          .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
+          .extra_float_digits = values.extra_float_digits};
+}
+
+FunctionContext SessionTransaction::create_function_context() {
+  EventLoop& loop = loop_.event_loop;
+  return {
+      get_format_context(), statement_timestamp_, {loop.generate_random(), loop.generate_random()}};
+}
+
+void SessionTransaction::check_writable(std::string_view command) const {
+  if (settings_.get_transaction_modes().is_read_only) {
+    throw SqlError(SqlState::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command);
+  }
+}
+
+void SessionTransaction::begin_statement(bool is_last_statement) {
+  throw_if_canceled();
+  if (!has_started_) {
+    has_started_ = true;
+    initial_load_count_ = loop_.descriptor_cache.get_load_count();
+    settings_.mark_query_started();
+  }
+  transaction_->begin_statement({.isolation_level = is_repeatable_read()
+                                                        ? IsolationLevel::kRepeatableRead
+                                                        : IsolationLevel::kReadCommitted,
+                                 .is_last_statement = is_last_statement,
+                                 .lock_timeout = settings_.get_values().lock_timeout});
+}
+
+std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement) {
+  // A session function can fail, or run further statements, after the plan's last request.
+  begin_statement(is_last_statement && !plan->has_session_calls);
+  return start_statement(std::move(plan), std::move(parameters), create_function_context(),
+                         *transaction_, services_);
+}
+
+Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,
+                                                      Row parameters) {
+  return read_first_row(start_plan(std::move(plan), std::move(parameters)));
+}
+
+Task<std::optional<Row>> SessionTransaction::run_plan_separately(
+    std::shared_ptr<const StatementPlan> plan, Row parameters) {
+  throw_if_canceled();
+  separate_transaction_ = loop_.transaction_driver->create_transaction();
+  const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
+  separate_transaction_->begin_statement({.is_last_statement = true});
+  std::optional<Row> row = co_await read_first_row(
+      start_statement(std::move(plan), std::move(parameters), create_function_context(),
+                      *separate_transaction_, services_));
+  co_await separate_transaction_->commit_transaction();
+  co_return row;
+}
+
+Task<> SessionTransaction::commit_transaction() {
+  transaction_timestamp_.reset();
+  has_started_ = false;
+  return transaction_->commit_transaction();
+}
+
+void SessionTransaction::abort_transaction() {
+  transaction_timestamp_.reset();
+  if (std::exchange(has_started_, false)) transaction_->abort_transaction();
+}
+
+void SessionTransaction::cancel_statement(SqlError error) {
+  if (!is_in_statement_ || cancellation_) return;
+  cancellation_ = std::make_unique<SqlError>(std::move(error));
+  if (has_started_) transaction_->cancel_statement(*cancellation_);
+  if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);
+  canceled_.notify_all();
+}
+
+Task<> SessionTransaction::sleep_for(Duration duration) {
+  throw_if_canceled();
+  co_await canceled_.wait_for_notification(loop_.event_loop,
+                                           loop_.event_loop.get_time() + duration);
+  throw_if_canceled();
+}
+
+void SessionTransaction::throw_if_canceled() const {
+  if (cancellation_) throw SqlError(*cancellation_);
+}
+
+}  // namespace tessera

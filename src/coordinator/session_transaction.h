@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/loop_context.h"
+#include "coordinator/settings.h"
+#include "runtime/wait_queue.h"
+#include "sql/executor/statement_execution.h"
+
+namespace tessera {
+
+// Runs the plans of one session in its current transaction, and cancels them.
+class SessionTransaction {
+ public:
+  // Spans the work for one client statement, which can consist of several plans. Cancellation and
+  // statement_timeout only have an effect while a scope exists.
+  class [[nodiscard]] StatementScope {
+   public:
+    explicit StatementScope(SessionTransaction& owner);
+    StatementScope(const StatementScope&) = delete;
+    StatementScope& operator=(const StatementScope&) = delete;
+    ~StatementScope();
+
+   private:
+    SessionTransaction& owner_;
+    TimerId timer_id_ = 0;
+  };
+
+  SessionTransaction(LoopContext& loop, SessionSettings& settings, SessionServices& services);
+
+  // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
+  void update_timestamps();
+  [[nodiscard]] FormatContext get_format_context() const;
+  // Whether the transaction has started a plan.
+  [[nodiscard]] bool has_started() const { return has_started_; }
+  [[nodiscard]] bool is_repeatable_read() const {
+    return settings_.get_transaction_modes().isolation_level ==
+           ast::IsolationLevel::kRepeatableRead;
+  }
+  // DescriptorCache::get_load_count when the transaction started its first plan.
+  [[nodiscard]] uint64_t get_initial_load_count() const { return initial_load_count_; }
+  // Throws 25006, naming `command`, in a read-only transaction.
+  void check_writable(std::string_view command) const;
+  DistributedTransaction& get_distributed_transaction() { return *transaction_; }
+
+  // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
+  void begin_statement(bool is_last_statement = false);
+  // Begins a statement that runs `plan`.
+  std::unique_ptr<StatementExecution> start_plan(std::shared_ptr<const StatementPlan> plan,
+                                                 Row parameters, bool is_last_statement = false);
+  // Runs `plan` to its end and returns its first row, if any.
+  Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {});
+  // Like run_plan for a query, but in a separate transaction that sees all committed data.
+  Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
+                                               Row parameters);
+
+  // Both end the transaction, also when they throw. Its executions must have been destroyed.
+  Task<> commit_transaction();
+  void abort_transaction();
+
+  void cancel_statement(SqlError error);
+  // Throws if the client statement is canceled before `duration` has passed.
+  Task<> sleep_for(Duration duration);
+
+ private:
+  void throw_if_canceled() const;
+  FunctionContext create_function_context();
+
+  LoopContext& loop_;
+  SessionSettings& settings_;
+  SessionServices& services_;
+  std::unique_ptr<DistributedTransaction> transaction_;
+  // Not null while run_plan_separately runs.
+  std::unique_ptr<DistributedTransaction> separate_transaction_;
+  bool has_started_ = false;
+  uint64_t initial_load_count_ = 0;
+  std::optional<int64_t> transaction_timestamp_;
+  int64_t statement_timestamp_ = 0;
+  bool is_in_statement_ = false;
+  std::unique_ptr<SqlError> cancellation_;
+  WaitQueue canceled_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,325 @@
+#include "coordinator/setting_definitions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/charconv.h>
+#include <absl/strings/numbers.h>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "common/sql_error.h"
+#include "types/time_zone.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+
+struct TimeUnit {
+  std::string_view name;
+  int64_t microseconds;
+};
+constexpr TimeUnit kTimeUnits[] = {{"d", 86'400'000'000}, {"h", 3'600'000'000}, {"min", 60'000'000},
+                                   {"s", 1'000'000},      {"ms", 1000},         {"us", 1}};
+
+SqlError make_invalid_value_error(const SettingDefinition& definition, std::string_view text) {
+  return {SqlState::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")",
+          definition.name, text};
+}
+
+SqlError make_unsupported_value_error(const SettingDefinition& definition, std::string_view text) {
+  return SqlError(SqlState::kFeatureNotSupported,
+                  R"(value "{}" of parameter "{}" is not supported)", text, definition.name)
+      .with_hint(fmt::format(R"(Use "{}".)", definition.default_text));
+}
+
+bool parse_boolean(const SettingDefinition& definition, std::string_view text) {
+  if (const std::optional<bool> value = parse_boolean_word(text)) return *value;
+  throw SqlError(SqlState::kInvalidParameterValue, R"(parameter "{}" requires a Boolean value)",
+                 definition.name);
+}
+
+// For a setting of a feature that does not exist, where both values behave alike.
+std::string parse_any_boolean(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& /*values*/) {
+  return parse_boolean(definition, text) ? "on" : "off";
+}
+
+// Only the default value is implemented.
+std::string parse_default_word(const SettingDefinition& definition, std::string_view text,
+                               SettingValues& /*values*/) {
+  const std::optional<bool> boolean = parse_boolean_word(text);
+  if (!boost::iequals(text, definition.default_text) &&
+      !(boolean && boolean == parse_boolean_word(definition.default_text))) {
+    throw make_unsupported_value_error(definition, text);
+  }
+  return std::string(definition.default_text);
+}
+
+template <bool TransactionModes::* kMember>
+std::string parse_mode_flag(const SettingDefinition& definition, std::string_view text,
+                            SettingValues& values) {
+  values.default_modes.*kMember = parse_boolean(definition, text);
+  return values.default_modes.*kMember ? "on" : "off";
+}
+
+std::string parse_isolation_level(const SettingDefinition& definition, std::string_view text,
+                                  SettingValues& values) {
+  using enum ast::IsolationLevel;
+  for (const auto level : {kReadUncommitted, kReadCommitted, kRepeatableRead, kSerializable}) {
+    if (!boost::iequals(text, format_isolation_level(level))) continue;
+    if (level == kSerializable) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "isolation level SERIALIZABLE is not supported")
+          .with_hint("Use REPEATABLE READ, which is snapshot isolation.");
+    }
+    values.default_modes.isolation_level = level;
+    return std::string(format_isolation_level(level));
+  }
+  throw make_invalid_value_error(definition, text);
+}
+
+template <Duration SettingValues::* kMember>
+std::string parse_timeout(const SettingDefinition& definition, std::string_view text,
+                          SettingValues& values) {
+  const std::string_view trimmed = boost::trim_copy(text);
+  double number = 0;
+  const auto [number_end, error] = absl::from_chars(trimmed.begin(), trimmed.end(), number);
+  std::string_view unit_name = boost::trim_copy(std::string_view(number_end, trimmed.end()));
+  if (unit_name.empty()) unit_name = "ms";
+  const auto* unit = std::ranges::find(kTimeUnits, unit_name, &TimeUnit::name);
+  if (error != std::errc() || unit == std::end(kTimeUnits)) {
+    throw make_invalid_value_error(definition, text)
+        .with_hint(R"(Valid units for this parameter are "us", "ms", "s", "min", "h", and "d".)");
+  }
+  const double milliseconds = std::rint(number * static_cast<double>(unit->microseconds) / 1000);
+  constexpr int32_t kMaximum = std::numeric_limits<int32_t>::max();
+  if (!(milliseconds >= 0 && milliseconds <= kMaximum)) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   R"({} ms is outside the valid range for parameter "{}" (0 .. {}))", milliseconds,
+                   definition.name, kMaximum);
+  }
+  const int64_t microseconds = static_cast<int64_t>(milliseconds) * 1000;
+  values.*kMember = std::chrono::microseconds(microseconds);
+  if (microseconds == 0) return "0";
+  unit = std::ranges::find_if(kTimeUnits, [&](const TimeUnit& candidate) {
+    return microseconds % candidate.microseconds == 0;
+  });
+  return fmt::format("{}{}", microseconds / unit->microseconds, unit->name);
+}
+
+std::string parse_application_name(const SettingDefinition& /*definition*/, std::string_view text,
+                                   SettingValues& /*values*/) {
+  std::string name(text.substr(0, kMaxNameLength));
+  std::ranges::replace_if(name, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
+  return name;
+}
+
+std::string parse_client_encoding(const SettingDefinition& definition, std::string_view text,
+                                  SettingValues& /*values*/) {
+  std::string name = absl::AsciiStrToLower(std::string(text));
+  std::erase_if(name, [](char byte) { return !absl::ascii_isalnum(byte); });
+  if (name == "utf8" || name == "unicode") return "UTF8";
+  // SQL_ASCII asks for no conversion.
+  if (name == "sqlascii") return "SQL_ASCII";
+  throw make_unsupported_value_error(definition, text);
+}
+
+std::string parse_message_level(const SettingDefinition& definition, std::string_view text,
+                                SettingValues& values) {
+  constexpr std::string_view kLevels[] = {"debug5", "debug4", "debug3", "debug2",  "debug1",
+                                          "log",    "info",   "notice", "warning", "error"};
+  std::string level = absl::AsciiStrToLower(std::string(text));
+  if (level == "debug") level = "debug2";
+  if (std::ranges::count(kLevels, level) == 0) throw make_invalid_value_error(definition, text);
+  values.sends_warnings = level != "error";
+  values.sends_notices = values.sends_warnings && level != "warning";
+  return level;
+}
+
+std::string parse_date_style(const SettingDefinition& definition, std::string_view text,
+                             SettingValues& /*values*/) {
+  constexpr std::string_view kSupported[] = {"iso",     "mdy",         "us",
+                                             "noneuro", "noneuropean", "default"};
+  constexpr std::string_view kOthers[] = {"sql", "postgres", "german",  "ymd",
+                                          "dmy", "euro",     "european"};
+  const auto words = split_identifiers(text, ',');
+  if (!words) throw make_invalid_value_error(definition, text);
+  for (const std::string& word : *words) {
+    if (std::ranges::count(kOthers, word) > 0) throw make_unsupported_value_error(definition, text);
+    if (std::ranges::count(kSupported, word) == 0) throw make_invalid_value_error(definition, text);
+  }
+  return std::string(definition.default_text);
+}
+
+std::string parse_extra_float_digits(const SettingDefinition& definition, std::string_view text,
+                                     SettingValues& values) {
+  int digit_count = 0;
+  if (!absl::SimpleAtoi(std::string(text), &digit_count))
+    throw make_invalid_value_error(definition, text);
+  if (digit_count < -15 || digit_count > 3) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   R"({} is outside the valid range for parameter "{}" (-15 .. 3))", digit_count,
+                   definition.name);
+  }
+  values.extra_float_digits = digit_count;
+  return std::to_string(digit_count);
+}
+
+std::string parse_search_path(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& values) {
+  const auto schemas = split_identifiers(text, ',');
+  if (!schemas) throw make_invalid_value_error(definition, text);
+  values.has_public_in_search_path = std::ranges::count(*schemas, "public") > 0;
+  return std::string(text);
+}
+
+std::string parse_time_zone(const SettingDefinition& /*definition*/, std::string_view text,
+                            SettingValues& values) {
+  TimeZoneSetting setting = parse_time_zone_setting(text);
+  values.time_zone = setting.time_zone;
+  return std::move(setting.name);
+}
+
+using enum SettingDefinition::Flag;
+
+constexpr SettingDefinition kDefinitions[] = {
+    {"application_name", "", parse_application_name, "The client's name for itself.", kReported},
+    {"bytea_output", "hex", parse_default_word, "The text format of bytea."},
+    {"check_function_bodies", "on", parse_any_boolean, "No effect: there are no stored functions."},
+    {"client_encoding", "UTF8", parse_client_encoding, "The client's character set.", kReported},
+    {"client_min_messages", "notice", parse_message_level, "The lowest severity that is sent."},
+    {"DateStyle", "ISO, MDY", parse_date_style, "The text format of dates.", kReported | kList},
+    {"default_table_access_method", "heap", parse_default_word, "The storage of new tables."},
+    {"default_tablespace", "", parse_default_word, "The tablespace of new tables."},
+    {"default_transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
+     "Whether new transactions are deferrable."},
+    {"default_transaction_isolation", "read committed", parse_isolation_level,
+     "The isolation level of new transactions."},
+    {"default_transaction_read_only", "off", parse_mode_flag<&TransactionModes::is_read_only>,
+     "Whether new transactions are read-only.", kReported},
+    {"extra_float_digits", "1", parse_extra_float_digits,
+     "The precision of printed floats; exact if positive."},
+    {"idle_in_transaction_session_timeout", "0",
+     parse_timeout<&SettingValues::idle_in_transaction_timeout>,
+     "The longest idle time within a transaction block."},
+    {"in_hot_standby", "off", nullptr, "Whether the server is a read-only standby.", kReported},
+    {"integer_datetimes", "on", nullptr, "Whether timestamps are integers.", kReported},
+    {"IntervalStyle", "postgres", parse_default_word, "The text format of intervals.", kReported},
+    {"is_superuser", "on", nullptr, "Whether the role has every privilege.", kReported},
+    {"jit", "off", parse_default_word, "Whether plans are compiled to machine code."},
+    {"lc_collate", "C", nullptr, "The order of strings."},
+    {"lock_timeout", "0", parse_timeout<&SettingValues::lock_timeout>,
+     "The longest wait for one lock."},
+    {"max_identifier_length", "63", nullptr, "The longest name, in bytes."},
+    {"max_index_keys", "32", nullptr, "The most columns in a key."},
+    {"row_security", "on", parse_any_boolean, "No effect: there are no row security policies."},
+    {"search_path", R"("$user", public)", parse_search_path, "The schemas for unqualified names.",
+     kList | kQuotedList},
+    {"server_encoding", "UTF8", nullptr, "The character set of stored text.", kReported},
+    {"server_version", "15.0 (Tessera)", nullptr, "The PostgreSQL version of the dialect.",
+     kReported},
+    {"server_version_num", "150000", nullptr, "server_version as an integer."},
+    {"session_authorization", "", nullptr, "The role that logged in.", kReported},
+    {"standard_conforming_strings", "on", parse_default_word,
+     "Whether a backslash in a string literal is an ordinary character.", kReported},
+    {"statement_timeout", "0", parse_timeout<&SettingValues::statement_timeout>,
+     "The longest duration of one statement."},
+    {"synchronize_seqscans", "off", parse_default_word, "Whether concurrent scans share reads."},
+    {"synchronous_commit", "on", parse_default_word, "Whether a commit waits for durability."},
+    {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
+    {"transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
+     "Whether this transaction is deferrable.", kTransactionMode},
+    {"transaction_isolation", "read committed", parse_isolation_level,
+     "The isolation level of this transaction.", kTransactionMode},
+    {"transaction_read_only", "off", parse_mode_flag<&TransactionModes::is_read_only>,
+     "Whether this transaction is read-only.", kTransactionMode},
+    {"xmloption", "content", parse_default_word, "No effect: there is no xml type."},
+};
+
+// Removes the identifier at the start of `text` and returns it.
+std::optional<std::string> consume_identifier(std::string_view& text, char separator) {
+  if (!text.starts_with('"')) {
+    const auto* end = std::ranges::find_if(
+        text, [&](char byte) { return byte == separator || absl::ascii_isspace(byte); });
+    const std::string_view word(text.begin(), end);
+    text.remove_prefix(word.size());
+    return word.empty() ? std::nullopt : std::optional(absl::AsciiStrToLower(std::string(word)));
+  }
+  std::string identifier;
+  while (true) {
+    const size_t end = text.find('"', 1);
+    if (end == std::string_view::npos) return std::nullopt;
+    identifier += text.substr(1, end - 1);
+    text.remove_prefix(end + 1);
+    if (!text.starts_with('"')) return identifier;
+    identifier += '"';
+  }
+}
+
+}  // namespace
+
+std::span<const SettingDefinition> get_setting_definitions() { return kDefinitions; }
+
+const SettingDefinition* find_setting_definition(std::string_view name) {
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (boost::iequals(definition.name, name)) return &definition;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const SettingValues> create_default_settings(std::string_view user) {
+  auto values = std::make_shared<SettingValues>();
+  for (const SettingDefinition& definition : kDefinitions) {
+    values->texts.emplace_back(
+        definition.name == "session_authorization" ? user : definition.default_text);
+  }
+  return values;
+}
+
+std::optional<bool> parse_boolean_word(std::string_view text) {
+  const auto is_prefix_of = [&](std::string_view word, size_t min_length) {
+    return text.size() >= min_length && boost::istarts_with(word, text);
+  };
+  if (is_prefix_of("true", 1) || is_prefix_of("yes", 1) || is_prefix_of("on", 2) || text == "1") {
+    return true;
+  }
+  if (is_prefix_of("false", 1) || is_prefix_of("no", 1) || is_prefix_of("off", 2) || text == "0") {
+    return false;
+  }
+  return std::nullopt;
+}
+
+std::string_view format_isolation_level(ast::IsolationLevel level) {
+  switch (level) {
+    case ast::IsolationLevel::kReadUncommitted:
+      return "read uncommitted";
+    case ast::IsolationLevel::kReadCommitted:
+      return "read committed";
+    case ast::IsolationLevel::kRepeatableRead:
+      return "repeatable read";
+    case ast::IsolationLevel::kSerializable:
+      break;
+  }
+  return "serializable";
+}
+
+std::optional<std::vector<std::string>> split_identifiers(std::string_view text, char separator) {
+  std::vector<std::string> identifiers;
+  text = boost::trim_copy(text);
+  if (text.empty()) return identifiers;
+  while (true) {
+    std::optional<std::string> identifier = consume_identifier(text, separator);
+    if (!identifier) return std::nullopt;
+    identifiers.push_back(std::move(*identifier));
+    text = boost::trim_left_copy(text);
+    if (text.empty()) return identifiers;
+    if (text.front() != separator) return std::nullopt;
+    text = boost::trim_left_copy(text.substr(1));
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "sql/parser/ast.h"
+
+namespace tessera {
+
+struct TransactionModes {
+  // Never kSerializable.
+  ast::IsolationLevel isolation_level = ast::IsolationLevel::kReadCommitted;
+  bool is_read_only = false;
+  bool is_deferrable = false;
+};
+
+// One version of all settings.
+struct SettingValues {
+  // The text that SHOW prints, parallel to get_setting_definitions.
+  std::vector<std::string> texts;
+  // Application-defined settings, which have a period in their lowercase name.
+  std::map<std::string, std::string> custom_texts;
+
+  // A timeout of 0 is disabled.
+  Duration statement_timeout{};
+  Duration lock_timeout{};
+  Duration idle_in_transaction_timeout{};
+  absl::TimeZone time_zone;
+  int extra_float_digits = 1;
+  bool sends_notices = true;
+  bool sends_warnings = true;
+  bool has_public_in_search_path = true;
+  TransactionModes default_modes;
+};
+
+struct SettingDefinition {
+  enum Flag : uint8_t {
+    // The client gets ParameterStatus.
+    kReported = 1,
+    // SET takes a comma-separated list.
+    kList = 2,
+    // The elements of that list are identifiers.
+    kQuotedList = 4,
+    // A mode of the current transaction. `parse_value` stores it in `default_modes`.
+    kTransactionMode = 8,
+  };
+
+  std::string_view name;
+  std::string_view default_text;
+  // Validates `text`, stores its typed form in `values` and returns the text that SHOW prints. Null
+  // if the setting cannot be changed.
+  std::string (*parse_value)(const SettingDefinition& definition, std::string_view text,
+                             SettingValues& values) = nullptr;
+  std::string_view description;
+  uint8_t flags = 0;
+};
+
+// Sorted by lowercase name.
+std::span<const SettingDefinition> get_setting_definitions();
+const SettingDefinition* find_setting_definition(std::string_view name);
+
+std::shared_ptr<const SettingValues> create_default_settings(std::string_view user);
+
+// Accepts PostgreSQL's spellings of a Boolean, such as "on", "yes" and "t".
+std::optional<bool> parse_boolean_word(std::string_view text);
+std::string_view format_isolation_level(ast::IsolationLevel level);
+
+// Splits `text` at `separator` into identifiers, which are case-folded unless they are quoted.
+// Returns nothing if the syntax is invalid.
+std::optional<std::vector<std::string>> split_identifiers(std::string_view text, char separator);
+
+}  // namespace tessera

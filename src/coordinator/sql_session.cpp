@@ -1,0 +1,342 @@
+#include "coordinator/sql_session.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/copy/copy_from.h"
+#include "coordinator/query_runner.h"
+#include "coordinator/utility_runner.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+// Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
+void translate_error(SqlError& error, std::string_view text) {
+  if (error.sqlstate == SqlState::kStalePlan) {
+    error =
+        SqlError(SqlState::kSerializationFailure,
+                 "could not serialize access due to a concurrent change of a table's definition")
+            .with_hint("Retry the transaction.");
+  } else if (error.sqlstate == SqlState::kNotPrimary) {
+    error.sqlstate = SqlState::kSerializationFailure;
+  }
+  if (error.position > 0) {
+    error.position = static_cast<int>(count_characters(text.substr(0, error.position - 1)) + 1);
+  }
+}
+
+std::vector<DataType> resolve_parameter_types(std::span<const uint32_t> type_oids) {
+  std::vector<DataType> types;
+  for (const uint32_t oid : type_oids) {
+    const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : find_type_by_oid(oid);
+    if (!type || type == TypeId::kAny) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "type with OID {} of parameter ${} is not supported", oid, types.size() + 1);
+    }
+    types.emplace_back(*type);
+  }
+  return types;
+}
+
+void check_bind_counts(const BindRequest& request, const CompiledStatement& compiled) {
+  const size_t parameter_count = request.parameters.size();
+  if (request.parameter_formats.size() > 1 && request.parameter_formats.size() != parameter_count) {
+    throw SqlError(SqlState::kProtocolViolation,
+                   "bind message has {} parameter formats but {} parameters",
+                   request.parameter_formats.size(), parameter_count);
+  }
+  if (parameter_count != compiled.parameter_types.size()) {
+    throw SqlError(
+        SqlState::kProtocolViolation,
+        R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
+        parameter_count, request.statement_name, compiled.parameter_types.size());
+  }
+  if (compiled.returns_rows && request.result_formats.size() > 1 &&
+      request.result_formats.size() != compiled.result_columns.size()) {
+    throw SqlError(SqlState::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns",
+                   request.result_formats.size(), compiled.result_columns.size());
+  }
+}
+
+// The text of CommandComplete.
+struct CommandTag {
+  std::string_view command;
+  std::optional<uint64_t> row_count;
+};
+
+CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count) {
+  if (compiled.syntax->is_plannable()) {
+    const CommandKind command = compiled.plan->command;
+    return {command == CommandKind::kInsert ? "INSERT 0" : format_command(command), row_count};
+  }
+  if (compiled.find_node<ast::CopyStatement>() != nullptr) return {"COPY", row_count};
+  return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
+}
+
+class SqlSession final : public Session {
+ public:
+  SqlSession(LoopContext& loop, const SessionStartup& startup, SessionClient& client)
+      : context_(loop, startup, client),
+        compiler_(context_),
+        block_(context_, portals_),
+        utilities_(context_, compiler_, block_, portals_) {}
+  ~SqlSession() override { cancel_idle_timer(); }
+
+  Task<> execute_query(std::string_view text) override;
+  Task<> parse_statement(std::string_view name, std::string_view text,
+                         std::span<const uint32_t> parameter_type_oids) override;
+  void bind_portal(const BindRequest& request) override;
+  void describe_statement(std::string_view name) override;
+  void describe_portal(std::string_view name) override;
+  Task<> execute_portal(std::string_view name, uint32_t max_row_count,
+                        bool is_followed_by_sync) override;
+  void close_statement(std::string_view name) override { compiler_.remove_statement(name); }
+  void close_portal(std::string_view name) override { portals_.remove_portal(name); }
+  Task<> synchronize_pipeline() override;
+  void fail_transaction() override { block_.fail_transaction(); }
+  BlockStatus enter_idle_state() override;
+  void cancel_statement() override {
+    context_.transaction.cancel_statement(
+        {SqlState::kQueryCanceled, "canceling statement due to user request"});
+  }
+
+ private:
+  Task<> run_portal(Portal& portal, size_t max_row_count, bool ends_implicit_transaction);
+  void send_command_tag(const CommandTag& tag);
+  void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
+  void admit_statement(const ast::Statement* syntax) {
+    cancel_idle_timer();
+    block_.admit_statement(syntax);
+  }
+  void cancel_idle_timer() {
+    if (idle_timer_id_ != 0)
+      context_.loop.event_loop.cancel_timer(std::exchange(idle_timer_id_, 0));
+  }
+
+  // Portals are declared after the context because their executions use its transaction.
+  SessionContext context_;
+  StatementCompiler compiler_;
+  PortalTable portals_;
+  TransactionBlock block_;
+  UtilityRunner utilities_;
+  TimerId idle_timer_id_ = 0;
+};
+
+Task<> SqlSession::execute_query(std::string_view text) {
+  compiler_.remove_statement("");
+  portals_.remove_portal("");
+  const PlanCache::Key key{.text = text};
+  PreparedStatementPtr cached = compiler_.find_cached_statement(key);
+  // Parse has cached this text with inferred parameters, which are an error here.
+  if (cached && !cached->compiled->parameter_types.empty()) cached.reset();
+  std::shared_ptr<const ParsedText> source;
+  try {
+    source = cached ? cached->compiled->source : parse_text(text);
+    const std::vector<ast::Statement>& statements = source->statements;
+    for (size_t index = 0; index < std::max<size_t>(statements.size(), 1); ++index) {
+      const ast::Statement* syntax = statements.empty() ? nullptr : &statements[index];
+      admit_statement(syntax);
+      if (statements.size() > 1) block_.mark_several_statements();
+      const SessionTransaction::StatementScope scope(context_.transaction);
+      Portal portal{.statement = std::exchange(cached, nullptr), .sends_description = true};
+      if (!portal.statement) {
+        portal.statement =
+            co_await compiler_.compile_statement(source, syntax, {}, ParameterPolicy::kDeclaredOnly,
+                                                 statements.size() > 1 ? nullptr : &key);
+      }
+      portal.statement->has_fixed_result = false;
+      co_await run_portal(portal, kNoRowLimit, index + 1 >= statements.size());
+    }
+  } catch (SqlError& error) {
+    // COPY FROM may have invalidated `text`.
+    translate_error(error, source ? source->text : text);
+    throw;
+  }
+}
+
+Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
+                                   std::span<const uint32_t> parameter_type_oids) {
+  if (name.empty()) compiler_.remove_statement(name);
+  const PlanCache::Key key{text, parameter_type_oids};
+  PreparedStatementPtr statement = compiler_.find_cached_statement(key);
+  if (statement) {
+    admit_statement(statement->compiled->syntax);
+  } else {
+    try {
+      const std::shared_ptr<const ParsedText> source = parse_text(text);
+      if (source->statements.size() > 1) {
+        throw SqlError(SqlState::kSyntaxError,
+                       "cannot insert multiple commands into a prepared statement");
+      }
+      const ast::Statement* syntax =
+          source->statements.empty() ? nullptr : source->statements.data();
+      admit_statement(syntax);
+      const SessionTransaction::StatementScope scope(context_.transaction);
+      statement = co_await compiler_.compile_statement(source, syntax,
+                                                       resolve_parameter_types(parameter_type_oids),
+                                                       ParameterPolicy::kInferUndeclared, &key);
+    } catch (SqlError& error) {
+      translate_error(error, text);
+      throw;
+    }
+  }
+  compiler_.add_statement(name, std::move(statement));
+}
+
+void SqlSession::bind_portal(const BindRequest& request) {
+  auto portal = std::make_shared<Portal>();
+  portal->statement = compiler_.get_statement(request.statement_name);
+  const CompiledStatement& compiled = *portal->statement->compiled;
+  check_bind_counts(request, compiled);
+  admit_statement(compiled.syntax);
+  const FormatContext format_context = context_.transaction.get_format_context();
+  portal->parameters.reserve(request.parameters.size());
+  for (size_t index = 0; index < request.parameters.size(); ++index) {
+    try {
+      portal->parameters.push_back(decode_wire_value(
+          request.parameters[index], get_wire_format(request.parameter_formats, index),
+          compiled.parameter_types[index], format_context));
+    } catch (SqlError& error) {
+      error.context =
+          request.portal_name.empty()
+              ? fmt::format("unnamed portal parameter ${}", index + 1)
+              : fmt::format(R"(portal "{}" parameter ${})", request.portal_name, index + 1);
+      throw;
+    }
+  }
+  portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+  portals_.add_portal(request.portal_name, std::move(portal));
+}
+
+void SqlSession::describe_statement(std::string_view name) {
+  const CompiledStatement& compiled = *compiler_.get_statement(name)->compiled;
+  admit_statement(compiled.returns_rows ? compiled.syntax : nullptr);
+  std::vector<uint32_t> type_oids;
+  type_oids.reserve(compiled.parameter_types.size());
+  for (const DataType type : compiled.parameter_types) type_oids.push_back(get_type_oid(type.id));
+  context_.client.send_parameter_description(type_oids);
+  send_description(compiled, {});
+}
+
+void SqlSession::describe_portal(std::string_view name) {
+  const Portal& portal = *portals_.get_portal(name);
+  send_description(*portal.statement->compiled, portal.result_formats);
+}
+
+void SqlSession::send_description(const CompiledStatement& compiled,
+                                  std::span<const WireFormat> formats) {
+  if (compiled.returns_rows) {
+    context_.client.send_row_description(
+        context_.loop.row_encoder.describe_columns(compiled.result_columns, formats));
+  } else {
+    context_.client.send_no_data();
+  }
+}
+
+Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
+                                  bool is_followed_by_sync) {
+  const std::shared_ptr<Portal> portal = portals_.get_portal(name);
+  const CompiledStatement& compiled = *portal->statement->compiled;
+  admit_statement(compiled.syntax);
+  if (portal->has_started && !compiled.returns_rows) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
+  }
+  // During COPY FROM, a Sync that has been received already is ignored.
+  const auto* copy = compiled.find_node<ast::CopyStatement>();
+  const bool ends_transaction = is_followed_by_sync && (copy == nullptr || !copy->is_from);
+  const size_t row_limit = max_row_count > 0 && compiled.returns_rows ? max_row_count : kNoRowLimit;
+  const SessionTransaction::StatementScope scope(context_.transaction);
+  try {
+    co_await run_portal(*portal, row_limit, ends_transaction);
+  } catch (SqlError& error) {
+    translate_error(error, portal->statement->compiled->source->text);
+    throw;
+  }
+  if (block_.has_implicit_transaction()) block_.mark_several_statements();
+}
+
+Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
+                              bool ends_implicit_transaction) {
+  // Keeps the syntax tree alive if the statement is planned again or replaced.
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  const auto* copy = compiled->find_node<ast::CopyStatement>();
+  CommandTag tag;
+  if (const auto* control = compiled->find_node<ast::TransactionStatement>()) {
+    tag.command = co_await block_.run_statement(*control);
+  } else if (compiled->plan || compiled->returns_rows ||
+             compiled->find_node<ast::ExecuteStatement>() != nullptr) {
+    if (!portal.has_started && !compiled->syntax->is_plannable()) {
+      co_await utilities_.prepare_portal(portal);
+    }
+    const QueryProgress progress =
+        co_await run_query(context_, compiler_, portal, max_row_count,
+                           ends_implicit_transaction && block_.has_implicit_transaction());
+    if (progress.is_suspended) {
+      context_.client.send_portal_suspended();
+      co_return;
+    }
+    tag = make_query_tag(*portal.statement->compiled, progress.row_count);
+  } else if (copy != nullptr) {
+    tag = {"COPY", co_await copy_from_client(context_, *copy)};
+  } else if (compiled->syntax != nullptr) {
+    tag.command = co_await utilities_.run_command(*compiled);
+  }
+  portal.has_started = compiled->syntax != nullptr;
+  // The client takes the last CommandComplete of an implicit transaction as its acknowledgement.
+  if (ends_implicit_transaction && block_.has_implicit_transaction()) {
+    co_await block_.commit_transaction();
+  }
+  send_command_tag(tag);
+}
+
+void SqlSession::send_command_tag(const CommandTag& tag) {
+  if (tag.command.empty()) {
+    context_.client.send_empty_query_response();
+    return;
+  }
+  fmt::basic_memory_buffer<char, 32> text;
+  text.append(tag.command);
+  if (tag.row_count) {
+    const fmt::format_int digits(*tag.row_count);
+    text.push_back(' ');
+    text.append(std::string_view(digits.data(), digits.size()));
+  }
+  context_.client.send_command_complete({text.data(), text.size()});
+}
+
+Task<> SqlSession::synchronize_pipeline() {
+  if (!block_.has_implicit_transaction()) co_return;
+  try {
+    co_await block_.commit_transaction();
+  } catch (SqlError& error) {
+    translate_error(error, "");
+    throw;
+  }
+}
+
+BlockStatus SqlSession::enter_idle_state() {
+  context_.settings.report_changes(context_.client);
+  cancel_idle_timer();
+  const Duration timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  if (timeout != Duration::zero() && block_.get_status() != BlockStatus::kIdle) {
+    EventLoop& loop = context_.loop.event_loop;
+    idle_timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
+      idle_timer_id_ = 0;
+      block_.fail_transaction();
+      context_.client.terminate_connection(
+          {SqlState::kIdleInTransactionSessionTimeout,
+           "terminating connection due to idle-in-transaction timeout"});
+    });
+  }
+  return block_.get_status();
+}
+
+}  // namespace
+
+std::unique_ptr<Session> create_sql_session(LoopContext& loop, const SessionStartup& startup,
+                                            SessionClient& client) {
+  return std::make_unique<SqlSession>(loop, startup, client);
+}
+
+}  // namespace tessera

@@ -1,0 +1,170 @@
+#include "coordinator/statement_compiler.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+// Returns the part of `statement` that the planner handles, or null.
+const ast::Statement* find_query(const ast::Statement& statement) {
+  const ast::Statement* query = &statement;
+  if (const auto* explain = std::get_if<ast::ExplainStatement>(&statement.node)) {
+    query = explain->statement.get();
+  } else if (const auto* copy = std::get_if<ast::CopyStatement>(&statement.node)) {
+    query = copy->query.get();
+  }
+  return query != nullptr && query->is_plannable() ? query : nullptr;
+}
+
+std::vector<ResultColumn> make_text_columns(std::initializer_list<std::string_view> names) {
+  std::vector<ResultColumn> columns;
+  for (const std::string_view name : names) {
+    columns.push_back({.name = std::string(name), .type = TypeId::kText});
+  }
+  return columns;
+}
+
+}  // namespace
+
+std::shared_ptr<const ParsedText> parse_text(std::string_view text) {
+  validate_utf8(text);
+  auto parsed = std::make_shared<ParsedText>();
+  parsed->text = text;
+  parsed->statements = parse_statements(text);
+  return parsed;
+}
+
+SqlError make_undefined_statement_error(std::string_view name) {
+  return {SqlState::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name};
+}
+
+void check_result_unchanged(const CompiledStatement& described, const CompiledStatement& current) {
+  const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.name == right.name && left.type == right.type;
+  };
+  if (described.returns_rows == current.returns_rows &&
+      std::ranges::equal(described.result_columns, current.result_columns, is_same_column)) {
+    return;
+  }
+  SqlError error(SqlState::kFeatureNotSupported, "cached plan must not change result type");
+  // Drivers prepare the statement again when they see this routine.
+  error.routine = "RevalidateCachedQuery";
+  throw error;
+}
+
+PreparedStatementPtr StatementCompiler::find_cached_statement(const PlanCache::Key& key) {
+  const uint64_t generation = session_.catalog.get_generation();
+  if (generation == 0) return nullptr;
+  auto compiled = session_.loop.plan_cache.find_statement(key, generation);
+  return compiled ? std::make_shared<PreparedStatement>(std::move(compiled), generation) : nullptr;
+}
+
+Task<PreparedStatementPtr> StatementCompiler::compile_statement(
+    std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
+    std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key) {
+  const uint64_t generation = session_.catalog.get_generation();
+  auto compiled = std::make_shared<CompiledStatement>(std::move(source), syntax);
+  if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
+    throw SqlError(rejected->error);
+  }
+  // The description of EXECUTE depends on the session.
+  bool is_cacheable =
+      cache_key != nullptr && compiled->find_node<ast::ExecuteStatement>() == nullptr;
+  if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
+    PlannedStatement planned = co_await plan_query(*query, declared_types, policy);
+    is_cacheable = is_cacheable && planned.is_cacheable;
+    compiled->plan = std::move(planned.plan);
+    compiled->parameter_types = compiled->plan->parameter_types;
+  } else {
+    compiled->parameter_types = std::move(declared_types);
+  }
+  describe_result(*compiled);
+  if (is_cacheable && generation != 0 && generation == session_.catalog.get_generation()) {
+    session_.loop.plan_cache.offer_statement(*cache_key, generation, compiled);
+  }
+  co_return std::make_shared<PreparedStatement>(std::move(compiled), generation);
+}
+
+Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
+                                                     std::span<const DataType> declared_types,
+                                                     ParameterPolicy policy) {
+  SessionCatalog& catalog = session_.catalog;
+  const std::vector<DescriptorPtr> cached = co_await catalog.find_tables(query.referenced_tables);
+  std::exception_ptr error;
+  try {
+    co_return plan_statement(query, session_.create_binding_context(cached), declared_types,
+                             policy);
+  } catch (const SqlError&) {
+    if (cached.empty()) throw;
+    error = std::current_exception();
+  }
+  // The error may be due to a stale descriptor, which no shard has had a chance to detect.
+  const std::vector<DescriptorPtr> current =
+      co_await catalog.find_tables(query.referenced_tables, SessionCatalog::Source::kCatalog);
+  if (std::ranges::equal(cached, current, is_same_version)) std::rethrow_exception(error);
+  co_return plan_statement(query, session_.create_binding_context(current), declared_types, policy);
+}
+
+void StatementCompiler::describe_result(CompiledStatement& compiled) const {
+  if (compiled.syntax != nullptr && compiled.syntax->is_plannable()) {
+    compiled.returns_rows = compiled.plan->returns_rows();
+    compiled.result_columns = compiled.plan->result_columns;
+  } else if (const auto* execute = compiled.find_node<ast::ExecuteStatement>()) {
+    const CompiledStatement& target = *get_statement(execute->name)->compiled;
+    compiled.returns_rows = target.returns_rows;
+    compiled.result_columns = target.result_columns;
+  } else if (compiled.find_node<ast::ExplainStatement>() != nullptr) {
+    compiled.returns_rows = true;
+    compiled.result_columns = make_text_columns({"QUERY PLAN"});
+  } else if (const auto* show = compiled.find_node<ast::ShowStatement>()) {
+    const SettingDefinition* definition = find_setting_definition(show->name);
+    compiled.returns_rows = true;
+    compiled.result_columns =
+        show->name == "all"
+            ? make_text_columns({"name", "setting", "description"})
+            : make_text_columns({definition == nullptr ? show->name : definition->name});
+  }
+}
+
+Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
+  const std::shared_ptr<const CompiledStatement> old = statement.compiled;
+  const uint64_t generation = session_.catalog.get_generation();
+  const std::vector<DescriptorPtr> tables =
+      co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
+  if (!std::ranges::is_permutation(tables, old->plan->relations, is_same_version)) {
+    const PreparedStatementPtr replanned = co_await compile_statement(
+        old->source, old->syntax, old->parameter_types, ParameterPolicy::kDeclaredOnly);
+    if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
+    statement.compiled = replanned->compiled;
+  }
+  statement.catalog_generation = generation;
+}
+
+void StatementCompiler::add_statement(std::string_view name, PreparedStatementPtr statement) {
+  if (name.empty()) {
+    unnamed_statement_ = std::move(statement);
+  } else if (!named_statements_.emplace(name, std::move(statement)).second) {
+    throw SqlError(SqlState::kDuplicatePreparedStatement,
+                   R"(prepared statement "{}" already exists)", name);
+  }
+}
+
+const PreparedStatementPtr& StatementCompiler::get_statement(std::string_view name) const {
+  if (name.empty()) {
+    if (unnamed_statement_) return unnamed_statement_;
+    throw SqlError(SqlState::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
+  }
+  const auto entry = named_statements_.find(name);
+  if (entry == named_statements_.end()) throw make_undefined_statement_error(name);
+  return entry->second;
+}
+
+bool StatementCompiler::remove_statement(std::string_view name) {
+  if (name.empty()) return std::exchange(unnamed_statement_, nullptr) != nullptr;
+  return named_statements_.erase(std::string(name)) > 0;
+}
+
+}  // namespace tessera

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "coordinator/compiled_statement.h"
+#include "coordinator/session_context.h"
+#include "sql/planner/planner.h"
+
+namespace tessera {
+
+// One session's reference to a compiled statement.
+struct PreparedStatement {
+  std::shared_ptr<const CompiledStatement> compiled;
+  // SessionCatalog::get_generation when the plan was last known to be current.
+  uint64_t catalog_generation = 0;
+  // The client may have a description of the result, so a new plan must not change it.
+  bool has_fixed_result = true;
+};
+using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
+
+// Validates the encoding of `text` and parses it.
+std::shared_ptr<const ParsedText> parse_text(std::string_view text);
+
+SqlError make_undefined_statement_error(std::string_view name);
+
+// Throws 0A000 unless a client that was told about `described` can read the result of `current`.
+void check_result_unchanged(const CompiledStatement& described, const CompiledStatement& current);
+
+// Compiles the statements of one session, and holds its prepared statements.
+class StatementCompiler {
+ public:
+  explicit StatementCompiler(SessionContext& session) : session_(session) {}
+
+  // Returns null unless the loop's plan cache has `key`.
+  PreparedStatementPtr find_cached_statement(const PlanCache::Key& key);
+  // Compiles `syntax`, which is in `source` or null. With a `cache_key`, the result is offered to
+  // the plan cache.
+  Task<PreparedStatementPtr> compile_statement(std::shared_ptr<const ParsedText> source,
+                                               const ast::Statement* syntax,
+                                               std::vector<DataType> declared_types,
+                                               ParameterPolicy policy,
+                                               const PlanCache::Key* cache_key = nullptr);
+
+  // Whether the plan of `statement` can be used without refresh_statement.
+  [[nodiscard]] bool is_current(const PreparedStatement& statement) const {
+    return statement.catalog_generation != 0 &&
+           statement.catalog_generation == session_.catalog.get_generation();
+  }
+  // Plans `statement` again if one of its tables has changed.
+  Task<> refresh_statement(PreparedStatement& statement);
+
+  // The empty name is the unnamed statement. Throws 42P05 if another name is in use.
+  void add_statement(std::string_view name, PreparedStatementPtr statement);
+  // Throws 26000.
+  [[nodiscard]] const PreparedStatementPtr& get_statement(std::string_view name) const;
+  // Returns whether the statement existed.
+  bool remove_statement(std::string_view name);
+  void remove_named_statements() { named_statements_.clear(); }
+
+ private:
+  Task<PlannedStatement> plan_query(const ast::Statement& query,
+                                    std::span<const DataType> declared_types,
+                                    ParameterPolicy policy);
+  void describe_result(CompiledStatement& compiled) const;
+
+  SessionContext& session_;
+  PreparedStatementPtr unnamed_statement_;
+  std::map<std::string, PreparedStatementPtr, std::less<>> named_statements_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,111 @@
+#include "coordinator/transaction_block.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ast::TransactionStatement::Kind;
+
+bool is_block_end(const ast::Statement& syntax) {
+  const auto* statement = std::get_if<ast::TransactionStatement>(&syntax.node);
+  return statement != nullptr &&
+         (statement->kind == Kind::kCommit || statement->kind == Kind::kRollback);
+}
+
+SqlError make_no_block_error(std::string_view command) {
+  return {SqlState::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command};
+}
+
+}  // namespace
+
+void TransactionBlock::admit_statement(const ast::Statement* syntax) {
+  if (status_ == BlockStatus::kFailed && syntax != nullptr && !is_block_end(*syntax)) {
+    throw SqlError(
+        SqlState::kInFailedSqlTransaction,
+        "current transaction is aborted, commands ignored until end of transaction block");
+  }
+  is_open_ = true;
+  session_.transaction.update_timestamps();
+}
+
+void TransactionBlock::warn_outside_block(std::string_view command) {
+  if (status_ == BlockStatus::kIdle && !has_several_statements_) {
+    session_.send_notice(NoticeSeverity::kWarning, make_no_block_error(command));
+  }
+}
+
+void TransactionBlock::reject_inside_block(std::string_view command) const {
+  if (status_ != BlockStatus::kIdle || has_several_statements_) {
+    throw SqlError(SqlState::kActiveSqlTransaction, "{} cannot run inside a transaction block",
+                   command);
+  }
+}
+
+Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionStatement& statement) {
+  if (statement.kind == Kind::kBegin || statement.kind == Kind::kStartTransaction) {
+    if (status_ != BlockStatus::kIdle) {
+      session_.send_notice(
+          NoticeSeverity::kWarning,
+          {SqlState::kActiveSqlTransaction, "there is already a transaction in progress"});
+    }
+    session_.settings.apply_statement(ast::SetTransactionStatement{.modes = statement.modes});
+    status_ = BlockStatus::kInBlock;
+    co_return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
+  }
+
+  const bool is_commit = statement.kind == Kind::kCommit && status_ != BlockStatus::kFailed;
+  if (status_ == BlockStatus::kIdle) {
+    if (statement.is_chained) {
+      throw make_no_block_error(is_commit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN");
+    }
+    session_.send_notice(NoticeSeverity::kWarning, {SqlState::kNoActiveSqlTransaction,
+                                                    "there is no transaction in progress"});
+  }
+  if (is_commit) {
+    co_await commit_transaction(statement.is_chained);
+  } else {
+    abort_transaction(statement.is_chained);
+  }
+  if (statement.is_chained) reset_state(BlockStatus::kInBlock);
+  co_return is_commit ? "COMMIT" : "ROLLBACK";
+}
+
+Task<> TransactionBlock::commit_transaction(bool is_chained) {
+  portals_.remove_all_portals();
+  reset_state(BlockStatus::kIdle);
+  std::exception_ptr error;
+  if (session_.transaction.has_started()) {
+    try {
+      co_await session_.transaction.commit_transaction();
+    } catch (const SqlError&) {
+      error = std::current_exception();
+    }
+  } else {
+    session_.transaction.abort_transaction();
+  }
+  session_.settings.end_transaction(!error, is_chained && !error);
+  // After an error, the outcome can be unknown.
+  if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
+  if (error) std::rethrow_exception(error);
+}
+
+void TransactionBlock::fail_transaction() {
+  const bool is_in_block = status_ != BlockStatus::kIdle;
+  abort_transaction(is_in_block);
+  if (is_in_block) reset_state(BlockStatus::kFailed);
+}
+
+void TransactionBlock::abort_transaction(bool keeps_modes) {
+  portals_.remove_all_portals();
+  reset_state(BlockStatus::kIdle);
+  session_.transaction.abort_transaction();
+  session_.settings.end_transaction(false, keeps_modes);
+  session_.catalog.discard_changes();
+}
+
+void TransactionBlock::reset_state(BlockStatus status) {
+  status_ = status;
+  is_open_ = status != BlockStatus::kIdle;
+  has_several_statements_ = false;
+}
+
+}  // namespace tessera

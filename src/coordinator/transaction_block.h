@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string_view>
+
+#include "coordinator/portal.h"
+#include "coordinator/session_context.h"
+
+namespace tessera {
+
+// PostgreSQL's transaction state machine. Outside a block, statements run in an implicit
+// transaction, which lasts until the end of the Query message or until Sync.
+class TransactionBlock {
+ public:
+  TransactionBlock(SessionContext& session, PortalTable& portals)
+      : session_(session), portals_(portals) {}
+
+  [[nodiscard]] BlockStatus get_status() const { return status_; }
+  [[nodiscard]] bool has_implicit_transaction() const {
+    return is_open_ && status_ == BlockStatus::kIdle;
+  }
+
+  // Starts a transaction if none is open. In a failed block, throws 25P02 unless `syntax` is null
+  // or ends the block.
+  void admit_statement(const ast::Statement* syntax);
+  // Records that the transaction has other statements than the next one.
+  void mark_several_statements() { has_several_statements_ = true; }
+  // For a statement that has no effect outside a block.
+  void warn_outside_block(std::string_view command);
+  // Throws 25001 unless the statement is alone in its transaction.
+  void reject_inside_block(std::string_view command) const;
+
+  // Runs BEGIN, COMMIT or ROLLBACK and returns the command tag.
+  Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
+  // Ends the transaction, also when it throws.
+  Task<> commit_transaction(bool is_chained = false);
+  // Aborts at once, which releases the locks. A block then fails every statement until it ends.
+  void fail_transaction();
+
+ private:
+  void abort_transaction(bool keeps_modes);
+  void reset_state(BlockStatus status);
+
+  SessionContext& session_;
+  PortalTable& portals_;
+  BlockStatus status_ = BlockStatus::kIdle;
+  bool is_open_ = false;
+  bool has_several_statements_ = false;
+};
+
+}  // namespace tessera

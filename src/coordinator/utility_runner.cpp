@@ -1,0 +1,205 @@
+#include "coordinator/utility_runner.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "coordinator/buffered_rows.h"
+#include "coordinator/catalog/ddl.h"
+#include "coordinator/virtual_tables.h"
+#include "sql/executor/explain.h"
+
+namespace tessera {
+namespace {
+
+// Plans have no costs and no further detail, so only options that ask for less are accepted.
+void check_explain_option(const ast::Option& option) {
+  constexpr std::string_view kFlags[] = {"analyze", "verbose", "costs",  "settings",
+                                         "buffers", "wal",     "timing", "summary"};
+  bool is_supported = option.value == "text";
+  if (option.name != "format") {
+    if (std::ranges::count(kFlags, option.name) == 0) {
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized EXPLAIN option "{}")", option.name);
+    }
+    const std::optional<bool> is_enabled = parse_boolean_word(option.value.value_or("true"));
+    if (!is_enabled)
+      throw SqlError(SqlState::kSyntaxError, "{} requires a Boolean value", option.name);
+    is_supported = !*is_enabled;
+  }
+  if (!is_supported) {
+    throw SqlError(
+        SqlState::kFeatureNotSupported, "EXPLAIN option {} is not supported",
+        absl::AsciiStrToUpper(option.name == "format" ? "format " + option.value.value_or("")
+                                                      : option.name));
+  }
+}
+
+}  // namespace
+
+Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled) {
+  if (const auto* set = compiled.find_node<ast::SetStatement>()) co_return change_settings(*set);
+  if (const auto* set = compiled.find_node<ast::SetTransactionStatement>()) {
+    if (!set->is_session_default) block_.warn_outside_block("SET TRANSACTION");
+    session_.settings.apply_statement(*set);
+    co_return "SET";
+  }
+  if (const auto* create = compiled.find_node<ast::CreateTableStatement>()) {
+    co_await create_table(session_, *create);
+    co_return "CREATE TABLE";
+  }
+  if (const auto* drop = compiled.find_node<ast::DropTableStatement>()) {
+    co_await drop_tables(session_, *drop);
+    co_return "DROP TABLE";
+  }
+  if (const auto* truncate = compiled.find_node<ast::TruncateStatement>()) {
+    co_await truncate_tables(session_, *truncate);
+    co_return "TRUNCATE TABLE";
+  }
+  if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
+    co_await prepare_statement(compiled, *prepare);
+    co_return "PREPARE";
+  }
+  if (const auto* deallocate = compiled.find_node<ast::DeallocateStatement>()) {
+    co_return deallocate_statement(*deallocate);
+  }
+  if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
+    co_return discard_state(*discard);
+  }
+  const auto* vacuum = compiled.find_node<ast::VacuumStatement>();
+  TESSERA_CHECK(vacuum != nullptr, "statement kind {} is not a command",
+                compiled.syntax->node.index());
+  co_await check_vacuum(*vacuum);
+  co_return vacuum->is_vacuum ? "VACUUM" : "ANALYZE";
+}
+
+Task<> UtilityRunner::prepare_portal(Portal& portal) {
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
+    co_await bind_execute_statement(portal, *execute);
+  } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {
+    portal.execution = std::make_unique<BufferedRows>(show_settings(*show));
+    portal.has_started = true;
+  } else if (compiled->find_node<ast::ExplainStatement>() != nullptr) {
+    portal.execution = std::make_unique<BufferedRows>(co_await explain_statement(portal.statement));
+    portal.has_started = true;
+  }
+}
+
+Task<> UtilityRunner::bind_execute_statement(Portal& portal,
+                                             const ast::ExecuteStatement& statement) {
+  PreparedStatementPtr target = compiler_.get_statement(statement.name);
+  if (target->compiled->syntax == nullptr || !target->compiled->syntax->is_plannable()) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "EXECUTE of a utility statement is not supported");
+  }
+  check_result_unchanged(*portal.statement->compiled, *target->compiled);
+  // The arguments can call functions, but not functions that run statements of their own.
+  session_.statement_uses_tables = true;
+  std::optional<Row> arguments = co_await session_.transaction.run_plan(plan_execute_arguments(
+      statement, target->compiled->parameter_types, session_.create_binding_context({})));
+  portal.parameters = std::move(arguments).value_or(Row());
+  portal.statement = std::move(target);
+}
+
+Task<std::vector<Row>> UtilityRunner::explain_statement(PreparedStatementPtr prepared) {
+  const auto& statement = *prepared->compiled->find_node<ast::ExplainStatement>();
+  for (const ast::Option& option : statement.options) check_explain_option(option);
+  if (const auto* execute = std::get_if<ast::ExecuteStatement>(&statement.statement->node)) {
+    prepared = compiler_.get_statement(execute->name);
+  }
+  if (!prepared->compiled->plan) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "EXPLAIN of a utility statement is not supported");
+  }
+  co_await compiler_.refresh_statement(*prepared);
+  std::vector<Row> rows;
+  for (const std::string& line :
+       explain_plan(*prepared->compiled->plan, session_.loop.cluster_view.get_shard_count())) {
+    rows.push_back({Value::from_string(line)});
+  }
+  co_return rows;
+}
+
+std::vector<Row> UtilityRunner::show_settings(const ast::ShowStatement& statement) const {
+  const auto get_value = [&](std::string_view name) {
+    return Value::from_string(session_.settings.get_setting(name));
+  };
+  if (statement.name != "all") return {Row{get_value(statement.name)}};
+  std::vector<Row> rows;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    rows.push_back({Value::from_string(definition.name), get_value(definition.name),
+                    Value::from_string(definition.description)});
+  }
+  return rows;
+}
+
+std::string_view UtilityRunner::change_settings(const ast::SetStatement& statement) {
+  using enum ast::SetStatement::Kind;
+  if (statement.is_local) block_.warn_outside_block("SET LOCAL");
+  session_.settings.apply_statement(statement);
+  return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";
+}
+
+Task<> UtilityRunner::prepare_statement(const CompiledStatement& compiled,
+                                        const ast::PrepareStatement& statement) {
+  std::vector<DataType> parameter_types;
+  parameter_types.reserve(statement.parameter_types.size());
+  // As in PostgreSQL, a parameter has no type modifier.
+  for (const ast::TypeName& type : statement.parameter_types) {
+    parameter_types.emplace_back(resolve_type(type).id);
+  }
+  compiler_.add_statement(
+      statement.name, co_await compiler_.compile_statement(
+                          compiled.source, statement.statement.get(), std::move(parameter_types),
+                          ParameterPolicy::kInferUndeclared));
+}
+
+std::string_view UtilityRunner::deallocate_statement(const ast::DeallocateStatement& statement) {
+  if (!statement.name) {
+    compiler_.remove_named_statements();
+    return "DEALLOCATE ALL";
+  }
+  if (!compiler_.remove_statement(*statement.name)) {
+    throw make_undefined_statement_error(*statement.name);
+  }
+  return "DEALLOCATE";
+}
+
+// There are no sequences and no temporary tables, and a plan never depends on statistics.
+std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& statement) {
+  using enum ast::DiscardStatement::Target;
+  if (statement.target == kPlans) return "DISCARD PLANS";
+  if (statement.target == kSequences) return "DISCARD SEQUENCES";
+  if (statement.target == kTemporary) return "DISCARD TEMP";
+  block_.reject_inside_block("DISCARD ALL");
+  portals_.remove_all_portals();
+  compiler_.remove_named_statements();
+  session_.settings.reset_all_settings();
+  return "DISCARD ALL";
+}
+
+// Storage reclaims old versions by itself and the planner uses no statistics, so there is nothing
+// to do but to validate the statement.
+Task<> UtilityRunner::check_vacuum(const ast::VacuumStatement& statement) {
+  constexpr std::string_view kCommonOptions[] = {"verbose", "skip_locked"};
+  constexpr std::string_view kVacuumOptions[] = {
+      "analyze",       "freeze",        "full",     "disable_page_skipping",
+      "index_cleanup", "process_toast", "truncate", "parallel"};
+  for (const ast::Option& option : statement.options) {
+    if (std::ranges::count(kCommonOptions, option.name) == 0 &&
+        !(statement.is_vacuum && std::ranges::count(kVacuumOptions, option.name) > 0)) {
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized {} option "{}")",
+                     statement.is_vacuum ? "VACUUM" : "ANALYZE", option.name);
+    }
+  }
+  if (statement.is_vacuum) block_.reject_inside_block("VACUUM");
+  for (const ast::TableName& table : statement.tables) {
+    if (is_virtual_table(table)) continue;
+    if (!co_await session_.catalog.find_table(table, SessionCatalog::Source::kCatalog)) {
+      throw make_undefined_table_error(table);
+    }
+  }
+}
+
+}  // namespace tessera
