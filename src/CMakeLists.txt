@@ -4,7 +4,7 @@ add_tessera_library(common common
   absl::inlined_vector absl::strings absl::time absl::int128 absl::cleanup)
 add_tessera_library(runtime runtime tessera_common)
 add_tessera_library(rpc rpc tessera_runtime)
-add_tessera_library(types types tessera_common gmpxx gmp utf8proc)
+add_tessera_library(types types tessera_common mpfr gmpxx gmp utf8proc)
 add_tessera_library(catalog catalog tessera_types)
 add_tessera_library(metadata metadata tessera_rpc)
 add_tessera_library(sql_parser sql/parser tessera_common pg_query)

@@ -89,6 +89,7 @@ enum class SqlState : uint32_t {
   kProgramLimitExceeded = encode_sqlstate("54000"),
   kStatementTooComplex = encode_sqlstate("54001"),
   kTooManyColumns = encode_sqlstate("54011"),
+  kTooManyArguments = encode_sqlstate("54023"),
   kObjectNotInPrerequisiteState = encode_sqlstate("55000"),
   kCannotChangeRuntimeParameter = encode_sqlstate("55P02"),
   kLockNotAvailable = encode_sqlstate("55P03"),

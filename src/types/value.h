@@ -120,8 +120,11 @@ class Value {
   [[nodiscard]] int get_numeric_scale() const { return (header_ >> kScaleShift) & 0xFFFF; }
   // The bytes that this value occupies, for memory accounting.
   [[nodiscard]] size_t get_memory_size() const {
-    return sizeof(Value) + (is_on_heap() ? sizeof(ReferenceCount) + get_string().size() : 0);
+    return sizeof(Value) + (is_on_heap() ? sizeof(ReferenceCount) + payload_.second : 0);
   }
+
+  // Replaces this kString value with a longer one, in amortized linear time. Copies are unchanged.
+  void append_string(std::string_view bytes);
 
   // Whether the representations are identical: NULL equals NULL, and 1.0 differs from 1.00.
   // SQL's equality is in types/comparison.h.
@@ -132,7 +135,8 @@ class Value {
     uint64_t first = 0;
     uint64_t second = 0;
   };
-  // A heap block is the reference count followed by the bytes.
+  // A heap block is the reference count followed by the bytes. The payload then holds its address
+  // and its capacity.
   using ReferenceCount = std::atomic<uint64_t>;
 
   // header_: kind (bits 0-7), heap flag (8), numeric form (9-11), scale (16-31), size (32-63).
@@ -151,7 +155,7 @@ class Value {
   static Value from_bytes(uint64_t header, std::string_view bytes) {
     Value value(header | bytes.size() << kSizeShift, 0);
     if (bytes.size() > sizeof(Payload)) {
-      value.allocate_block(bytes);
+      value.allocate_block(bytes, bytes.size());
     } else if (!bytes.empty()) {
       std::memcpy(&value.payload_, bytes.data(), bytes.size());
     }
@@ -161,7 +165,7 @@ class Value {
   [[nodiscard]] ReferenceCount* get_block() const {
     return std::bit_cast<ReferenceCount*>(payload_.first);
   }
-  void allocate_block(std::string_view bytes);
+  void allocate_block(std::string_view bytes, size_t capacity);
   void release_block() noexcept;
 
   uint64_t header_ = 0;

@@ -1,0 +1,224 @@
+#include <cmath>
+#include <utility>
+
+#include "types/interval.h"
+#include "types/text_scanning.h"
+#include "types/typmod.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxInputSize = 256;
+
+// Sums the fields of an interval in PostgreSQL's, the SQL standard's or ISO 8601's format.
+class IntervalParser {
+ public:
+  IntervalParser(std::string_view text, int32_t typmod) : text_(text), typmod_(typmod) {}
+
+  Interval parse_text() {
+    if (text_.size() > kMaxInputSize) throw_syntax_error();
+    const std::string lowercase_text = convert_to_ascii_lowercase(text_);
+    input_ = lowercase_text;
+    if (text_.starts_with('P')) {
+      parse_iso_fields();
+    } else {
+      parse_fields();
+    }
+    if (used_units_ == 0) throw_syntax_error();
+    const Int128 months = years_ * 12 + months_;
+    return make_interval(months * sign_, days_ * sign_, microseconds_ * sign_);
+  }
+
+ private:
+  // Both parts have the same sign.
+  struct Quantity {
+    int64_t whole = 0;
+    double fraction = 0;
+  };
+
+  [[noreturn]] void throw_syntax_error() const {
+    throw_invalid_syntax("interval", text_, SqlState::kInvalidDatetimeFormat);
+  }
+
+  [[noreturn]] void throw_field_overflow() const {
+    throw SqlError(SqlState::kIntervalFieldOverflow, "interval field value out of range: \"{}\"",
+                   text_);
+  }
+
+  int64_t consume_number() {
+    if (!starts_with_digit(input_)) throw_syntax_error();
+    const std::optional<int64_t> number = parse_digits(consume_digits(input_));
+    if (!number) throw_field_overflow();
+    return *number;
+  }
+
+  Quantity consume_quantity(int sign) {
+    const int64_t whole = input_.starts_with('.') ? 0 : consume_number();
+    return {sign * whole, sign * consume_fraction(input_)};
+  }
+
+  void skip_separators() {
+    consume_while(input_, [](char character) {
+      return absl::ascii_isspace(character) || character == ',' || character == '@';
+    });
+  }
+
+  // Adds `fraction` * `unit_microseconds`, rounding halves toward zero.
+  void add_fraction(double fraction, int64_t unit_microseconds) {
+    const double microseconds = fraction * static_cast<double>(unit_microseconds);
+    microseconds_ +=
+        static_cast<int64_t>(std::copysign(std::ceil(std::abs(microseconds) - 0.5), microseconds));
+  }
+
+  void add_fractional_days(double days) {
+    days_ += static_cast<int>(days);
+    add_fraction(days - std::trunc(days), kMicrosecondsPerDay);
+  }
+
+  void add_quantity(Quantity quantity, TimeUnit unit) {
+    const Interval length = get_unit_interval(unit);
+    const Int128 whole = quantity.whole;
+    if (unit >= TimeUnit::kYear) {
+      years_ += whole * (length.months / 12);
+      months_ += std::lrint(quantity.fraction * (length.months / 12) * 12);
+    } else if (unit == TimeUnit::kMonth) {
+      months_ += whole;
+      add_fractional_days(quantity.fraction * kDaysPerMonth);
+    } else if (length.days != 0) {
+      days_ += whole * length.days;
+      add_fractional_days(quantity.fraction * length.days);
+    } else {
+      microseconds_ += whole * length.microseconds;
+      add_fraction(quantity.fraction, length.microseconds);
+    }
+    if (years_ != static_cast<int32_t>(years_) || months_ != static_cast<int32_t>(months_) ||
+        days_ != static_cast<int32_t>(days_) ||
+        microseconds_ != static_cast<int64_t>(microseconds_)) {
+      throw_field_overflow();
+    }
+  }
+
+  // Each unit may occur once.
+  void mark_units_used(TimeUnit first_unit, TimeUnit last_unit) {
+    const uint32_t mask =
+        (2U << static_cast<int>(last_unit)) - (1U << static_cast<int>(first_unit));
+    if ((used_units_ & mask) != 0) throw_syntax_error();
+    used_units_ |= mask;
+  }
+
+  // Parses what follows the first number and colon of hours:minutes[:seconds].
+  void parse_time(int sign, int64_t first_number) {
+    int64_t hours = first_number;
+    int64_t minutes = consume_number();
+    Quantity seconds;
+    if (consume_character(input_, ':')) {
+      seconds = consume_quantity(1);
+    } else if (input_.starts_with('.') ||
+               get_interval_fields(typmod_) == (kIntervalMinuteField | kIntervalSecondField)) {
+      seconds = {minutes, consume_fraction(input_)};
+      minutes = std::exchange(hours, 0);
+    }
+    if (minutes > 59 || seconds.whole > 60) throw_field_overflow();
+    mark_units_used(TimeUnit::kMicrosecond, TimeUnit::kHour);
+    add_quantity({sign * hours}, TimeUnit::kHour);
+    add_quantity({sign * minutes}, TimeUnit::kMinute);
+    add_quantity({sign * (seconds.whole * kMicrosecondsPerSecond +
+                          std::llrint(seconds.fraction * kMicrosecondsPerSecond))},
+                 TimeUnit::kMicrosecond);
+  }
+
+  // Returns the unit after a number. Without one, a number before a time is days.
+  TimeUnit consume_unit() {
+    skip_separators();
+    if (input_.empty()) return get_smallest_interval_field(typmod_);
+    if (const std::string_view name = consume_letters(input_); !name.empty()) {
+      const std::optional<TimeUnit> unit = find_time_unit(name);
+      if (!unit || unit == TimeUnit::kQuarter) throw_syntax_error();
+      return *unit;
+    }
+    std::string_view next_field = input_;
+    consume_sign(next_field);
+    consume_digits(next_field);
+    const bool is_before_hours =
+        next_field.starts_with(':') ||
+        (next_field.empty() ? get_smallest_interval_field(typmod_) : find_next_unit(next_field)) ==
+            TimeUnit::kHour;
+    if (!is_before_hours) throw_syntax_error();
+    return TimeUnit::kDay;
+  }
+
+  static std::optional<TimeUnit> find_next_unit(std::string_view input) {
+    consume_fraction(input);
+    consume_while(input, absl::ascii_isspace);
+    return find_time_unit(consume_letters(input));
+  }
+
+  void parse_fields() {
+    for (skip_separators(); !input_.empty(); skip_separators()) {
+      if (absl::ascii_isalpha(input_[0])) {
+        if (consume_letters(input_) != "ago") throw_syntax_error();
+        sign_ = -1;
+        continue;
+      }
+      const int sign = consume_sign(input_) ? -1 : 1;
+      consume_while(input_, absl::ascii_isspace);
+      const Quantity quantity = consume_quantity(sign);
+      if (quantity.fraction == 0 && consume_character(input_, ':')) {
+        parse_time(sign, std::abs(quantity.whole));
+      } else if (quantity.fraction == 0 && consume_character(input_, '-')) {
+        const int64_t months = consume_number();
+        if (months > 11) throw_field_overflow();
+        mark_units_used(TimeUnit::kMonth, TimeUnit::kMonth);
+        add_quantity(quantity, TimeUnit::kYear);
+        add_quantity({sign * months}, TimeUnit::kMonth);
+      } else {
+        const TimeUnit unit = consume_unit();
+        const bool has_subseconds = unit == TimeUnit::kSecond && quantity.fraction != 0;
+        mark_units_used(has_subseconds ? TimeUnit::kMicrosecond : unit, unit);
+        add_quantity(quantity, unit);
+      }
+    }
+  }
+
+  // Parses the format with designators, such as P1Y2M3DT4H5M6S.
+  void parse_iso_fields() {
+    input_.remove_prefix(1);
+    bool is_time = false;
+    while (!input_.empty()) {
+      used_units_ = 1;
+      if (consume_character(input_, 't')) {
+        is_time = true;
+        continue;
+      }
+      const Quantity quantity = consume_quantity(consume_character(input_, '-') ? -1 : 1);
+      const std::string_view designator = input_.substr(0, 1);
+      const std::string_view designators = is_time ? "hms" : "ymwd";
+      if (designator.empty() || designators.find(designator) == std::string_view::npos) {
+        throw_syntax_error();
+      }
+      input_.remove_prefix(1);
+      add_quantity(quantity,
+                   designator == "m" && !is_time ? TimeUnit::kMonth : *find_time_unit(designator));
+    }
+  }
+
+  const std::string_view text_;
+  const int32_t typmod_;
+  // The unread part of the lowercase text.
+  std::string_view input_;
+  // A bit for each TimeUnit.
+  uint32_t used_units_ = 0;
+  int sign_ = 1;
+  Int128 years_ = 0;
+  Int128 months_ = 0;
+  Int128 days_ = 0;
+  Int128 microseconds_ = 0;
+};
+
+}  // namespace
+
+Interval parse_interval_text(std::string_view text, int32_t typmod) {
+  return IntervalParser(text, typmod).parse_text();
+}
+
+}  // namespace tessera

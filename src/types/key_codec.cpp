@@ -1,0 +1,116 @@
+#include "types/key_codec.h"
+
+#include <cmath>
+
+#include "types/byte_order.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+// Every other encoding starts with a smaller byte.
+constexpr char kNullTag = '\xFF';
+constexpr char kValueTag = '\x01';
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+enum NumericTag : char { kNegativeInfinity = 1, kNegative, kZero, kPositive, kInfinity, kNan };
+
+void invert_bytes(std::string& key, size_t start_index) {
+  for (size_t index = start_index; index < key.size(); ++index) {
+    key[index] = static_cast<char>(~key[index]);
+  }
+}
+
+// A tag that grows with the signed length, then the significant bytes.
+void append_integer(int64_t number, std::string& key) {
+  const int byte_count =
+      (std::bit_width(static_cast<uint64_t>(number < 0 ? ~number : number)) + 7) / 8;
+  key += static_cast<char>(number < 0 ? 0x7F - byte_count : 0x80 + byte_count);
+  append_big_endian(number, byte_count, key);
+}
+
+// A zero byte becomes 00 FF, and 00 01 terminates the string.
+void append_string(std::string_view bytes, std::string& key) {
+  key += kValueTag;
+  for (size_t index; (index = bytes.find('\0')) != std::string_view::npos;) {
+    key.append(bytes.substr(0, index + 1)) += '\xFF';
+    bytes.remove_prefix(index + 1);
+  }
+  key.append(bytes).append("\0\1", 2);
+}
+
+void append_float(double number, std::string& key) {
+  const auto bits = std::bit_cast<uint64_t>(number == 0 ? 0.0 : number);
+  key += kValueTag;
+  append_big_endian(std::isnan(number) ? ~uint64_t{0}
+                    : number < 0       ? ~bits
+                                       : bits | kSignBit,
+                    8, key);
+}
+
+// The decimal exponent, then pairs of significant digits (1 to 100) and a terminating zero byte.
+void append_numeric(const Value& value, std::string& key) {
+  const int sign = get_numeric_sign(value);
+  if (!is_finite_numeric(value) || sign == 0) {
+    key += is_nan_numeric(value) ? kNan
+           : sign == 0           ? kZero
+           : sign > 0            ? kInfinity
+                                 : kNegativeInfinity;
+    return;
+  }
+  key += sign > 0 ? kPositive : kNegative;
+  const size_t start_index = key.size();
+  std::string digits = get_numeric_digits(value);
+  append_integer(std::ssize(digits) - value.get_numeric_scale(), key);
+  digits.resize(digits.find_last_not_of('0') + 1);
+  if (digits.size() % 2 != 0) digits += '0';
+  for (size_t index = 0; index < digits.size(); index += 2) {
+    key += static_cast<char>(1 + (digits[index] - '0') * 10 + (digits[index + 1] - '0'));
+  }
+  key += '\0';
+  if (sign < 0) invert_bytes(key, start_index);
+}
+
+}  // namespace
+
+void append_key_value(const Value& value, std::string& key, bool is_descending) {
+  const size_t start_index = key.size();
+  switch (value.get_kind()) {
+    case ValueKind::kNull:
+      key += kNullTag;
+      break;
+    case ValueKind::kBool:
+    case ValueKind::kInteger:
+      append_integer(value.get_integer(), key);
+      break;
+    case ValueKind::kFloat:
+      append_float(value.get_float(), key);
+      break;
+    case ValueKind::kNumeric:
+      append_numeric(value, key);
+      break;
+    case ValueKind::kString:
+      append_string(value.get_string(), key);
+      break;
+    case ValueKind::kPaddedString:
+      append_string(remove_trailing_spaces(value.get_string()), key);
+      break;
+    case ValueKind::kInterval: {
+      const Int128 span = get_interval_span(value.get_interval());
+      append_integer(static_cast<int64_t>(span >> 64), key);
+      append_big_endian(static_cast<uint64_t>(span), 8, key);
+      break;
+    }
+  }
+  if (is_descending) invert_bytes(key, start_index);
+}
+
+std::string get_prefix_successor(std::string_view prefix) {
+  std::string successor(prefix.substr(0, prefix.find_last_not_of('\xFF') + 1));
+  if (!successor.empty()) successor.back() = static_cast<char>(successor.back() + 1);
+  return successor;
+}
+
+}  // namespace tessera

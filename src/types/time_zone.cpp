@@ -1,0 +1,131 @@
+#include "types/time_zone.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cmath>
+#include <filesystem>
+
+#include "types/interval.h"
+#include "types/text_scanning.h"
+
+namespace tessera {
+namespace {
+
+// Abseil's limit for fixed offsets.
+constexpr int kMaxOffsetSeconds = 24 * 3600;
+
+// Minutes east of UTC.
+constexpr std::pair<std::string_view, int> kAbbreviations[] = {
+    {"z", 0},       {"utc", 0},    {"gmt", 0},    {"ut", 0},      {"uct", 0},    {"zulu", 0},
+    {"acdt", 630},  {"acst", 570}, {"adt", -180}, {"aedt", 660},  {"aest", 600}, {"akdt", -480},
+    {"akst", -540}, {"ast", -240}, {"awst", 480}, {"brst", -120}, {"brt", -180}, {"bst", 60},
+    {"cdt", -300},  {"cest", 120}, {"cet", 60},   {"cst", -360},  {"eat", 180},  {"edt", -240},
+    {"eest", 180},  {"eet", 120},  {"est", -300}, {"hkt", 480},   {"hst", -600}, {"ict", 420},
+    {"idt", 180},   {"ist", 120},  {"jst", 540},  {"kst", 540},   {"mdt", -360}, {"mest", 120},
+    {"mesz", 120},  {"met", 60},   {"mez", 60},   {"msk", 180},   {"mst", -420}, {"myt", 480},
+    {"ndt", -150},  {"nst", -210}, {"nzdt", 780}, {"nzst", 720},  {"pdt", -420}, {"pht", 480},
+    {"pkt", 300},   {"pst", -480}, {"sast", 120}, {"sgt", 480},   {"wat", 60},   {"wet", 0}};
+
+// Maps the lowercase names in the time zone database to their spelling. Client input reaches
+// absl::LoadTimeZone only through it, because that function opens any path and caches every name.
+const absl::flat_hash_map<std::string, std::string>& get_time_zone_names() {
+  static const auto names = [] {
+    absl::flat_hash_map<std::string, std::string> result = {{"utc", "UTC"}};
+    const std::filesystem::path directory = "/usr/share/zoneinfo";
+    std::error_code error;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, error)) {
+      const std::string name = entry.path().lexically_relative(directory);
+      if (absl::ascii_isupper(name[0]) && entry.is_regular_file(error)) {
+        result[convert_to_ascii_lowercase(name)] = name;
+      }
+    }
+    return result;
+  }();
+  return names;
+}
+
+// Parses an optional name and hours[:minutes[:seconds]] west of UTC. Returns seconds east.
+std::optional<int> parse_posix_offset(std::string_view input) {
+  if (consume_character(input, '<')) {
+    consume_while(input, [](char character) { return character != '>'; });
+    if (!consume_character(input, '>')) return std::nullopt;
+  } else {
+    consume_letters(input);
+  }
+  const int sign = consume_sign(input) ? 1 : -1;
+  int64_t offset = 0;
+  for (const int unit : {3600, 60, 1}) {
+    const std::optional<int64_t> number = parse_digits(consume_digits(input));
+    if (!number || *number > 59) return std::nullopt;
+    offset += *number * unit;
+    if (input.empty() && offset <= kMaxOffsetSeconds) return sign * static_cast<int>(offset);
+    if (!consume_character(input, ':')) break;
+  }
+  return std::nullopt;
+}
+
+// Parses a number of hours, or INTERVAL '...'. Returns seconds east.
+std::optional<double> parse_setting_offset(std::string_view text) {
+  constexpr std::string_view kPrefix = "interval '";
+  if (equals_ignoring_case(text.substr(0, kPrefix.size()), kPrefix) && text.ends_with('\'')) {
+    text.remove_prefix(kPrefix.size());
+    const Interval interval = parse_interval_text(text.substr(0, text.size() - 1));
+    if (interval.months != 0 || interval.days != 0) return std::nullopt;
+    return static_cast<double>(interval.microseconds) / 1e6;
+  }
+  consume_character(text, '+');
+  double hours = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), hours);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return hours * 3600;
+}
+
+TimeZoneSetting make_offset_setting(int offset) {
+  const int magnitude = std::abs(offset);
+  std::string text = fmt::format("{:02}", magnitude / 3600);
+  if (magnitude % 3600 != 0) text += fmt::format(":{:02}", magnitude / 60 % 60);
+  if (magnitude % 60 != 0) text += fmt::format(":{:02}", magnitude % 60);
+  return {absl::FixedTimeZone(offset),
+          offset < 0 ? fmt::format("<-{0}>+{0}", text) : fmt::format("<+{0}>-{0}", text)};
+}
+
+}  // namespace
+
+std::optional<TimeZoneSetting> find_time_zone(std::string_view text) {
+  const auto& names = get_time_zone_names();
+  if (const auto entry = names.find(convert_to_ascii_lowercase(text)); entry != names.end()) {
+    absl::TimeZone time_zone;
+    if (absl::LoadTimeZone(entry->second, &time_zone)) return {{time_zone, entry->second}};
+  }
+  if (const std::optional<int> offset = parse_posix_offset(text)) {
+    return {{absl::FixedTimeZone(*offset), absl::AsciiStrToUpper({text.data(), text.size()})}};
+  }
+  return std::nullopt;
+}
+
+TimeZoneSetting parse_time_zone_setting(std::string_view text) {
+  if (const std::optional<double> offset = parse_setting_offset(text)) {
+    if (std::abs(*offset) <= kMaxOffsetSeconds) {
+      return make_offset_setting(static_cast<int>(*offset));
+    }
+  } else if (std::optional<TimeZoneSetting> setting = find_time_zone(text)) {
+    return std::move(*setting);
+  }
+  throw SqlError(SqlState::kInvalidParameterValue,
+                 "invalid value for parameter \"TimeZone\": \"{}\"", text);
+}
+
+absl::TimeZone load_time_zone(std::string_view name) {
+  absl::TimeZone time_zone;
+  if (name.empty() || absl::LoadTimeZone({name.data(), name.size()}, &time_zone)) return time_zone;
+  throw SqlError(SqlState::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+}
+
+std::optional<int> find_time_zone_abbreviation(std::string_view abbreviation) {
+  for (const auto& [name, minutes] : kAbbreviations) {
+    if (name == abbreviation) return minutes * 60;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera

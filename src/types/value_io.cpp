@@ -1,0 +1,282 @@
+#include "types/value_io.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "types/byte_order.h"
+#include "types/bytea.h"
+#include "types/datetime.h"
+#include "types/float_io.h"
+#include "types/interval.h"
+#include "types/numeric.h"
+#include "types/text_scanning.h"
+#include "types/typmod.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+constexpr size_t kMaxNameSize = 63;
+
+bool parse_bool(std::string_view text) {
+  const std::string word = convert_to_ascii_lowercase(trim_whitespace(text));
+  // Any unambiguous prefix is accepted.
+  if (!word.empty() && word != "o") {
+    for (const std::string_view name : {"true", "yes", "on", "1"}) {
+      if (name.starts_with(word)) return true;
+    }
+    for (const std::string_view name : {"false", "no", "off", "0"}) {
+      if (name.starts_with(word)) return false;
+    }
+  }
+  throw_invalid_syntax("boolean", text);
+}
+
+int64_t parse_integer(std::string_view text, TypeId type_id, int64_t minimum, int64_t maximum) {
+  std::string_view input = trim_whitespace(text);
+  if (input.starts_with('+') && starts_with_digit(input.substr(1))) input.remove_prefix(1);
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(input.data(), input.data() + input.size(), number);
+  if (error == std::errc::result_out_of_range || number < minimum || number > maximum) {
+    throw SqlError(SqlState::kNumericValueOutOfRange, "value \"{}\" is out of range for type {}",
+                   text, get_type_info(type_id).display_name);
+  }
+  if (error != std::errc() || end != input.data() + input.size()) {
+    throw_invalid_syntax(get_type_info(type_id).display_name, text);
+  }
+  return number;
+}
+
+Value make_name(std::string_view text) {
+  size_t size = std::min(text.size(), kMaxNameSize);
+  while (size < text.size() && is_continuation_byte(text[size])) --size;
+  return Value::from_string(text.substr(0, size));
+}
+
+Value parse_valid_text(std::string_view text, DataType type, const FormatContext& context) {
+  switch (type.id) {
+    case kBool:
+      return Value::from_bool(parse_bool(text));
+    case kInt2:
+      return Value::from_integer(parse_integer(text, kInt2, INT16_MIN, INT16_MAX));
+    case kInt4:
+      return Value::from_integer(parse_integer(text, kInt4, INT32_MIN, INT32_MAX));
+    case kInt8:
+      return Value::from_integer(parse_integer(text, kInt8, INT64_MIN, INT64_MAX));
+    case kOid:
+      return Value::from_integer(
+          static_cast<uint32_t>(parse_integer(text, kOid, INT32_MIN, UINT32_MAX)));
+    case kXid8:
+      return Value::from_integer(parse_integer(text, kXid8, 0, INT64_MAX));
+    case kFloat4:
+    case kFloat8:
+      return Value::from_float(parse_float_text(text, type.id));
+    case kNumeric:
+      return parse_numeric_text(text);
+    case kBytea:
+      return Value::from_string(text.starts_with("\\x") ? decode_hex(text.substr(2))
+                                                        : decode_escapes(text));
+    case kUuid:
+      return Value::from_string(parse_uuid_text(text));
+    case kDate:
+    case kTimestamp:
+    case kTimestamptz:
+      return Value::from_integer(parse_datetime_text(text, type.id, context));
+    case kInterval:
+      return Value::from_interval(parse_interval_text(text, type.typmod));
+    case kName:
+      return make_name(text);
+    case kBpchar:
+      return Value::from_padded_string(text);
+    case kVoid:
+      return Value::from_string("");
+    case kText:
+    case kVarchar:
+    case kUnknown:
+    case kAny:
+      break;
+  }
+  return Value::from_string(text);
+}
+
+void check_binary_size(std::string_view bytes, size_t expected_size) {
+  if (bytes.size() < expected_size) {
+    throw SqlError(SqlState::kProtocolViolation, "insufficient data left in message");
+  }
+  if (bytes.size() > expected_size) {
+    throw SqlError(SqlState::kInvalidBinaryRepresentation, "incorrect binary data format");
+  }
+}
+
+template <typename Integer>
+Integer parse_binary_integer(std::string_view bytes) {
+  check_binary_size(bytes, sizeof(Integer));
+  return static_cast<Integer>(read_big_endian(bytes));
+}
+
+Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
+  switch (type_id) {
+    case kBool:
+      return Value::from_bool(parse_binary_integer<uint8_t>(bytes) != 0);
+    case kInt2:
+      return Value::from_integer(parse_binary_integer<int16_t>(bytes));
+    case kInt4:
+      return Value::from_integer(parse_binary_integer<int32_t>(bytes));
+    case kOid:
+      return Value::from_integer(parse_binary_integer<uint32_t>(bytes));
+    case kInt8:
+    case kXid8:
+      return Value::from_integer(parse_binary_integer<int64_t>(bytes));
+    case kFloat4:
+      return Value::from_float(std::bit_cast<float>(parse_binary_integer<uint32_t>(bytes)));
+    case kFloat8:
+      return Value::from_float(std::bit_cast<double>(parse_binary_integer<uint64_t>(bytes)));
+    case kNumeric:
+      return parse_numeric_binary(bytes);
+    case kUuid:
+      check_binary_size(bytes, 16);
+      return Value::from_string(bytes);
+    case kBytea:
+      return Value::from_string(bytes);
+    case kDate: {
+      const int64_t date = parse_binary_integer<int32_t>(bytes);
+      return Value::from_integer(is_finite_date(date) ? check_date_range(date) : date);
+    }
+    case kTimestamp:
+    case kTimestamptz: {
+      const auto timestamp = parse_binary_integer<int64_t>(bytes);
+      return Value::from_integer(is_finite_timestamp(timestamp) ? check_timestamp_range(timestamp)
+                                                                : timestamp);
+    }
+    case kInterval:
+      check_binary_size(bytes, sizeof(Interval));
+      return Value::from_interval({parse_binary_integer<int64_t>(bytes.substr(0, 8)),
+                                   parse_binary_integer<int32_t>(bytes.substr(8, 4)),
+                                   parse_binary_integer<int32_t>(bytes.substr(12))});
+    default:
+      return parse_text_value(bytes, type_id, {});
+  }
+}
+
+Value apply_length_typmod(Value value, DataType type, bool is_explicit_cast) {
+  const size_t length = type.typmod - kTypmodOffset;
+  const std::string_view text = value.get_string();
+  const std::string_view prefix = text.substr(0, get_character_offset(text, length));
+  if (!is_explicit_cast && remove_trailing_spaces(text).size() > prefix.size()) {
+    throw SqlError(SqlState::kStringDataRightTruncation, "value too long for type {}",
+                   format_type_name(type));
+  }
+  if (type.id == kVarchar) {
+    return prefix.size() == text.size() ? std::move(value) : Value::from_string(prefix);
+  }
+  return Value::from_padded_string(
+      std::string(prefix).append(length - count_characters(prefix), ' '));
+}
+
+}  // namespace
+
+Value parse_text_value(std::string_view text, DataType type, const FormatContext& context) {
+  validate_utf8(text);
+  return apply_typmod(parse_valid_text(text, type, context), type);
+}
+
+Value parse_binary_value(std::string_view bytes, DataType type) {
+  return apply_typmod(parse_binary_without_typmod(bytes, type.id), type);
+}
+
+void append_text_value(const Value& value, TypeId type_id, const FormatContext& context,
+                       std::string& output) {
+  switch (type_id) {
+    case kBool:
+      output += value.get_bool() ? 't' : 'f';
+      return;
+    case kInt2:
+    case kInt4:
+    case kInt8:
+    case kOid:
+    case kXid8: {
+      const fmt::format_int digits(value.get_integer());
+      output.append(digits.data(), digits.size());
+      return;
+    }
+    case kFloat4:
+    case kFloat8:
+      return append_float_text(value.get_float(), type_id, context.extra_float_digits, output);
+    case kNumeric:
+      return append_numeric_text(value, output);
+    case kBytea:
+      return append_hex(value.get_string(), output += "\\x");
+    case kUuid:
+      return append_uuid_text(value.get_string(), output);
+    case kDate:
+    case kTimestamp:
+    case kTimestamptz:
+      return append_datetime_text(value.get_integer(), type_id, context.time_zone, output);
+    case kInterval:
+      return append_interval_text(value.get_interval(), output);
+    case kText:
+    case kVarchar:
+    case kBpchar:
+    case kName:
+    case kUnknown:
+    case kVoid:
+    case kAny:
+      output += value.get_string();
+  }
+}
+
+void append_binary_value(const Value& value, TypeId type_id, std::string& output) {
+  switch (value.get_kind()) {
+    case ValueKind::kBool:
+    case ValueKind::kInteger:
+      return append_big_endian(value.get_integer(), get_type_info(type_id).length, output);
+    case ValueKind::kFloat:
+      if (type_id == kFloat8) {
+        return append_big_endian(std::bit_cast<uint64_t>(value.get_float()), 8, output);
+      }
+      return append_big_endian(std::bit_cast<uint32_t>(static_cast<float>(value.get_float())), 4,
+                               output);
+    case ValueKind::kNumeric:
+      return append_numeric_binary(value, output);
+    case ValueKind::kInterval:
+      append_big_endian(value.get_interval().microseconds, 8, output);
+      append_big_endian(value.get_interval().days, 4, output);
+      return append_big_endian(value.get_interval().months, 4, output);
+    case ValueKind::kNull:
+    case ValueKind::kString:
+    case ValueKind::kPaddedString:
+      output += value.get_string();
+  }
+}
+
+std::string format_value(const Value& value, TypeId type_id, const FormatContext& context) {
+  if (value.is_null()) return "null";
+  std::string text;
+  append_text_value(value, type_id, context, text);
+  return text;
+}
+
+Value apply_typmod(Value value, DataType type, bool is_explicit_cast) {
+  if (type.typmod < 0 || value.is_null()) return value;
+  switch (type.id) {
+    case kVarchar:
+    case kBpchar:
+      return apply_length_typmod(std::move(value), type, is_explicit_cast);
+    case kNumeric:
+      return apply_numeric_typmod(value, type.typmod);
+    case kTimestamp:
+    case kTimestamptz:
+      if (!is_finite_timestamp(value.get_integer())) return value;
+      return Value::from_integer(
+          check_timestamp_range(round_microseconds(value.get_integer(), type.typmod)));
+    case kInterval:
+      return Value::from_interval(apply_interval_typmod(value.get_interval(), type.typmod));
+    default:
+      return value;
+  }
+}
+
+}  // namespace tessera
