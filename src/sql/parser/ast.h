@@ -55,7 +55,7 @@ enum class ExpressionKind : uint8_t {
   kNullIf,          // two arguments
   kGreatest,        // one or more arguments
   kLeast,           // one or more arguments
-  kRow,             // the fields
+  kRow,             // the fields; `integer` is 1 with the keyword ROW
   kScalarSubquery,  // `subquery`
   kExistsSubquery,  // `subquery`
   kInSubquery,      // arguments[0] IN `subquery`; `is_negated`

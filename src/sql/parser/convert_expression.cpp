@@ -166,7 +166,9 @@ ast::Expression Converter::convert_expression(const void* node) {
     }
     case T_RowExpr: {
       const auto& row = cast_node<RowExpr>(node);
-      return convert_call(Kind::kRow, row.args, row.location);
+      auto result = convert_call(Kind::kRow, row.args, row.location);
+      result.integer = row.row_format == COERCE_EXPLICIT_CALL;
+      return result;
     }
     case T_SubLink:
       return convert_subquery(cast_node<SubLink>(node));

@@ -5,6 +5,8 @@ namespace {
 
 // A subquery uses more stack than an operator in every later phase.
 constexpr int kSubqueryLevelCount = 10;
+// libpg_query reorders LimitOption to DEFAULT, COUNT, WITH_TIES, unlike PostgreSQL's header.
+constexpr int kLimitOptionWithTies = 2;
 
 void reject_with_clause(const WithClause* clause) {
   if (clause != nullptr) throw_unsupported("WITH", clause->location);
@@ -45,7 +47,7 @@ void reject_unsupported_clauses(const SelectStmt& node) {
   if (node.intoClause != nullptr) throw_unsupported("SELECT INTO");
   if (node.windowClause != nullptr) throw_unsupported("WINDOW");
   if (node.groupDistinct) throw_unsupported("GROUP BY DISTINCT");
-  if (node.limitOption == LIMIT_OPTION_WITH_TIES) throw_unsupported("WITH TIES");
+  if (node.limitOption == kLimitOptionWithTies) throw_unsupported("WITH TIES");
   if (node.distinctClause != nullptr && linitial(node.distinctClause) != nullptr) {
     throw_unsupported("DISTINCT ON");
   }

@@ -4,10 +4,17 @@
 
 #include <cstdlib>
 
+#include "sql/parser/new_stack.h"
 #include "sql/parser/raw_tree.h"
 
 namespace tessera {
 namespace {
+
+// The grammar builds 1+1+...+1 without recursion, but some of its actions then walk the tree
+// recursively with no depth check, using a 32-byte frame for every two bytes of text at most. A
+// long text is therefore parsed on a stack that is proportional to it.
+constexpr size_t kGrammarStackBytesPerTextByte = 32;
+constexpr size_t kMaxGrammarStackSize = size_t{2} << 20;
 
 // libpg_query does not report SQLSTATEs. These are the grammar's errors that are not 42601.
 SqlState classify_grammar_error(std::string_view message) {
@@ -66,12 +73,19 @@ std::vector<ast::Statement> parse_statements(std::string_view text) {
   }
   const std::string terminated_text(text);
   MemoryContext memory_context = pg_query_enter_memory_context();
-  const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(terminated_text.c_str());
+  PgQueryInternalParsetreeAndError result{};
   const absl::Cleanup release_result = [&] {
     if (result.error != nullptr) pg_query_free_error(result.error);
     std::free(result.stderr_buffer);
     pg_query_exit_memory_context(memory_context);
   };
+  const auto run_grammar = [&] { result = pg_query_raw_parse(terminated_text.c_str()); };
+  const size_t stack_size = text.size() * kGrammarStackBytesPerTextByte;
+  if (stack_size <= kMaxGrammarStackSize) {
+    run_grammar();
+  } else {
+    run_on_new_stack(kMaxGrammarStackSize + stack_size, run_grammar);
+  }
   if (result.error != nullptr) {
     SqlError error(classify_grammar_error(result.error->message), "{}", result.error->message);
     error.position = get_byte_position(text, result.error->cursorpos);

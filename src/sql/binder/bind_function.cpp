@@ -1,0 +1,234 @@
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/functions/registry.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+constexpr size_t kMaxArgumentCount = 100;
+constexpr int32_t kMaxTimestampPrecision = 6;
+
+void reject_aggregate_clauses(const ast::Expression& call) {
+  if (call.call == nullptr) return;
+  throw SqlError(SqlState::kWrongObjectType, "{} specified, but {} is not an aggregate function",
+                 call.call->is_star       ? call.text + "(*)"
+                 : call.call->is_distinct ? "DISTINCT"
+                                          : "FILTER",
+                 call.text);
+}
+
+// Volatile calls are never equal, because each draws its own values.
+bool are_operands_equal(const ExpressionPtr& left, const ExpressionPtr& right) {
+  if (left == nullptr || right == nullptr) return left == right;
+  return left->volatility != Volatility::kVolatile && are_expressions_equal(*left, *right);
+}
+
+// Returns the index of `call` in `aggregates`, to which it is added unless it is a repetition.
+uint32_t add_aggregate(AggregateCall call, std::vector<AggregateCall>& aggregates) {
+  const auto match = absl::c_find_if(aggregates, [&](const AggregateCall& other) {
+    return other.function == call.function && other.is_distinct == call.is_distinct &&
+           are_operands_equal(other.filter, call.filter) &&
+           std::ranges::equal(other.arguments, call.arguments, are_operands_equal);
+  });
+  if (match != aggregates.end()) return match - aggregates.begin();
+  if (aggregates.size() == kMaxOutputCount) {
+    throw SqlError(SqlState::kTooManyColumns, "a query can have at most {} aggregate calls",
+                   kMaxOutputCount);
+  }
+  aggregates.push_back(std::move(call));
+  return aggregates.size() - 1;
+}
+
+void validate_argument_names(std::span<const ast::Expression> arguments) {
+  std::vector<std::string_view> names;
+  for (const ast::Expression& argument : arguments) {
+    if (argument.kind != Syntax::kNamedArgument) {
+      if (names.empty()) continue;
+      throw_at_position(argument.position, SqlState::kSyntaxError,
+                        "positional argument cannot follow named argument");
+    }
+    if (absl::c_linear_search(names, argument.text)) {
+      throw_at_position(argument.position, SqlState::kSyntaxError,
+                        "argument name \"{}\" used more than once", argument.text);
+    }
+    names.push_back(argument.text);
+  }
+}
+
+// Returns the parameter index for each of `arguments`, or nullopt if they do not fit `function`.
+std::optional<std::vector<size_t>> match_arguments(const SessionFunctionDefinition& function,
+                                                   std::span<const ast::Expression> arguments) {
+  const size_t parameter_count = function.argument_types.size();
+  std::vector<size_t> indexes;
+  for (const ast::Expression& argument : arguments) {
+    size_t index = indexes.size();
+    if (argument.kind == Syntax::kNamedArgument) {
+      const auto name = absl::c_find(function.argument_names, argument.text);
+      if (name == function.argument_names.end()) return std::nullopt;
+      index = name - function.argument_names.begin();
+    }
+    if (index >= parameter_count || absl::c_linear_search(indexes, index)) return std::nullopt;
+    indexes.push_back(index);
+  }
+  for (size_t index = 0; index + function.default_arguments.size() < parameter_count; ++index) {
+    if (!absl::c_linear_search(indexes, index)) return std::nullopt;
+  }
+  return indexes;
+}
+
+}  // namespace
+
+ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
+  if (call.arguments.size() > kMaxArgumentCount) {
+    throw SqlError(SqlState::kTooManyArguments, "cannot pass more than {} arguments to a function",
+                   kMaxArgumentCount);
+  }
+  if (is_series_call(call)) return bind_series_column(call);
+  if (is_aggregate_name(call.text)) return bind_aggregate(call);
+  if (absl::c_any_of(state_.context.session_functions,
+                     [&](const auto& function) { return function.name == call.text; })) {
+    return bind_session_function(call);
+  }
+  ExpressionList arguments = bind_expressions(call.arguments);
+  // A type name can be used as a function, as in date(created_at).
+  if (const auto type = find_type_by_name(call.text);
+      type && arguments.size() == 1 && call.call == nullptr) {
+    if (auto cast = builder_.try_coerce(arguments[0], *type, CastContext::kExplicit)) return cast;
+  }
+  const ResolvedFunction function = resolve_function(call.text, list_types(arguments));
+  reject_aggregate_clauses(call);
+  return builder_.build_call(function, std::move(arguments));
+}
+
+ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
+  if (rules_.aggregates == nullptr) {
+    throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in {}",
+                   rules_.name);
+  }
+  AggregateCall aggregate{.arguments = bind_expressions(call.arguments)};
+  for (const ExpressionPtr& argument : aggregate.arguments) {
+    if (argument->contains_kind(ExpressionKind::kAggregate)) {
+      throw SqlError(SqlState::kGroupingError, "aggregate function calls cannot be nested");
+    }
+  }
+  const ResolvedFunction function = resolve_function(call.text, list_types(aggregate.arguments));
+  if (call.arguments.empty() && (call.call == nullptr || !call.call->is_star)) {
+    throw SqlError(SqlState::kWrongObjectType,
+                   "{}(*) must be used to call a parameterless aggregate function", call.text);
+  }
+  aggregate.function = function.aggregate;
+  builder_.coerce_arguments(aggregate.arguments, function.argument_types);
+  aggregate.is_distinct = call.call != nullptr && call.call->is_distinct;
+  if (call.call != nullptr && call.call->filter) {
+    aggregate.filter = ExpressionBinder(state_, scope_, {.name = "FILTER"})
+                           .bind_condition(*call.call->filter, "FILTER");
+  }
+  return make_expression(ExpressionKind::kAggregate, function.result_type, {},
+                         add_aggregate(std::move(aggregate), *rules_.aggregates));
+}
+
+ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& call) {
+  reject_aggregate_clauses(call);
+  validate_argument_names(call.arguments);
+  ExpressionList values;
+  for (const ast::Expression& argument : call.arguments) {
+    const bool is_named = argument.kind == Syntax::kNamedArgument;
+    values.push_back(bind_expression(is_named ? argument.arguments[0] : argument));
+  }
+
+  std::vector<const SessionFunctionDefinition*> candidates;
+  std::vector<std::vector<TypeId>> candidate_types;
+  for (const SessionFunctionDefinition& function : state_.context.session_functions) {
+    if (function.name != call.text) continue;
+    const auto indexes = match_arguments(function, call.arguments);
+    if (!indexes) continue;
+    candidates.push_back(&function);
+    auto& types = candidate_types.emplace_back();
+    for (const size_t index : *indexes) types.push_back(function.argument_types[index]);
+  }
+  const SessionFunctionDefinition& function =
+      *candidates[select_overload(call.text, candidate_types, list_types(values))];
+
+  const std::vector<TypeId>& types = function.argument_types;
+  ExpressionList arguments(types.size());
+  size_t index = types.size() - function.default_arguments.size();
+  for (const Value& value : function.default_arguments) {
+    arguments[index] = make_constant(value, types[index]);
+    ++index;
+  }
+  const std::vector<size_t> indexes = *match_arguments(function, call.arguments);
+  for (index = 0; index < values.size(); ++index) {
+    ExpressionPtr& value = values[index];
+    if (types[indexes[index]] != TypeId::kAny) {
+      value = builder_.coerce(std::move(value), types[indexes[index]]);
+    } else if (value->kind == ExpressionKind::kParameter) {
+      value = builder_.resolve_unknown(std::move(value));
+    }
+    arguments[indexes[index]] = std::move(value);
+  }
+  return make_session_call(function, std::move(arguments));
+}
+
+GenerateSeriesNode ExpressionBinder::bind_series(const ast::Expression& call) {
+  using enum TypeId;
+  static const std::vector<std::vector<TypeId>> kOverloads = {
+      {kInt4, kInt4},
+      {kInt8, kInt8},
+      {kNumeric, kNumeric},
+      {kInt4, kInt4, kInt4},
+      {kInt8, kInt8, kInt8},
+      {kNumeric, kNumeric, kNumeric},
+      {kTimestamp, kTimestamp, kInterval},
+      {kTimestamptz, kTimestamptz, kInterval},
+  };
+  reject_aggregate_clauses(call);
+  ExpressionList arguments = bind_expressions(call.arguments);
+  const auto& types = kOverloads[select_overload(call.text, kOverloads, list_types(arguments))];
+  builder_.coerce_arguments(arguments, types);
+  if (arguments.size() == 2) {
+    arguments.push_back(builder_.coerce(make_constant(Value::from_integer(1), kInt4), types[0]));
+  }
+  GenerateSeriesNode series{arguments[0], arguments[1], arguments[2]};
+  if (!is_integer_type(types[0])) {
+    series.add_function = resolve_operator("+", types[0], series.step->type.id).scalar;
+  }
+  return series;
+}
+
+ExpressionPtr ExpressionBinder::bind_series_column(const ast::Expression& call) {
+  if (rules_.series == nullptr || rules_.series->has_value() || builder_.is_conditional()) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "set-returning functions are not supported in this context")
+        .with_hint("Call generate_series in FROM, or once in a SELECT without FROM.");
+  }
+  *rules_.series = ExpressionBinder(state_, scope_, {.name = "generate_series"}).bind_series(call);
+  return make_column(0, (*rules_.series)->start->type.id);
+}
+
+ExpressionPtr ExpressionBinder::bind_value_function(const ast::Expression& function) {
+  const auto bind_call = [&](std::string name) {
+    return bind_function({.kind = Syntax::kFunction, .text = std::move(name)});
+  };
+  const std::string_view keyword = function.text;
+  if (keyword == "current_time" || keyword == "localtime") {
+    throw SqlError(SqlState::kFeatureNotSupported, "{} is not supported", keyword);
+  }
+  if (keyword == "current_role" || keyword == "user") return bind_call("current_user");
+  if (keyword == "current_catalog") return bind_call("current_database");
+  const std::string_view type_name = keyword == "current_date"        ? "date"
+                                     : keyword == "current_timestamp" ? "timestamptz"
+                                     : keyword == "localtimestamp"    ? "timestamp"
+                                                                      : "";
+  if (type_name.empty()) return bind_call(function.text);
+  const int32_t precision = std::min(function.integer, kMaxTimestampPrecision);
+  const DataType type = resolve_type_name(type_name, std::span(&precision, precision >= 0 ? 1 : 0));
+  return builder_.coerce(bind_call("now"), type, CastContext::kExplicit);
+}
+
+}  // namespace tessera

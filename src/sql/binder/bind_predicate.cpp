@@ -1,0 +1,190 @@
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+
+// Operators and predicates. Those that accept row constructors are expanded field by field.
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+void validate_row_sizes(size_t left_size, size_t right_size) {
+  if (left_size != right_size) {
+    throw SqlError(SqlState::kSyntaxError, "unequal number of entries in row expressions");
+  }
+}
+
+[[noreturn]] void throw_row_with_scalar() {
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "comparing a row constructor with anything but another is not supported");
+}
+
+bool is_null_literal(const Expression& expression) {
+  return expression.kind == ExpressionKind::kConstant && expression.value.is_null() &&
+         expression.type.id == TypeId::kUnknown;
+}
+
+ExpressionPtr make_null_test(bool is_negated, ExpressionPtr operand) {
+  return negate_if(is_negated,
+                   make_expression(ExpressionKind::kIsNull, TypeId::kBool, {std::move(operand)}));
+}
+
+}  // namespace
+
+ExpressionBinder::Operand ExpressionBinder::bind_operand(const ast::Expression& expression) {
+  if (expression.kind != Syntax::kRow) return {.fields = {bind_expression(expression)}};
+  if (expression.arguments.empty()) {
+    throw SqlError(SqlState::kFeatureNotSupported, "a row of zero length is not supported");
+  }
+  return {.fields = bind_expressions(expression.arguments), .is_row = true};
+}
+
+ExpressionPtr ExpressionBinder::bind_operator(const ast::Expression& expression) {
+  const auto& arguments = expression.arguments;
+  if (arguments.size() == 1 || arguments[0].kind != Syntax::kRow) {
+    return builder_.build_operator(expression.text, bind_expressions(arguments));
+  }
+  const Operand left = bind_operand(arguments[0]);
+  return compare_operands(expression.text, left, bind_operand(arguments[1]));
+}
+
+ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const Operand& left,
+                                                 const Operand& right) {
+  if (left.is_row != right.is_row) throw_row_with_scalar();
+  validate_row_sizes(left.fields.size(), right.fields.size());
+  const auto compare_fields = [&](std::string_view field_symbol, size_t index) {
+    return builder_.build_operator(field_symbol, {left.fields[index], right.fields[index]});
+  };
+  if (symbol == "=" || symbol == "<>") {
+    ExpressionList comparisons;
+    for (size_t index = 0; index < left.fields.size(); ++index) {
+      comparisons.push_back(compare_fields(symbol, index));
+    }
+    return make_connective(symbol == "=" ? ExpressionKind::kAnd : ExpressionKind::kOr,
+                           std::move(comparisons));
+  }
+  if (symbol != "<" && symbol != "<=" && symbol != ">" && symbol != ">=") {
+    throw SqlError(SqlState::kFeatureNotSupported, "operator {} is not supported for rows", symbol);
+  }
+  // (a, b) < (x, y) is a <= x AND (a < x OR b < y), whose first conjunct can select a key range.
+  size_t index = left.fields.size() - 1;
+  ExpressionPtr result = compare_fields(symbol, index);
+  while (index-- > 0) {
+    result = make_connective(ExpressionKind::kOr,
+                             {compare_fields(symbol.substr(0, 1), index), std::move(result)});
+    result =
+        make_connective(ExpressionKind::kAnd,
+                        {compare_fields(symbol[0] == '<' ? "<=" : ">=", index), std::move(result)});
+  }
+  return result;
+}
+
+// A row IS NULL if all fields are NULL, and IS NOT NULL if none is.
+ExpressionPtr ExpressionBinder::bind_null_test(const ast::Expression& expression) {
+  ExpressionList tests = bind_operand(expression.arguments[0]).fields;
+  for (ExpressionPtr& test : tests) test = make_null_test(expression.is_negated, std::move(test));
+  return make_connective(ExpressionKind::kAnd, std::move(tests));
+}
+
+ExpressionPtr ExpressionBinder::bind_boolean_test(const ast::Expression& expression) {
+  const auto [kind, keyword] =
+      expression.kind == Syntax::kIsTrue    ? std::pair(ExpressionKind::kIsTrue, "TRUE")
+      : expression.kind == Syntax::kIsFalse ? std::pair(ExpressionKind::kIsFalse, "FALSE")
+                                            : std::pair(ExpressionKind::kIsNull, "UNKNOWN");
+  ExpressionPtr operand =
+      bind_condition(expression.arguments[0],
+                     fmt::format("IS {}{}", expression.is_negated ? "NOT " : "", keyword));
+  return negate_if(expression.is_negated,
+                   make_expression(kind, TypeId::kBool, {std::move(operand)}));
+}
+
+ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expression) {
+  const Operand left = bind_operand(expression.arguments[0]);
+  const Operand right = bind_operand(expression.arguments[1]);
+  if (left.is_row != right.is_row) throw_row_with_scalar();
+  validate_row_sizes(left.fields.size(), right.fields.size());
+  // This form needs no equality operator.
+  if (!left.is_row && is_null_literal(*right.fields[0])) {
+    return make_null_test(!expression.is_negated, left.fields[0]);
+  }
+  ExpressionList tests;
+  for (size_t index = 0; index < left.fields.size(); ++index) {
+    ExpressionList pair = {left.fields[index], right.fields[index]};
+    builder_.coerce_arguments(pair, resolve_equality(pair[0]->type, pair[1]->type).argument_types);
+    tests.push_back(make_expression(ExpressionKind::kIsDistinct, TypeId::kBool, std::move(pair)));
+  }
+  return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
+}
+
+ExpressionPtr ExpressionBinder::bind_between(const ast::Expression& expression) {
+  const auto& arguments = expression.arguments;
+  Operand value = bind_operand(arguments[0]);
+  const Operand first_bound = bind_operand(arguments[1]);
+  const Operand second_bound = bind_operand(arguments[2]);
+  const auto build_range_test = [&](const Operand& lower_bound, const Operand& upper_bound) {
+    ExpressionPtr lower_test = compare_operands(">=", value, lower_bound);
+    // The first comparison has determined the parameter's type.
+    if (arguments[0].kind == Syntax::kParameter) value = bind_operand(arguments[0]);
+    return make_connective(ExpressionKind::kAnd,
+                           {std::move(lower_test), compare_operands("<=", value, upper_bound)});
+  };
+  ExpressionList tests = {build_range_test(first_bound, second_bound)};
+  const bool is_symmetric = expression.integer != 0;
+  if (is_symmetric) tests.push_back(build_range_test(second_bound, first_bound));
+  return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
+}
+
+// As in PostgreSQL, the elements without columns are compared in their common type if they have
+// one, and every other element with its own operator.
+ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) {
+  const Operand value = bind_operand(expression.arguments[0]);
+  ExpressionList constant_elements;
+  std::vector<Operand> other_elements;
+  for (const ast::Expression& argument : std::span(expression.arguments).subspan(1)) {
+    Operand element = bind_operand(argument);
+    if (value.is_row || element.is_row ||
+        element.fields[0]->contains_kind(ExpressionKind::kColumn)) {
+      other_elements.push_back(std::move(element));
+    } else {
+      constant_elements.push_back(std::move(element.fields[0]));
+    }
+  }
+  ExpressionList tests;
+  if (ExpressionPtr list_test = try_build_in_list(value.fields[0], constant_elements)) {
+    tests.push_back(std::move(list_test));
+  } else {
+    for (ExpressionPtr& element : constant_elements)
+      other_elements.push_back({{std::move(element)}});
+  }
+  for (const Operand& element : other_elements)
+    tests.push_back(compare_operands("=", value, element));
+  return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
+}
+
+ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,
+                                                  const ExpressionList& elements) {
+  if (elements.size() < 2) return nullptr;
+  std::vector<DataType> types = {value->type};
+  for (const ExpressionPtr& element : elements) types.push_back(element->type);
+  const std::optional<DataType> common_type = find_common_type(types);
+  if (!common_type) return nullptr;
+  const std::vector<TypeId> operand_types =
+      resolve_equality(value->type, *common_type).argument_types;
+  ExpressionList children = {builder_.coerce(value, operand_types[0])};
+  for (const ExpressionPtr& element : elements) {
+    children.push_back(
+        builder_.coerce(builder_.coerce(element, common_type->id), operand_types[1]));
+  }
+  return make_expression(ExpressionKind::kInList, TypeId::kBool, std::move(children));
+}
+
+ResolvedFunction ExpressionBinder::resolve_equality(DataType left, DataType right) {
+  ResolvedFunction equality = resolve_operator("=", left.id, right.id);
+  if (equality.scalar->comparison != ComparisonKind::kEqual) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "comparing {} with {} is not supported in this context", format_type_name(left),
+                   format_type_name(right));
+  }
+  return equality;
+}
+
+}  // namespace tessera

@@ -1,0 +1,84 @@
+#include "sql/binder/binder.h"
+
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/modification_binder.h"
+#include "sql/binder/select_binder.h"
+
+namespace tessera {
+namespace {
+
+BoundStatement make_query_statement(BoundSelect select) {
+  BoundStatement statement{.result_columns = select.columns};
+  statement.node = std::move(select);
+  return statement;
+}
+
+BoundStatement bind_node(StatementState& state, const ast::Statement& statement) {
+  const auto& node = statement.node;
+  if (const auto* select = std::get_if<ast::SelectStatement>(&node)) {
+    return make_query_statement(bind_select(state, *select, nullptr));
+  }
+  if (const auto* insert = std::get_if<ast::InsertStatement>(&node)) {
+    return bind_insert(state, *insert);
+  }
+  if (const auto* update = std::get_if<ast::UpdateStatement>(&node)) {
+    return bind_update(state, *update);
+  }
+  if (const auto* deletion = std::get_if<ast::DeleteStatement>(&node)) {
+    return bind_delete(state, *deletion);
+  }
+  if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
+  throw SqlError(SqlState::kFeatureNotSupported, "a utility statement has no plan");
+}
+
+BoundStatement finish_statement(StatementState& state, BoundStatement statement) {
+  statement.parameter_types = state.builder.finish_statement();
+  statement.subqueries = std::move(state.subqueries);
+  statement.depends_on_session = !state.builder.get_datetime_literals().empty();
+  return statement;
+}
+
+}  // namespace
+
+BoundStatement bind_statement(const ast::Statement& statement, const BindingContext& context,
+                              std::span<const DataType> declared_parameter_types,
+                              bool allows_undeclared_parameters) {
+  StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
+  return finish_statement(state, bind_node(state, statement));
+}
+
+BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
+                                      std::span<const DataType> parameter_types,
+                                      const BindingContext& context) {
+  // PostgreSQL ignores the arguments of a statement without parameters.
+  if (!parameter_types.empty() && statement.arguments.size() != parameter_types.size()) {
+    throw SqlError(SqlState::kSyntaxError,
+                   "wrong number of parameters for prepared statement \"{}\"", statement.name)
+        .with_detail(fmt::format("Expected {} parameters but got {}.", parameter_types.size(),
+                                 statement.arguments.size()));
+  }
+  StatementState state(context);
+  const Scope scope;
+  ExpressionBinder binder(state, scope, {.name = "EXECUTE parameter", .allows_subqueries = false});
+  ExpressionList values;
+  for (const DataType type : parameter_types) {
+    const ast::Expression& argument = statement.arguments[values.size()];
+    const ExpressionPtr value = binder.bind_expression(argument);
+    values.push_back(state.builder.try_coerce(value, type, CastContext::kAssignment));
+    if (values.back() == nullptr) {
+      throw_at_position(argument.position, SqlState::kDatatypeMismatch,
+                        "parameter ${} of type {} cannot be coerced to the expected type {}",
+                        values.size(), format_type_name(value->type.id), format_type_name(type));
+    }
+  }
+  return finish_statement(
+      state, make_query_statement(project_source(ValuesNode{.rows = {{}}}, std::move(values))));
+}
+
+DataType bind_type(const ast::TypeName& type_name) {
+  return run_at_position(type_name.position,
+                         [&] { return resolve_type_name(type_name.name, type_name.modifiers); });
+}
+
+}  // namespace tessera

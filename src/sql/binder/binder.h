@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/binder/binding_context.h"
+#include "sql/binder/bound_statement.h"
+#include "sql/parser/ast.h"
+
+// Resolves names and types. All functions throw SqlError. See sql/planner/planner.h for the
+// meaning of the arguments.
+namespace tessera {
+
+BoundStatement bind_statement(const ast::Statement& statement, const BindingContext& context,
+                              std::span<const DataType> declared_parameter_types,
+                              bool allows_undeclared_parameters);
+
+struct BoundCopy {
+  BoundInsert insert;
+  // The relation's column for each column of the CopySourceNode.
+  std::vector<uint32_t> column_indexes;
+};
+
+BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& context);
+
+BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
+                                      std::span<const DataType> parameter_types,
+                                      const BindingContext& context);
+
+RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
+                                         const BindingContext& context);
+
+DataType bind_type(const ast::TypeName& type_name);
+
+}  // namespace tessera

@@ -1,0 +1,244 @@
+#include "sql/binder/expression_binder.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/errors.h"
+#include "sql/binder/select_binder.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+// A number has the first of the types int4, int8 and numeric that can represent it.
+ExpressionPtr bind_number(std::string_view text) {
+  int64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  if (error != std::errc() || end != text.end()) {
+    return make_constant(parse_text_value(text, TypeId::kNumeric, {}), TypeId::kNumeric);
+  }
+  return make_constant(Value::from_integer(integer),
+                       std::in_range<int32_t>(integer) ? TypeId::kInt4 : TypeId::kInt8);
+}
+
+}  // namespace
+
+ExpressionPtr ExpressionBinder::bind_expression(const ast::Expression& expression) {
+  return run_at_position(expression.position, [&] { return bind_node(expression); });
+}
+
+ExpressionList ExpressionBinder::bind_expressions(std::span<const ast::Expression> expressions) {
+  ExpressionList result;
+  result.reserve(expressions.size());
+  for (const auto& expression : expressions) result.push_back(bind_expression(expression));
+  return result;
+}
+
+ExpressionPtr ExpressionBinder::bind_condition(const ast::Expression& expression,
+                                               std::string_view construct) {
+  return run_at_position(expression.position, [&] {
+    return builder_.coerce_argument(bind_node(expression), TypeId::kBool, construct);
+  });
+}
+
+ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
+  switch (expression.kind) {
+    case Syntax::kNull:
+      return make_constant({}, TypeId::kUnknown);
+    case Syntax::kBoolean:
+      return make_constant(Value::from_bool(expression.integer != 0), TypeId::kBool);
+    case Syntax::kInteger:
+      return make_constant(Value::from_integer(expression.integer), TypeId::kInt4);
+    case Syntax::kNumber:
+      return bind_number(expression.text);
+    case Syntax::kString:
+      return builder_.build_string_literal(expression.text, expression.position);
+    case Syntax::kParameter:
+      return builder_.build_parameter(expression.integer, expression.position);
+    case Syntax::kColumn:
+      return bind_column(expression);
+    case Syntax::kOperator:
+      return bind_operator(expression);
+    case Syntax::kFunction:
+      return bind_function(expression);
+    case Syntax::kValueFunction:
+      return bind_value_function(expression);
+    case Syntax::kCast:
+      return bind_cast(expression);
+    case Syntax::kAnd:
+      return bind_connective(expression, ExpressionKind::kAnd);
+    case Syntax::kOr:
+      return bind_connective(expression, ExpressionKind::kOr);
+    case Syntax::kNot:
+      return negate_if(true, bind_condition(expression.arguments[0], "NOT"));
+    case Syntax::kIsNull:
+      return bind_null_test(expression);
+    case Syntax::kIsTrue:
+    case Syntax::kIsFalse:
+    case Syntax::kIsUnknown:
+      return bind_boolean_test(expression);
+    case Syntax::kIsDistinctFrom:
+      return bind_distinct_test(expression);
+    case Syntax::kBetween:
+      return bind_between(expression);
+    case Syntax::kInList:
+      return bind_in_list(expression);
+    case Syntax::kSearchedCase:
+    case Syntax::kSimpleCase:
+      return bind_case(expression);
+    case Syntax::kCoalesce: {
+      const ExpressionBuilder::ConditionalRegion region(builder_);
+      return bind_unified_list(expression, ExpressionKind::kCoalesce, "COALESCE");
+    }
+    case Syntax::kGreatest:
+      return bind_unified_list(expression, ExpressionKind::kGreatest, "GREATEST");
+    case Syntax::kLeast:
+      return bind_unified_list(expression, ExpressionKind::kLeast, "LEAST");
+    case Syntax::kNullIf:
+      return bind_nullif(expression);
+    case Syntax::kScalarSubquery:
+    case Syntax::kExistsSubquery:
+    case Syntax::kInSubquery:
+      return bind_subquery(expression);
+    case Syntax::kDefault:
+      throw SqlError(SqlState::kSyntaxError, "DEFAULT is not allowed in this context");
+    case Syntax::kNamedArgument:
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "named arguments are not supported for this function");
+    case Syntax::kStar:
+    case Syntax::kRow:
+      break;
+  }
+  throw SqlError(SqlState::kFeatureNotSupported, "a row value is not supported in this context");
+}
+
+ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
+  if (!rules_.allows_columns) {
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot use column reference in {}",
+                   rules_.name);
+  }
+  const uint32_t index = scope_.resolve_column(reference);
+  return make_column(index, scope_.get_column(index).type);
+}
+
+ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
+  const DataType target = bind_type(*cast.type);
+  return builder_.coerce(bind_expression(cast.arguments[0]), target, CastContext::kExplicit);
+}
+
+ExpressionPtr ExpressionBinder::bind_connective(const ast::Expression& expression,
+                                                ExpressionKind kind) {
+  // As in PostgreSQL, only an operand without columns can guard the later ones against folding.
+  std::optional<ExpressionBuilder::ConditionalRegion> region;
+  ExpressionList operands;
+  operands.reserve(expression.arguments.size());
+  for (const ast::Expression& argument : expression.arguments) {
+    operands.push_back(bind_condition(argument, kind == ExpressionKind::kAnd ? "AND" : "OR"));
+    if (!region && operands.back()->is_row_independent()) region.emplace(builder_);
+  }
+  return make_connective(kind, std::move(operands));
+}
+
+ExpressionPtr ExpressionBinder::bind_case(const ast::Expression& expression) {
+  std::span<const ast::Expression> branches = expression.arguments;
+  ExpressionPtr operand;
+  if (expression.kind == Syntax::kSimpleCase) {
+    operand = builder_.resolve_unknown(bind_expression(branches[0]));
+    branches = branches.subspan(1);
+  }
+  const ExpressionBuilder::ConditionalRegion region(builder_);
+  ExpressionList conditions;
+  // The ELSE result is first, because it has priority in choosing the common type.
+  ExpressionList results(1);
+  for (; branches.size() > 1; branches = branches.subspan(2)) {
+    conditions.push_back(operand == nullptr
+                             ? bind_condition(branches[0], "CASE/WHEN")
+                             : builder_.build_operator(
+                                   "=", {make_expression(ExpressionKind::kLetValue, operand->type),
+                                         bind_expression(branches[0])}));
+    results.push_back(bind_expression(branches[1]));
+  }
+  results[0] = bind_expression(branches[0]);
+  const DataType type = builder_.unify_types(results, "CASE");
+
+  ExpressionList children;
+  for (size_t index = 0; index < conditions.size(); ++index) {
+    children.push_back(std::move(conditions[index]));
+    children.push_back(std::move(results[index + 1]));
+  }
+  children.push_back(std::move(results[0]));
+  ExpressionPtr result = make_expression(ExpressionKind::kCase, type, std::move(children));
+  if (operand == nullptr) return result;
+  return make_expression(ExpressionKind::kLet, type, {std::move(operand), std::move(result)});
+}
+
+ExpressionPtr ExpressionBinder::bind_unified_list(const ast::Expression& expression,
+                                                  ExpressionKind kind, std::string_view construct) {
+  ExpressionList operands = bind_expressions(expression.arguments);
+  const DataType type = builder_.unify_types(operands, construct);
+  return make_expression(kind, type, std::move(operands));
+}
+
+ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
+  ExpressionList operands = bind_expressions(expression.arguments);
+  const ResolvedFunction equality = resolve_equality(operands[0]->type, operands[1]->type);
+  builder_.coerce_arguments(operands, equality.argument_types);
+  const DataType type = operands[0]->type;
+  const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);
+  ExpressionPtr result = make_expression(
+      ExpressionKind::kCase, type,
+      {builder_.build_call(equality, {value, operands[1]}), make_constant({}, type), value});
+  return make_expression(ExpressionKind::kLet, type, {operands[0], std::move(result)});
+}
+
+ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression) {
+  if (!rules_.allows_subqueries) {
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
+  }
+  const auto add_subquery = [&](Subquery::Kind kind, BoundSelect select) {
+    state_.subqueries.push_back({kind, std::move(select)});
+    return static_cast<uint32_t>(state_.subqueries.size() - 1);
+  };
+  if (expression.kind == Syntax::kExistsSubquery) {
+    // The select list is never evaluated.
+    const ExpressionBuilder::ConditionalRegion region(builder_);
+    const uint32_t index =
+        add_subquery(Subquery::Kind::kExists, bind_select(state_, *expression.subquery, &scope_));
+    return make_expression(ExpressionKind::kSubquery, TypeId::kBool, {}, index);
+  }
+
+  BoundSelect select = bind_select(state_, *expression.subquery, &scope_);
+  if (expression.kind == Syntax::kScalarSubquery) {
+    if (select.columns.size() != 1) {
+      throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
+    }
+    const DataType type = select.columns[0].type;
+    state_.subquery_column_names[expression.subquery.get()] = select.columns[0].name;
+    return make_expression(ExpressionKind::kSubquery, type, {},
+                           add_subquery(Subquery::Kind::kScalar, std::move(select)));
+  }
+
+  ExpressionPtr value = bind_expression(expression.arguments[0]);
+  if (select.columns.size() != 1) {
+    throw SqlError(SqlState::kSyntaxError, "subquery has too {} columns",
+                   select.columns.empty() ? "few" : "many");
+  }
+  ExpressionList operands = {std::move(value), make_column(0, select.columns[0].type)};
+  builder_.coerce_arguments(operands,
+                            resolve_equality(operands[0]->type, operands[1]->type).argument_types);
+  const uint32_t index =
+      add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
+  return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
+                                                          TypeId::kBool, {operands[0]}, index));
+}
+
+ExpressionPtr bind_where(StatementState& state, const Scope& scope,
+                         const std::optional<ast::Expression>& where) {
+  if (!where) return nullptr;
+  return ExpressionBinder(state, scope, {.name = "WHERE"}).bind_condition(*where, "WHERE");
+}
+
+}  // namespace tessera

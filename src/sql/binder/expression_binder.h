@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/scope.h"
+#include "sql/binder/statement_state.h"
+
+namespace tessera {
+
+// What the expressions of one clause can contain.
+struct ClauseRules {
+  // The clause in error messages, such as "WHERE".
+  std::string_view name;
+  // Receives the calls that kAggregate nodes refer to. Null if aggregates are not allowed.
+  std::vector<AggregateCall>* aggregates = nullptr;
+  // Receives one call of generate_series, which becomes column 0. Null if that is not supported.
+  std::optional<GenerateSeriesNode>* series = nullptr;
+  bool allows_columns = true;
+  bool allows_subqueries = true;
+};
+
+// Resolves the names and types in the expressions of one clause. All methods throw SqlError.
+class ExpressionBinder {
+ public:
+  ExpressionBinder(StatementState& state, const Scope& scope, ClauseRules rules)
+      : state_(state), builder_(state.builder), scope_(scope), rules_(rules) {}
+
+  // The type of the result is kUnknown for a string literal, NULL or an untyped parameter.
+  ExpressionPtr bind_expression(const ast::Expression& expression);
+  ExpressionList bind_expressions(std::span<const ast::Expression> expressions);
+  // Binds the boolean argument of `construct`.
+  ExpressionPtr bind_condition(const ast::Expression& expression, std::string_view construct);
+  GenerateSeriesNode bind_series(const ast::Expression& call);
+
+ private:
+  // A side of a comparison: the fields of a row constructor, or one scalar.
+  struct Operand {
+    ExpressionList fields;
+    bool is_row = false;
+  };
+
+  // expression_binder.cpp
+  ExpressionPtr bind_node(const ast::Expression& expression);
+  ExpressionPtr bind_column(const ast::Expression& reference);
+  ExpressionPtr bind_cast(const ast::Expression& cast);
+  ExpressionPtr bind_connective(const ast::Expression& expression, ExpressionKind kind);
+  ExpressionPtr bind_case(const ast::Expression& expression);
+  ExpressionPtr bind_unified_list(const ast::Expression& expression, ExpressionKind kind,
+                                  std::string_view construct);
+  ExpressionPtr bind_nullif(const ast::Expression& expression);
+  ExpressionPtr bind_subquery(const ast::Expression& expression);
+
+  // bind_predicate.cpp
+  Operand bind_operand(const ast::Expression& expression);
+  ExpressionPtr bind_operator(const ast::Expression& expression);
+  ExpressionPtr compare_operands(std::string_view symbol, const Operand& left,
+                                 const Operand& right);
+  ExpressionPtr bind_null_test(const ast::Expression& expression);
+  ExpressionPtr bind_boolean_test(const ast::Expression& expression);
+  ExpressionPtr bind_distinct_test(const ast::Expression& expression);
+  ExpressionPtr bind_between(const ast::Expression& expression);
+  ExpressionPtr bind_in_list(const ast::Expression& expression);
+  ExpressionPtr try_build_in_list(const ExpressionPtr& value, const ExpressionList& elements);
+  // Returns the operator `=`, whose argument types are comparable with compare_values.
+  static ResolvedFunction resolve_equality(DataType left, DataType right);
+
+  // bind_function.cpp
+  ExpressionPtr bind_function(const ast::Expression& call);
+  ExpressionPtr bind_aggregate(const ast::Expression& call);
+  ExpressionPtr bind_session_function(const ast::Expression& call);
+  ExpressionPtr bind_series_column(const ast::Expression& call);
+  ExpressionPtr bind_value_function(const ast::Expression& function);
+
+  StatementState& state_;
+  ExpressionBuilder& builder_;
+  const Scope& scope_;
+  ClauseRules rules_;
+};
+
+inline bool is_series_call(const ast::Expression& expression) {
+  return expression.kind == ast::ExpressionKind::kFunction && expression.text == "generate_series";
+}
+
+// Returns the bound WHERE clause, or null without one.
+ExpressionPtr bind_where(StatementState& state, const Scope& scope,
+                         const std::optional<ast::Expression>& where);
+
+}  // namespace tessera

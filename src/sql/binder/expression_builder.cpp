@@ -1,0 +1,203 @@
+#include "sql/binder/expression_builder.h"
+
+#include "sql/binder/errors.h"
+
+namespace tessera {
+namespace {
+
+// Larger results are computed during execution, so that plans stay proportional to their text.
+constexpr size_t kMaxFoldedValueSize = 1024;
+
+std::string_view get_display_name(DataType type) { return get_type_info(type.id).display_name; }
+
+}  // namespace
+
+ExpressionBuilder::ExpressionBuilder(const FormatContext& format_context,
+                                     std::span<const DataType> parameter_types,
+                                     bool allows_undeclared_parameters)
+    : function_context_{format_context},
+      allows_undeclared_parameters_(allows_undeclared_parameters) {
+  // Parameters have no type modifier.
+  for (const DataType type : parameter_types) parameter_types_.emplace_back(type.id);
+}
+
+ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position) {
+  ExpressionPtr literal = make_constant(Value::from_string(text), TypeId::kUnknown);
+  untyped_leaves_.emplace(literal, position);
+  return literal;
+}
+
+ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
+  const uint32_t index = number - 1;
+  if (index >= parameter_types_.size()) {
+    if (!allows_undeclared_parameters_) {
+      throw SqlError(SqlState::kUndefinedParameter, "there is no parameter ${}", number);
+    }
+    parameter_types_.resize(number);
+  }
+  ExpressionPtr parameter = make_parameter(index, parameter_types_[index]);
+  if (parameter->type.id == TypeId::kUnknown) untyped_leaves_.emplace(parameter, position);
+  return parameter;
+}
+
+ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, DataType target) {
+  const auto entry = untyped_leaves_.extract(leaf);
+  const int position = entry.empty() ? 0 : entry.mapped();
+  if (leaf->kind == ExpressionKind::kParameter) {
+    DataType& type = parameter_types_[leaf->index];
+    if (type.id != TypeId::kUnknown && type.id != target.id) {
+      SqlError error(SqlState::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                     leaf->index + 1);
+      error.detail = fmt::format("{} versus {}", get_display_name(type), get_display_name(target));
+      error.position = position;
+      throw error;
+    }
+    type = target.id;
+    return make_parameter(leaf->index, type);
+  }
+  if (leaf->value.is_null()) return make_constant({}, target);
+  // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
+  const DataType type = target.id == TypeId::kInterval ? target : DataType(target.id);
+  Value value = run_at_position(position, [&] {
+    return parse_text_value(leaf->value.get_string(), type, function_context_);
+  });
+  if (get_type_info(type.id).category == TypeCategory::kDatetime) {
+    datetime_literals_[position] = format_value(value, type.id, function_context_);
+  }
+  return make_constant(std::move(value), type);
+}
+
+ExpressionPtr ExpressionBuilder::try_coerce(ExpressionPtr operand, DataType target,
+                                            CastContext context) {
+  if (operand->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
+    operand = assign_leaf_type(operand, target.id == TypeId::kAny ? TypeId::kText : target);
+  }
+  if (operand->type == target) return operand;
+  // Only an explicit cast has to remove a modifier, which the client can see.
+  if (operand->type.id == target.id && target.typmod == kNoTypmod &&
+      context != CastContext::kExplicit) {
+    return operand;
+  }
+  const std::optional<Cast> cast = find_cast(operand->type, target, context);
+  // Every expression of type kUnknown must be a leaf.
+  if (!cast || target.id == TypeId::kUnknown) return nullptr;
+  if (operand->kind == ExpressionKind::kConstant && cast->is_identity()) {
+    return make_constant(operand->value, target);
+  }
+  return fold_constants(make_cast(*cast, std::move(operand)));
+}
+
+ExpressionPtr ExpressionBuilder::coerce(ExpressionPtr operand, DataType target,
+                                        CastContext context) {
+  const DataType source = operand->type;
+  if (auto result = try_coerce(std::move(operand), target, context)) return result;
+  throw SqlError(SqlState::kCannotCoerce, "cannot cast type {} to {}", get_display_name(source),
+                 get_display_name(target));
+}
+
+ExpressionPtr ExpressionBuilder::coerce_argument(ExpressionPtr operand, TypeId target,
+                                                 std::string_view construct) {
+  const DataType source = operand->type;
+  if (auto result = try_coerce(std::move(operand), target, CastContext::kAssignment)) return result;
+  throw SqlError(SqlState::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
+                 construct, get_display_name(target), get_display_name(source));
+}
+
+ExpressionPtr ExpressionBuilder::coerce_to_column(ExpressionPtr operand,
+                                                  const ColumnDescriptor& column,
+                                                  std::string_view description) {
+  const DataType source = operand->type;
+  if (auto result = try_coerce(std::move(operand), column.type, CastContext::kAssignment)) {
+    return result;
+  }
+  throw SqlError(SqlState::kDatatypeMismatch, "column \"{}\" is of type {} but {} is of type {}",
+                 column.name, get_display_name(column.type), description, get_display_name(source))
+      .with_hint("You will need to rewrite or cast the expression.");
+}
+
+ExpressionPtr ExpressionBuilder::resolve_unknown(ExpressionPtr operand) {
+  return operand->type.id == TypeId::kUnknown ? coerce(std::move(operand), TypeId::kText) : operand;
+}
+
+DataType ExpressionBuilder::unify_types(std::span<ExpressionPtr> operands,
+                                        std::string_view construct) {
+  std::vector<DataType> types;
+  types.reserve(operands.size());
+  for (const ExpressionPtr& operand : operands) types.push_back(operand->type);
+  const DataType common_type = select_common_type(types, construct);
+  for (ExpressionPtr& operand : operands) operand = coerce(std::move(operand), common_type);
+  return common_type;
+}
+
+void ExpressionBuilder::coerce_arguments(ExpressionList& arguments, std::span<const TypeId> types) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = coerce(std::move(arguments[index]), types[index]);
+  }
+}
+
+ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
+                                            ExpressionList arguments) {
+  coerce_arguments(arguments, function.argument_types);
+  return fold_constants(make_call(*function.scalar, std::move(arguments)));
+}
+
+ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
+  const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
+  return build_call(function, std::move(operands));
+}
+
+ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {
+  if (expression->volatility != Volatility::kImmutable) return expression;
+  for (const ExpressionPtr& child : expression->children) {
+    if (child->kind != ExpressionKind::kConstant) return expression;
+  }
+  try {
+    Value value = evaluate_constant_expression(*expression, function_context_);
+    if (value.get_memory_size() > kMaxFoldedValueSize) return expression;
+    return make_constant(std::move(value), expression->type);
+  } catch (const SqlError& error) {
+    if (conditional_depth_ == 0 && !folding_error_) folding_error_ = error;
+    return expression;
+  }
+}
+
+std::vector<DataType> ExpressionBuilder::finish_statement() {
+  // A reference that stayed untyped, as in `$1 IS NULL OR a = $1`. The leftmost one is reported.
+  std::optional<std::pair<int, uint32_t>> ambiguous_reference;
+  for (const auto& [leaf, position] : untyped_leaves_) {
+    if (leaf->kind != ExpressionKind::kParameter) continue;
+    if (parameter_types_[leaf->index].id == TypeId::kUnknown) continue;
+    const std::pair reference(position, leaf->index);
+    if (!ambiguous_reference || reference < *ambiguous_reference) ambiguous_reference = reference;
+  }
+  if (ambiguous_reference) {
+    throw_at_position(ambiguous_reference->first, SqlState::kAmbiguousParameter,
+                      "could not determine data type of parameter ${}",
+                      ambiguous_reference->second + 1);
+  }
+  for (size_t index = 0; index < parameter_types_.size(); ++index) {
+    if (parameter_types_[index].id != TypeId::kUnknown) continue;
+    throw SqlError(SqlState::kIndeterminateDatatype,
+                   "could not determine data type of parameter ${}", index + 1);
+  }
+  if (folding_error_) throw *folding_error_;
+  return std::move(parameter_types_);
+}
+
+TypeList list_types(std::span<const ExpressionPtr> expressions) {
+  TypeList types;
+  for (const ExpressionPtr& expression : expressions) types.push_back(expression->type.id);
+  return types;
+}
+
+ExpressionPtr make_connective(ExpressionKind kind, ExpressionList operands) {
+  if (operands.size() == 1) return std::move(operands[0]);
+  return make_expression(kind, TypeId::kBool, std::move(operands));
+}
+
+ExpressionPtr negate_if(bool is_negated, ExpressionPtr operand) {
+  if (!is_negated) return operand;
+  return make_expression(ExpressionKind::kNot, TypeId::kBool, {std::move(operand)});
+}
+
+}  // namespace tessera

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "common/sql_error.h"
+#include "sql/executor/expression.h"
+#include "sql/functions/resolution.h"
+
+namespace tessera {
+
+// Builds the typed expressions of one statement: inserts casts, gives string literals, NULL and
+// parameters the type of their context, and folds constants. All methods throw SqlError.
+class ExpressionBuilder {
+ public:
+  // While one exists, expressions are built for a branch that might never be evaluated, so an
+  // error in folding them is left for execution to raise.
+  class ConditionalRegion {
+   public:
+    explicit ConditionalRegion(ExpressionBuilder& builder) : depth_(builder.conditional_depth_) {
+      ++depth_;
+    }
+    ConditionalRegion(const ConditionalRegion&) = delete;
+    ConditionalRegion& operator=(const ConditionalRegion&) = delete;
+    ~ConditionalRegion() { --depth_; }
+
+   private:
+    int& depth_;
+  };
+
+  ExpressionBuilder(const FormatContext& format_context, std::span<const DataType> parameter_types,
+                    bool allows_undeclared_parameters);
+
+  [[nodiscard]] bool is_conditional() const { return conditional_depth_ > 0; }
+
+  // Return a leaf, of type kUnknown unless the parameter has a type by now.
+  ExpressionPtr build_string_literal(std::string_view text, int position);
+  ExpressionPtr build_parameter(int number, int position);
+
+  // Returns null if `context` allows no cast to `target`.
+  ExpressionPtr try_coerce(ExpressionPtr operand, DataType target, CastContext context);
+  ExpressionPtr coerce(ExpressionPtr operand, DataType target,
+                       CastContext context = CastContext::kImplicit);
+  // For the argument of `construct`, such as WHERE or LIMIT.
+  ExpressionPtr coerce_argument(ExpressionPtr operand, TypeId target, std::string_view construct);
+  // `description` names the operand in the error message.
+  ExpressionPtr coerce_to_column(ExpressionPtr operand, const ColumnDescriptor& column,
+                                 std::string_view description = "expression");
+  // Gives an operand of type kUnknown the type text.
+  ExpressionPtr resolve_unknown(ExpressionPtr operand);
+  // Coerces `operands` to their common type, and returns it.
+  DataType unify_types(std::span<ExpressionPtr> operands, std::string_view construct);
+  void coerce_arguments(ExpressionList& arguments, std::span<const TypeId> types);
+
+  ExpressionPtr build_call(const ResolvedFunction& function, ExpressionList arguments);
+  ExpressionPtr build_operator(std::string_view symbol, ExpressionList operands);
+
+  // Ends the statement. Throws if a parameter has no type or a constant could not be computed.
+  std::vector<DataType> finish_statement();
+
+  // The date and time literals so far, by position, as text that means the same in any session.
+  absl::btree_map<int, std::string>& get_datetime_literals() { return datetime_literals_; }
+
+ private:
+  ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
+  ExpressionPtr fold_constants(ExpressionPtr expression);
+
+  FunctionContext function_context_;
+  std::vector<DataType> parameter_types_;
+  bool allows_undeclared_parameters_;
+  // The positions of the literals and parameter references that have not been coerced.
+  absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
+  absl::btree_map<int, std::string> datetime_literals_;
+  int conditional_depth_ = 0;
+  // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
+  std::optional<SqlError> folding_error_;
+};
+
+using TypeList = absl::InlinedVector<TypeId, 4>;
+TypeList list_types(std::span<const ExpressionPtr> expressions);
+
+// Returns the kAnd or kOr of `operands`, or the operand if there is only one.
+ExpressionPtr make_connective(ExpressionKind kind, ExpressionList operands);
+// Returns NOT `operand` if `is_negated`, and otherwise `operand`.
+ExpressionPtr negate_if(bool is_negated, ExpressionPtr operand);
+
+}  // namespace tessera

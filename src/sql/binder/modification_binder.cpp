@@ -1,0 +1,251 @@
+#include "sql/binder/modification_binder.h"
+
+#include <absl/algorithm/container.h>
+
+#include <numeric>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/errors.h"
+#include "sql/binder/from_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/binder/select_list.h"
+#include "sql/binder/stored_expressions.h"
+
+namespace tessera {
+namespace {
+
+// The limit on the rows of INSERT ... VALUES times the columns of the table.
+constexpr size_t kMaxInsertValueCount = size_t{1} << 24;
+
+std::shared_ptr<const RelationDescriptor> resolve_target_table(const BindingContext& context,
+                                                               const ast::TableName& name) {
+  ResolvedTable table = resolve_table(context, name);
+  if (table.is_virtual) {
+    throw_at_position(name.position, SqlState::kObjectNotInPrerequisiteState,
+                      "cannot modify view \"{}\"", name.name);
+  }
+  return std::move(table.relation);
+}
+
+uint32_t resolve_target_column(const RelationDescriptor& relation, const ast::ColumnName& column) {
+  if (const auto index = relation.find_column(column.name)) return *index;
+  throw_at_position(column.position, SqlState::kUndefinedColumn,
+                    "column \"{}\" of relation \"{}\" does not exist", column.name, relation.name);
+}
+
+// An empty list stands for all columns.
+std::vector<uint32_t> resolve_target_columns(const RelationDescriptor& relation,
+                                             std::span<const ast::ColumnName> columns) {
+  std::vector<uint32_t> indexes(columns.empty() ? relation.columns.size() : 0);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  indexes.reserve(columns.size());
+  for (const ast::ColumnName& column : columns) {
+    const uint32_t index = resolve_target_column(relation, column);
+    if (absl::c_linear_search(indexes, index)) {
+      throw_at_position(column.position, SqlState::kDuplicateColumn,
+                        "column \"{}\" specified more than once", column.name);
+    }
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+void validate_value_count(const ast::InsertStatement& insert, size_t target_count,
+                          size_t value_count) {
+  if (value_count > target_count) {
+    throw SqlError(SqlState::kSyntaxError, "INSERT has more expressions than target columns");
+  }
+  if (value_count < insert.columns.size()) {
+    throw_at_position(insert.columns[value_count].position, SqlState::kSyntaxError,
+                      "INSERT has more target columns than expressions");
+  }
+}
+
+// Returns null for DEFAULT.
+ExpressionPtr bind_assigned_value(ExpressionBinder& binder, const ast::Expression& value) {
+  return value.kind == ast::ExpressionKind::kDefault ? nullptr : binder.bind_expression(value);
+}
+
+// Builds the rows that are inserted into one table.
+class RowBuilder {
+ public:
+  // `targets` has the column index of each supplied value.
+  RowBuilder(StatementState& state, const RelationDescriptor& relation,
+             std::span<const uint32_t> targets)
+      : state_(state), relation_(relation), targets_(targets), defaults_(relation.columns.size()) {}
+
+  // Returns all columns. A null or missing element of `values` gives the default. `syntax` is
+  // empty or parallel to `values`, and provides the positions of errors.
+  ExpressionList build_row(ExpressionList values, std::span<const ast::Expression> syntax = {}) {
+    ExpressionList row(relation_.columns.size());
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (values[index] == nullptr) continue;
+      row[targets_[index]] = run_at_position(syntax.empty() ? 0 : syntax[index].position, [&] {
+        return state_.builder.coerce_to_column(std::move(values[index]),
+                                               relation_.columns[targets_[index]]);
+      });
+    }
+    for (size_t index = 0; index < row.size(); ++index) {
+      if (row[index] != nullptr) continue;
+      if (defaults_[index] == nullptr) {
+        defaults_[index] = bind_stored_default(state_.context, relation_.columns[index]);
+      }
+      row[index] = defaults_[index];
+    }
+    return row;
+  }
+
+ private:
+  StatementState& state_;
+  const RelationDescriptor& relation_;
+  std::span<const uint32_t> targets_;
+  // Bound on first use.
+  ExpressionList defaults_;
+};
+
+BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor& relation,
+                                 std::span<const std::vector<ast::Expression>> rows,
+                                 RowBuilder& row_builder) {
+  if (rows.size() * relation.columns.size() > kMaxInsertValueCount) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "INSERT has {} rows of {} columns, but at most {} values are allowed",
+                   rows.size(), relation.columns.size(), kMaxInsertValueCount)
+        .with_hint("Use COPY or several statements.");
+  }
+  const Scope scope;
+  ExpressionBinder binder(state, scope, {.name = "VALUES"});
+  ValuesNode values;
+  values.rows.reserve(rows.size());
+  for (const auto& row : rows) {
+    ExpressionList row_values;
+    row_values.reserve(row.size());
+    for (const auto& value : row) row_values.push_back(bind_assigned_value(binder, value));
+    values.rows.push_back(row_builder.build_row(std::move(row_values), row));
+  }
+  if (values.rows.size() == 1) {
+    return project_source(ValuesNode{.rows = {{}}}, std::move(values.rows[0]));
+  }
+  ExpressionList outputs;
+  for (const auto& column : relation.columns) {
+    outputs.push_back(make_column(outputs.size(), column.type));
+  }
+  return project_source(std::move(values), std::move(outputs));
+}
+
+BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement& insert,
+                               const RelationDescriptor& relation) {
+  const std::vector<uint32_t> targets = resolve_target_columns(relation, insert.columns);
+  RowBuilder row_builder(state, relation, targets);
+  if (insert.source == nullptr) {
+    return project_source(ValuesNode{.rows = {{}}}, row_builder.build_row({}));
+  }
+  const ast::SelectStatement& source = *insert.source;
+  if (!source.values.empty() && source.order_by.empty() && !source.limit && !source.offset &&
+      !source.locking) {
+    validate_values_sizes(source.values);
+    validate_value_count(insert, targets.size(), source.values[0].size());
+    return bind_inserted_values(state, relation, source.values, row_builder);
+  }
+
+  BoundSelect select = bind_untyped_select(state, source, nullptr);
+  validate_value_count(insert, targets.size(), select.columns.size());
+  ExpressionList values;
+  for (uint32_t index = 0; index < select.columns.size(); ++index) {
+    ExpressionPtr& output = select.outputs[index];
+    // An untyped literal or parameter moves out of the query, to get the column's type.
+    values.push_back(output->type.id == TypeId::kUnknown
+                         ? std::exchange(output, make_constant({}, TypeId::kText))
+                         : make_column(index, output->type));
+  }
+  return project_select(std::move(select), row_builder.build_row(std::move(values)));
+}
+
+SelectList bind_returning(StatementState& state, const Scope& scope,
+                          std::span<const ast::SelectItem> items) {
+  SelectList list = bind_select_list(state, scope, {.name = "RETURNING"}, items);
+  if (!items.empty() && list.outputs.empty()) {
+    throw SqlError(SqlState::kSyntaxError, "RETURNING must have at least one column");
+  }
+  resolve_output_types(state.builder, list.outputs, list.columns);
+  return list;
+}
+
+std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
+                                         const RelationDescriptor& relation,
+                                         std::span<const ast::Assignment> syntax) {
+  ExpressionBinder binder(state, scope, {.name = "UPDATE"});
+  std::vector<Assignment> assignments;
+  assignments.reserve(syntax.size());
+  for (const ast::Assignment& assignment : syntax) {
+    assignments.push_back({.value = bind_assigned_value(binder, assignment.value)});
+  }
+  std::vector<bool> is_assigned(relation.columns.size());
+  for (size_t index = 0; index < syntax.size(); ++index) {
+    auto& [column_index, value] = assignments[index];
+    column_index = resolve_target_column(relation, syntax[index].column);
+    const ColumnDescriptor& column = relation.columns[column_index];
+    if (is_assigned[column_index]) {
+      throw SqlError(SqlState::kSyntaxError, "multiple assignments to same column \"{}\"",
+                     column.name);
+    }
+    is_assigned[column_index] = true;
+    value = run_at_position(syntax[index].value.position, [&] {
+      return value == nullptr ? bind_stored_default(state.context, column)
+                              : state.builder.coerce_to_column(value, column);
+    });
+  }
+  return assignments;
+}
+
+}  // namespace
+
+BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
+  const auto relation = resolve_target_table(state.context, insert.table);
+  BoundSelect rows = bind_inserted_rows(state, insert, *relation);
+  Scope scope;
+  scope.add_table(*relation, insert.alias);
+  SelectList returning = bind_returning(state, scope, insert.returning);
+  return {
+      .node = BoundInsert{relation, std::move(rows), bind_stored_checks(state.context, *relation),
+                          std::move(returning.outputs)},
+      .result_columns = std::move(returning.columns)};
+}
+
+BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
+  const auto relation = resolve_target_table(state.context, update.table);
+  Scope scope;
+  scope.add_table(*relation, update.alias);
+  ExpressionPtr where = bind_where(state, scope, update.where);
+  SelectList returning = bind_returning(state, scope, update.returning);
+  return {.node = BoundUpdate{relation, std::move(where),
+                              bind_assignments(state, scope, *relation, update.assignments),
+                              bind_stored_checks(state.context, *relation),
+                              std::move(returning.outputs)},
+          .result_columns = std::move(returning.columns)};
+}
+
+BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {
+  const auto relation = resolve_target_table(state.context, deletion.table);
+  Scope scope;
+  scope.add_table(*relation, deletion.alias);
+  ExpressionPtr where = bind_where(state, scope, deletion.where);
+  SelectList returning = bind_returning(state, scope, deletion.returning);
+  return {.node = BoundDelete{relation, std::move(where), std::move(returning.outputs)},
+          .result_columns = std::move(returning.columns)};
+}
+
+BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& context) {
+  const auto relation = resolve_target_table(context, copy.table);
+  std::vector<uint32_t> targets = resolve_target_columns(*relation, copy.columns);
+  ExpressionList values;
+  for (const uint32_t target : targets) {
+    values.push_back(make_column(values.size(), relation->columns[target].type));
+  }
+  StatementState state(context);
+  BoundSelect rows = project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
+                                    RowBuilder(state, *relation, targets).build_row(values));
+  return {BoundInsert{relation, std::move(rows), bind_stored_checks(context, *relation), {}},
+          std::move(targets)};
+}
+
+}  // namespace tessera

@@ -1,0 +1,95 @@
+#include "sql/binder/select_list.h"
+
+#include "sql/binder/errors.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+// Returns the name that also survives an enclosing cast or CASE, or an empty string.
+std::string_view find_inherited_name(const StatementState& state,
+                                     const ast::Expression& expression) {
+  switch (expression.kind) {
+    case Syntax::kColumn:
+    case Syntax::kFunction:
+    case Syntax::kValueFunction:
+      return expression.text;
+    case Syntax::kCast:
+    case Syntax::kSearchedCase:
+    case Syntax::kSimpleCase:
+      return find_inherited_name(state, expression.arguments.back());
+    case Syntax::kScalarSubquery:
+      return state.subquery_column_names.at(expression.subquery.get());
+    case Syntax::kExistsSubquery:
+      return "exists";
+    case Syntax::kCoalesce:
+      return "coalesce";
+    case Syntax::kNullIf:
+      return "nullif";
+    case Syntax::kGreatest:
+      return "greatest";
+    case Syntax::kLeast:
+      return "least";
+    default:
+      return {};
+  }
+}
+
+ResultColumn describe_column(const Scope::Column& column, std::string_view name) {
+  return {std::string(name), column.type, column.relation_id, column.column_number};
+}
+
+}  // namespace
+
+std::string derive_column_name(const StatementState& state, const ast::Expression& expression) {
+  const std::string_view name = find_inherited_name(state, expression);
+  if (!name.empty()) return std::string(name);
+  if (expression.kind == Syntax::kCast) return expression.type->name;
+  const bool is_case =
+      expression.kind == Syntax::kSearchedCase || expression.kind == Syntax::kSimpleCase;
+  return is_case ? "case" : "?column?";
+}
+
+SelectList bind_select_list(StatementState& state, const Scope& scope, const ClauseRules& rules,
+                            std::span<const ast::SelectItem> items) {
+  ExpressionBinder binder(state, scope, rules);
+  SelectList list;
+  list.outputs.reserve(items.size());
+  list.columns.reserve(items.size());
+  for (const auto& [expression, alias] : items) {
+    if (expression.kind == Syntax::kStar) {
+      for (const uint32_t index :
+           run_at_position(expression.position, [&] { return scope.expand_star(expression); })) {
+        const Scope::Column& column = scope.get_column(index);
+        list.outputs.push_back(make_column(index, column.type));
+        list.columns.push_back(describe_column(column, column.name));
+      }
+    } else {
+      const ExpressionPtr& output = list.outputs.emplace_back(binder.bind_expression(expression));
+      const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;
+      list.columns.push_back(expression.kind == Syntax::kColumn
+                                 ? describe_column(scope.get_column(output->index), name)
+                                 : ResultColumn{name, output->type});
+    }
+    validate_output_count(list.outputs.size());
+  }
+  return list;
+}
+
+void resolve_output_types(ExpressionBuilder& builder, ExpressionList& outputs,
+                          std::vector<ResultColumn>& columns) {
+  for (size_t index = 0; index < columns.size(); ++index) {
+    outputs[index] = builder.resolve_unknown(std::move(outputs[index]));
+    columns[index].type = outputs[index]->type;
+  }
+}
+
+void validate_output_count(size_t output_count) {
+  if (output_count > kMaxOutputCount) {
+    throw SqlError(SqlState::kTooManyColumns, "target lists can have at most {} entries",
+                   kMaxOutputCount);
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,174 @@
+#include <absl/algorithm/container.h>
+#include <absl/container/btree_set.h>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/errors.h"
+#include "sql/binder/scope.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/parser/parser.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr size_t kMaxKeyColumnCount = 32;
+constexpr size_t kMaxCheckConstraintCount = 2000;
+
+using NameSet = absl::btree_set<std::string>;
+
+// Returns at most `byte_count` bytes of `text`, ending at a character boundary.
+std::string_view truncate_name(std::string_view text, size_t byte_count) {
+  while (byte_count > 0 && byte_count < text.size() && is_continuation_byte(text[byte_count])) {
+    --byte_count;
+  }
+  return text.substr(0, byte_count);
+}
+
+// Returns table[_column]_label. As in PostgreSQL, the longer name is shortened until it fits.
+std::string join_name(std::string_view table, std::string_view column, std::string_view label) {
+  const size_t available_length = kMaxNameLength - label.size() - (column.empty() ? 1 : 2);
+  size_t table_length = table.size();
+  size_t column_length = column.size();
+  while (table_length + column_length > available_length) {
+    --(table_length > column_length ? table_length : column_length);
+  }
+  return fmt::format("{}{}{}_{}", truncate_name(table, table_length), column.empty() ? "" : "_",
+                     truncate_name(column, column_length), label);
+}
+
+std::string choose_constraint_name(std::string_view table, std::string_view column,
+                                   const std::string& label, const NameSet& used_names) {
+  std::string name = join_name(table, column, label);
+  for (int number = 1; used_names.contains(name); ++number) {
+    name = join_name(table, column, label + std::to_string(number));
+  }
+  return name;
+}
+
+void replace_literals(const absl::btree_map<int, std::string>& literals,
+                      ast::Expression& expression) {
+  if (expression.kind == ast::ExpressionKind::kString) {
+    const auto literal = literals.find(expression.position);
+    if (literal != literals.end()) expression.text = literal->second;
+  }
+  for (ast::Expression& argument : expression.arguments) replace_literals(literals, argument);
+}
+
+// Returns the text to store for `expression`, which has been bound with `state`. Its date and time
+// literals keep the value that they have now, in this session's time zone.
+std::string format_stored_expression(StatementState& state, ast::Expression expression) {
+  replace_literals(state.builder.get_datetime_literals(), expression);
+  return format_expression(expression);
+}
+
+void add_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
+  const std::string& name = definition.name.name;
+  if (relation.find_column(name)) {
+    throw SqlError(SqlState::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  }
+  if (is_system_column_name(name)) {
+    throw SqlError(SqlState::kDuplicateColumn,
+                   "column name \"{}\" conflicts with a system column name", name);
+  }
+  const DataType type = bind_type(definition.type);
+  if (type.id == TypeId::kUnknown || get_type_info(type.id).category == TypeCategory::kPseudo) {
+    throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
+                   format_type_name(type));
+  }
+  if (!is_column_type(type.id)) {
+    throw_at_position(definition.type.position, SqlState::kFeatureNotSupported,
+                      "a column of type {} is not supported", format_type_name(type));
+  }
+  relation.columns.push_back({.name = name, .type = type, .is_not_null = definition.is_not_null});
+}
+
+void add_primary_key(const ast::PrimaryKeyConstraint& key, const NameSet& used_names,
+                     RelationDescriptor& relation) {
+  if (key.columns.size() > kMaxKeyColumnCount) {
+    throw SqlError(SqlState::kTooManyColumns, "cannot use more than {} columns in an index",
+                   kMaxKeyColumnCount);
+  }
+  for (const std::string& name : key.columns) {
+    const std::optional<uint32_t> index = relation.find_column(name);
+    if (!index) {
+      throw_at_position(key.position, SqlState::kUndefinedColumn,
+                        "column \"{}\" named in key does not exist", name);
+    }
+    if (absl::c_linear_search(relation.primary_key, *index)) {
+      throw_at_position(key.position, SqlState::kDuplicateColumn,
+                        "column \"{}\" appears twice in primary key constraint", name);
+    }
+    relation.primary_key.push_back(*index);
+    relation.columns[*index].is_not_null = true;
+  }
+  if (used_names.contains(key.name)) {
+    throw SqlError(SqlState::kDuplicateObject,
+                   "constraint \"{}\" for relation \"{}\" already exists", key.name, relation.name);
+  }
+  relation.primary_key_name =
+      key.name.empty() ? choose_constraint_name(relation.name, {}, "pkey", used_names) : key.name;
+}
+
+// Returns the name of the only column that `condition` uses, or an empty string.
+std::string_view find_only_column(const Expression& condition, const RelationDescriptor& relation) {
+  absl::btree_set<uint32_t> indexes;
+  visit_expression(condition, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) indexes.insert(node.index);
+  });
+  return indexes.size() == 1 ? relation.columns[*indexes.begin()].name : std::string_view();
+}
+
+void add_check(StatementState& state, const ast::CheckConstraint& check, NameSet& used_names,
+               RelationDescriptor& relation) {
+  const ExpressionPtr condition = bind_check(state, relation, check.condition);
+  if (condition->contains_kind(ExpressionKind::kSessionCall)) {
+    throw_at_position(check.condition.position, SqlState::kFeatureNotSupported,
+                      "a session function in a check constraint is not supported");
+  }
+  std::string name = check.name;
+  if (name.empty()) {
+    name = choose_constraint_name(relation.name, find_only_column(*condition, relation), "check",
+                                  used_names);
+  }
+  if (!used_names.insert(name).second) {
+    throw SqlError(SqlState::kDuplicateObject, "check constraint \"{}\" already exists", name);
+  }
+  relation.check_constraints.push_back({name, format_stored_expression(state, check.condition)});
+}
+
+}  // namespace
+
+RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
+                                         const BindingContext& context) {
+  if (statement.table.schema == "pg_catalog") {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   "permission denied to create \"pg_catalog.{}\"", statement.table.name);
+  }
+  if (statement.columns.size() > kMaxTableColumnCount) {
+    throw SqlError(SqlState::kTooManyColumns, "tables can have at most {} columns",
+                   kMaxTableColumnCount);
+  }
+  if (statement.checks.size() > kMaxCheckConstraintCount) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} check constraints",
+                   kMaxCheckConstraintCount);
+  }
+  RelationDescriptor relation{.name = statement.table.name};
+  for (const ast::ColumnDefinition& column : statement.columns) add_column(column, relation);
+
+  // finish_statement is not called: an error in a constant is raised when a row needs it.
+  StatementState state(context);
+  for (size_t index = 0; index < statement.columns.size(); ++index) {
+    const auto& default_value = statement.columns[index].default_value;
+    if (!default_value) continue;
+    bind_default(state, relation.columns[index], *default_value);
+    relation.columns[index].default_expression = format_stored_expression(state, *default_value);
+  }
+  NameSet used_names;
+  for (const auto& check : statement.checks) add_check(state, check, used_names, relation);
+  std::ranges::sort(relation.check_constraints, {}, &CheckConstraint::name);
+  if (statement.primary_key) add_primary_key(*statement.primary_key, used_names, relation);
+  return relation;
+}
+
+}  // namespace tessera
