@@ -67,6 +67,9 @@ struct ReplicationOptions {
   size_t segment_size = size_t{64} << 20;
   // A checkpoint starts after this many bytes have been logged since the previous one.
   size_t checkpoint_interval_bytes = size_t{512} << 20;
+  // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. A
+  // replica that lags further catches up by a shard copy.
+  size_t retained_entry_bytes = size_t{512} << 20;
 };
 
 // The replicas of one worker and the log that they share. It recovers them from the disk, then

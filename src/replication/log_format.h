@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "replication/replication.pb.h"
+
+// The byte format of the shared log. A segment is a sequence of aligned frames, and a frame's body
+// is a sequence of records. Parsers throw std::runtime_error on corrupt input.
+namespace tessera {
+
+// Frames never share a disk block, so a torn write cannot damage an earlier frame.
+inline constexpr size_t kFrameAlignment = 4096;
+
+// The unit of one write and one sync.
+struct LogFrame {
+  // Counts the frames of all segments, without gaps.
+  uint64_t sequence = 0;
+  // The highest timestamp ceiling that the worker has granted.
+  Timestamp timestamp_ceiling = 0;
+  std::string_view body;
+  // The frame's bytes, including its header and padding.
+  std::string_view encoded;
+};
+
+// Replaces `output` with a frame whose body is the concatenation of `body_parts`. `salt` is unique
+// to one use of a segment file, which invalidates the earlier contents of a recycled file.
+void encode_frame(uint64_t salt, uint64_t sequence, Timestamp timestamp_ceiling,
+                  std::span<const std::string> body_parts, std::string& output);
+
+// Returns the valid frames at the start of `segment`. A frame is written only after its predecessor
+// has been synced, so an invalid frame that precedes a valid one is corruption, not a torn write.
+std::vector<LogFrame> parse_segment(uint64_t salt, std::string_view segment);
+
+void append_record(ShardId shard_id, const proto::LogRecord& record, std::string& output);
+
+// Calls `visitor(shard_id, encoded_record)` for each record of `records`.
+void split_records(std::string_view records,
+                   const std::function<void(ShardId, std::string_view)>& visitor);
+
+// `encoded_record` comes from split_records.
+proto::LogRecord parse_record(std::string_view encoded_record);
+
+}  // namespace tessera

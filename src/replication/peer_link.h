@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "metadata/cluster_map.h"
+#include "replication/replication.pb.h"
+#include "rpc/rpc_node.h"
+
+namespace tessera {
+
+class ReplicationLoop;
+class ShardReplica;
+
+// What a primary must remember of one ShardAppend until its response.
+struct SentAppend {
+  ShardReplica* replica = nullptr;
+  // Identifies the follower and the position in its stream. It is unique within a loop.
+  uint64_t stream_id = 0;
+  LogIndex previous_index = 0;
+  LogIndex last_index = 0;
+};
+
+// The requests of one event loop to one event loop of one process of another worker. It combines
+// the work of all shards into one request per loop iteration, and holds the lease that the peer
+// grants. A restarted peer gets a new link. Links live as long as their ReplicationLoop.
+class PeerLink {
+ public:
+  PeerLink(ReplicationLoop& loop, const NodeInfo& node, RpcPeer& rpc_peer);
+
+  // These three ask `replica` for its part of a later request. An append is built when it is sent,
+  // and so carries all entries that have accumulated by then.
+  void enqueue_append(ShardReplica& replica);
+  void enqueue_fence(ShardReplica& replica, const proto::ShardFence& fence);
+  void enqueue_removal_query(ShardReplica& replica);
+  // Keeps the lease and the ceiling renewed for the next two ticks.
+  void mark_used() { remaining_used_ticks_ = 2; }
+
+  void send_requests();
+  void handle_tick(TimePoint now);
+
+  [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
+  [[nodiscard]] Timestamp get_granted_ceiling() const { return granted_ceiling_; }
+  [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
+  [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
+  RpcPeer& get_rpc_peer() { return rpc_peer_; }
+
+ private:
+  struct Fence {
+    ShardReplica* replica = nullptr;
+    proto::ShardFence message;
+  };
+  struct RemovalQuery {
+    ShardReplica* replica = nullptr;
+    uint64_t request_count = 0;
+  };
+  struct SentRequest {
+    TimePoint send_time;
+    Timestamp ceiling = 0;
+    size_t entry_byte_count = 0;
+    bool is_heartbeat = false;
+    std::vector<SentAppend> appends;
+    std::vector<Fence> fences;
+    std::vector<RemovalQuery> removal_queries;
+  };
+
+  [[nodiscard]] bool can_send_appends() const;
+  void add_appends(SentRequest& sent);
+  void send_request(SentRequest sent);
+  void handle_response(const SentRequest& sent, proto::ReplicationResponse& response);
+  void handle_failure(const SentRequest& sent);
+
+  ReplicationLoop& loop_;
+  RpcPeer& rpc_peer_;
+  // Reused for every request, to avoid allocations.
+  proto::ReplicationRequest request_;
+  std::deque<ShardReplica*> append_queue_;
+  std::vector<Fence> fence_queue_;
+  std::vector<RemovalQuery> removal_query_queue_;
+  size_t in_flight_byte_count_ = 0;
+  // After a failure only heartbeats are sent, until one succeeds.
+  bool is_reachable_ = true;
+  bool is_congested_ = false;
+  bool is_heartbeat_in_flight_ = false;
+  int remaining_used_ticks_ = 0;
+  TimePoint next_heartbeat_time_ = TimePoint::min();
+
+  TimePoint lease_expiry_ = TimePoint::min();
+  Timestamp sent_ceiling_ = 0;
+  Timestamp granted_ceiling_ = 0;
+};
+
+}  // namespace tessera

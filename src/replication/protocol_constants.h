@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/ids.h"
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+inline constexpr uint32_t kReplicationProtocolVersion = 1;
+
+// The period of each loop's timer, which drives retries, heartbeats and commit notices.
+inline constexpr Duration kReplicationTickInterval = 100ms;
+inline constexpr Duration kLeaseRenewalInterval = 200ms;
+
+// A grantor honors a lease for kLeaseGrantDuration from the arrival of a request. The holder uses
+// it for kLeaseHoldDuration from sending the request. The difference, and the equal margin in
+// add_drift_margin, tolerate monotonic clocks whose rates differ by up to 10%.
+inline constexpr Duration kLeaseGrantDuration = 1000ms;
+inline constexpr Duration kLeaseHoldDuration = 900ms;
+constexpr Duration add_drift_margin(Duration duration) { return duration + duration / 9; }
+// A primary stops serving once its lease has been expired for this long.
+inline constexpr Duration kLeaseLossTimeout = 1100ms;
+
+// A loop in use raises its timestamp ceiling to kCeilingStep above its clock whenever less than
+// kCeilingHeadroom remains. It stops doing so kCeilingIdleTimeout after the last has_lease call.
+inline constexpr Timestamp kCeilingStep = Duration(2s).count();
+inline constexpr Timestamp kCeilingHeadroom = Duration(1s).count();
+inline constexpr Duration kCeilingIdleTimeout = 10s;
+
+// Entry bytes in one message, and in the unanswered messages of one link. A larger entry is sent
+// when the limit has not been reached yet.
+inline constexpr size_t kMaxMessageEntryBytes = size_t{1} << 20;
+inline constexpr size_t kMaxInFlightBytes = size_t{8} << 20;
+
+}  // namespace tessera

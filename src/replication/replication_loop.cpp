@@ -1,0 +1,304 @@
+#include "replication/replication_loop.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "common/check.h"
+#include "replication/protocol_constants.h"
+#include "replication/shard_replica.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kRecoveryTaskCount = 32;
+constexpr uint64_t kTicksPerRemovalCheck = 10;
+// The work between two polls for I/O.
+constexpr size_t kApplySliceBytes = size_t{256} << 10;
+constexpr Duration kCheckpointSliceDuration = 1ms;
+// While the store is overloaded, a loop with this many unapplied bytes asks for no more entries.
+constexpr size_t kMaxUnappliedBytes = size_t{64} << 20;
+// Leaves room above every timestamp for the ceilings of later primaries.
+constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
+
+}  // namespace
+
+ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
+                                 ReplicationLoopContext context, SharedLog& shared_log,
+                                 const ReplicationOptions& options)
+    : runtime_(runtime),
+      loop_index_(loop_index),
+      event_loop_(runtime.get_loop(loop_index)),
+      context_(std::move(context)),
+      shared_log_(shared_log),
+      retention_limit_(options.retained_entry_bytes / runtime.get_loop_count()),
+      inherited_lease_bound_{get_time() + kLeaseGrantDuration, shared_log.get_recovered_ceiling()},
+      log_writer_(shared_log, loop_index, [this] { request_flush(); }),
+      copier_(*this) {
+  shared_log.set_listener(loop_index, *this);
+  context_.rpc_node.register_handler<proto::ReplicationRequest>(
+      [this](proto::ReplicationRequest request, RpcCaller caller) {
+        if (check_request(request, caller)) handle_request(request, caller);
+      });
+  context_.rpc_node.register_handler<proto::ShardCopyRequest>(
+      [this](const proto::ShardCopyRequest& request, RpcCaller caller) {
+        if (check_request(request, caller)) copier_.handle_request(request, caller);
+      });
+  get_view().add_listener([this] { handle_map_change(); });
+  if (get_view().has_map()) event_loop_.post_callback([this] { handle_map_change(); });
+}
+
+ReplicationLoop::~ReplicationLoop() = default;
+
+bool ReplicationLoop::owns_shard(ShardId shard_id) const {
+  const size_t shard_count = get_view().get_shard_count();
+  return shard_id < shard_count &&
+         get_owning_loop(shard_id, shard_count, runtime_.get_loop_count()) == loop_index_;
+}
+
+ShardReplica* ReplicationLoop::find_replica(ShardId shard_id) {
+  return shard_id < replicas_by_shard_.size() ? replicas_by_shard_[shard_id].get() : nullptr;
+}
+
+ShardReplica& ReplicationLoop::create_replica(ShardId shard_id) {
+  replicas_by_shard_[shard_id] = std::make_unique<ShardReplica>(*this, shard_id);
+  return *replicas_.emplace_back(replicas_by_shard_[shard_id].get());
+}
+
+ShardReplica& ReplicationLoop::get_or_create_replica(ShardId shard_id) {
+  if (ShardReplica* replica = find_replica(shard_id)) return *replica;
+  ShardReplica& replica = create_replica(shard_id);
+  replica.handle_map_change();
+  return replica;
+}
+
+PeerLink* ReplicationLoop::find_link(NodeId node_id, ShardId shard_id) {
+  const ClusterMap& map = get_view().get_map();
+  const auto position = map.nodes.find(node_id);
+  if (position == map.nodes.end() || node_id == get_local_node_id()) return nullptr;
+  const NodeInfo& node = position->second;
+  const PeerKey key{node_id, node.incarnation,
+                    get_owning_loop(shard_id, map.shards.size(), node.loop_count)};
+  auto link = links_.find(key);
+  if (link == links_.end()) {
+    link = links_.try_emplace(key, *this, node, get_view().get_shard_peer(node_id, shard_id)).first;
+  }
+  return &link->second;
+}
+
+void ReplicationLoop::handle_map_change() {
+  const ClusterMap& map = get_view().get_map();
+  if (initial_epochs_.empty()) {
+    for (const ShardPlacement& placement : map.shards) initial_epochs_.push_back(placement.epoch);
+    replicas_by_shard_.resize(map.shards.size());
+    recovery_task_count_ = kRecoveryTaskCount;
+    for (size_t index = 0; index < kRecoveryTaskCount; ++index) {
+      event_loop_.spawn_task(recover_replicas());
+    }
+    return;
+  }
+  if (!is_recovered_) return;
+  for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
+    if (ShardReplica* replica = find_replica(shard_id)) {
+      replica->handle_map_change();
+    } else if (owns_shard(shard_id) &&
+               contains_node(map.shards[shard_id].replicas, get_local_node_id())) {
+      get_or_create_replica(shard_id);
+    }
+  }
+}
+
+Task<> ReplicationLoop::recover_replicas() {
+  co_await event_loop_.yield_thread();
+  while (next_recovered_shard_ < replicas_by_shard_.size()) {
+    const ShardId shard_id = next_recovered_shard_++;
+    if (!owns_shard(shard_id)) continue;
+    std::optional<std::string> checkpoint = co_await read_checkpoint(get_store(), shard_id);
+    std::string records = shared_log_.take_recovered_records(shard_id);
+    if (!checkpoint && records.empty()) continue;
+    try {
+      co_await create_replica(shard_id).recover_state(std::move(checkpoint), std::move(records));
+    } catch (const std::runtime_error& error) {
+      terminate_process(fmt::format("cannot recover shard {}: {}", shard_id, error.what()));
+      co_return;
+    }
+    co_await event_loop_.yield_thread();
+  }
+  if (--recovery_task_count_ > 0) co_return;
+  is_recovered_ = true;
+  handle_map_change();
+  handle_tick();
+}
+
+void ReplicationLoop::start_checkpoint() { event_loop_.spawn_task(write_checkpoints()); }
+
+Task<> ReplicationLoop::write_checkpoints() {
+  while (!is_recovered_) co_await event_loop_.sleep_for(kReplicationTickInterval);
+  TimePoint slice_end = get_time() + kCheckpointSliceDuration;
+  // NOLINTNEXTLINE(modernize-loop-convert): `replicas_` can grow during the suspension.
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    replicas_[index]->write_checkpoint();
+    if (get_time() < slice_end) continue;
+    co_await event_loop_.yield_thread();
+    slice_end = get_time() + kCheckpointSliceDuration;
+  }
+  co_await copier_.flush_store();
+  shared_log_.finish_checkpoint(loop_index_);
+}
+
+void ReplicationLoop::handle_durable_batches(size_t batch_count) {
+  log_writer_.handle_durable_batches(batch_count);
+}
+
+void ReplicationLoop::request_flush() {
+  if (std::exchange(is_flush_requested_, true)) return;
+  event_loop_.defer_callback([this] {
+    log_writer_.submit_batch();
+    for (auto& [key, link] : links_) link.send_requests();
+    is_flush_requested_ = false;
+  });
+}
+
+void ReplicationLoop::request_ceiling(Timestamp ceiling) {
+  if (ceiling <= requested_ceiling_) return;
+  requested_ceiling_ = ceiling;
+  log_writer_.raise_ceiling(ceiling);
+  request_flush();
+}
+
+void ReplicationLoop::use_ceiling(Timestamp timestamp, TimePoint now) {
+  last_ceiling_use_time_ = now;
+  highest_used_timestamp_ = std::max(highest_used_timestamp_, timestamp);
+  if (timestamp <= requested_ceiling_) return;
+  TESSERA_CHECK(timestamp <= kMaxServedTimestamp, "lease requested for timestamp {}", timestamp);
+  request_ceiling(timestamp + kCeilingStep);
+}
+
+void ReplicationLoop::handle_tick() {
+  const TimePoint now = get_time();
+  event_loop_.start_timer(now + kReplicationTickInterval, [this] { handle_tick(); });
+  if (now - kCeilingIdleTimeout < last_ceiling_use_time_) {
+    const Timestamp timestamp =
+        std::max(highest_used_timestamp_, context_.clock.generate_timestamp());
+    if (timestamp + kCeilingHeadroom > requested_ceiling_) {
+      request_ceiling(timestamp + kCeilingStep);
+    }
+  }
+  const bool is_removal_check_due = ++tick_count_ % kTicksPerRemovalCheck == 0;
+  for (ShardReplica* replica : replicas_) replica->handle_tick(now, is_removal_check_due);
+  for (auto& [key, link] : links_) link.handle_tick(now);
+  copier_.expire_exports(now);
+  if (!follower_apply_queue_.empty()) schedule_apply();
+}
+
+void ReplicationLoop::enqueue_apply(ShardReplica& replica) {
+  (replica.is_appointed() ? primary_apply_queue_ : follower_apply_queue_).push_back(&replica);
+  schedule_apply();
+}
+
+void ReplicationLoop::schedule_apply() {
+  if (std::exchange(is_apply_scheduled_, true)) return;
+  event_loop_.post_callback([this] { apply_entries(); });
+}
+
+void ReplicationLoop::apply_entries() {
+  is_apply_scheduled_ = false;
+  const bool is_overloaded = get_store().is_overloaded();
+  for (size_t byte_count = 0; byte_count < kApplySliceBytes;) {
+    std::deque<ShardReplica*>& queue = !primary_apply_queue_.empty() || is_overloaded
+                                           ? primary_apply_queue_
+                                           : follower_apply_queue_;
+    if (queue.empty()) return;
+    ShardReplica* replica = queue.front();
+    queue.pop_front();
+    byte_count += replica->apply_queued_entries(kApplySliceBytes - byte_count);
+  }
+  schedule_apply();
+}
+
+template <typename Request>
+bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
+  std::string reason;
+  if (request.version() != kReplicationProtocolVersion) {
+    reason = fmt::format("its protocol version is {}; expected {}", request.version(),
+                         kReplicationProtocolVersion);
+  } else if (!is_recovered_) {
+    reason = "the worker is starting";
+  } else if (request.receiver_id() != get_local_node_id() ||
+             request.receiver_incarnation() != get_view().get_local_incarnation()) {
+    reason = fmt::format("it is addressed to incarnation {} of node {}",
+                         request.receiver_incarnation(), request.receiver_id());
+  } else if constexpr (std::is_same_v<Request, proto::ReplicationRequest>) {
+    const auto is_owned = [this](const auto& part) { return owns_shard(part.shard_id()); };
+    if (!std::ranges::all_of(request.appends(), is_owned) ||
+        !std::ranges::all_of(request.fences(), is_owned)) {
+      reason = fmt::format("it names a shard that loop {} does not own", loop_index_);
+    }
+  }
+  if (reason.empty()) return true;
+  context_.rpc_node.send_error(
+      caller,
+      SqlError(SqlState::kConnectionFailure, "could not handle replication request: {}", reason));
+  return false;
+}
+
+void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCaller caller) {
+  LeaseSession& session =
+      sessions_[{request.sender_id(), request.sender_incarnation(), request.sender_loop()}];
+  session.renew_lease(request, get_time());
+  log_writer_.raise_ceiling(request.timestamp_ceiling());
+
+  proto::ReplicationResponse response;
+  for (int index = 0; index < request.appends_size(); ++index) {
+    proto::ShardAppend& append = *request.mutable_appends(index);
+    if (std::optional<proto::AppendRejection> rejection =
+            get_or_create_replica(append.shard_id())
+                .handle_append(append, request.sender_id(), session)) {
+      rejection->set_append_index(index);
+      *response.add_rejections() = std::move(*rejection);
+    }
+  }
+  size_t fetched_byte_count = 0;
+  for (const proto::ShardFence& fence : request.fences()) {
+    get_or_create_replica(fence.shard_id())
+        .handle_fence(fence, *response.add_votes(), fetched_byte_count);
+  }
+  for (const ShardId shard_id : request.removal_queries()) {
+    ShardReplica* replica = find_replica(shard_id);
+    proto::ReplicaRemoval& removal = *response.add_removals();
+    if (replica != nullptr && replica->is_serving() &&
+        replica->get_primary()->is_replica_removed(request.sender_id())) {
+      removal.set_epoch(replica->get_epoch());
+      removal.set_index(replica->get_commit_index());
+    }
+  }
+
+  auto send_response = [this, &session, caller, response = std::move(response)]() mutable {
+    session.add_revocations(response);
+    response.set_is_congested(memory_usage_.unapplied_byte_count > kMaxUnappliedBytes &&
+                              get_store().is_overloaded());
+    context_.rpc_node.send_response(caller, response);
+  };
+  if (request.timestamp_ceiling() == 0 && request.appends().empty() && request.fences().empty()) {
+    return send_response();
+  }
+  log_writer_.call_when_durable(std::move(send_response));
+}
+
+void ReplicationLoop::fill_report(LoopReport& report) {
+  if (!get_view().has_map()) return;
+  const ClusterMap& map = get_view().get_map();
+  for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
+    if (!owns_shard(shard_id)) continue;
+    const ShardReplica* replica = find_replica(shard_id);
+    if (replica != nullptr) {
+      report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
+      if (replica->is_serving()) ++report.serving_shard_count;
+    }
+    if (contains_node(map.shards[shard_id].replicas, get_local_node_id()) &&
+        (replica == nullptr || replica->is_lagging())) {
+      report.lagging_shards.push_back(shard_id);
+    }
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "replication/replication.pb.h"
+
+namespace tessera {
+
+using EntryList = google::protobuf::RepeatedPtrField<proto::LogEntry>;
+using MemberList = std::span<const NodeId>;
+
+inline bool contains_node(MemberList nodes, NodeId node_id) {
+  return std::ranges::find(nodes, node_id) != nodes.end();
+}
+
+// The memory that the ShardLogs of one event loop use.
+struct LogMemoryUsage {
+  size_t unapplied_byte_count = 0;
+  size_t applied_byte_count = 0;
+};
+
+// The entries of one replica that are in memory: those after the base.
+// Invariant: base index <= applied index <= last index.
+class ShardLog {
+ public:
+  explicit ShardLog(LogMemoryUsage& usage) : usage_(usage) {}
+
+  [[nodiscard]] LogIndex get_base_index() const { return base_.index(); }
+  [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
+  [[nodiscard]] LogIndex get_last_index() const { return base_.index() + entries_.size(); }
+  [[nodiscard]] Epoch get_last_epoch() const { return get_epoch(get_last_index()); }
+  // `index` is between the base index and the last index.
+  [[nodiscard]] Epoch get_epoch(LogIndex index) const {
+    return index == base_.index() ? base_.epoch() : get_entry(index).epoch();
+  }
+  [[nodiscard]] bool contains_entry(LogIndex index, Epoch epoch) const {
+    return index >= base_.index() && index <= get_last_index() && get_epoch(index) == epoch;
+  }
+  // The reference stays valid until the entry is removed.
+  [[nodiscard]] const proto::LogEntry& get_entry(LogIndex index) const {
+    return entries_[index - base_.index() - 1];
+  }
+  [[nodiscard]] size_t get_applied_byte_count() const { return applied_byte_count_; }
+
+  // Returns the membership in effect at `index`. It is empty before the first entry.
+  [[nodiscard]] MemberList get_members(LogIndex index) const;
+  [[nodiscard]] MemberList get_latest_members() const { return get_members(get_last_index()); }
+  // Returns the index of the last membership entry, or the base index.
+  [[nodiscard]] LogIndex get_membership_index() const;
+  [[nodiscard]] proto::LogBase describe_applied_entry() const;
+
+  void append_entry(proto::LogEntry&& entry);
+  // Removes the entries from `index` on, none of which is applied.
+  void truncate_entries(LogIndex index);
+  void mark_next_entry_applied();
+  // Removes the entries up to `index`, all of which are applied.
+  void trim_entries(LogIndex index);
+  // Makes `base` the base and the last applied entry. Later entries are kept if `base` is one of
+  // the entries from the applied index on.
+  void install_base(const proto::LogBase& base);
+
+  // Adds the entries from `first_index` on to `entries` without copying them, until
+  // `max_byte_count` is reached, and returns their size. Call reclaim_entries before `entries` is
+  // cleared or destroyed and before this log changes.
+  size_t lend_entries(LogIndex first_index, size_t max_byte_count, EntryList& entries);
+  static void reclaim_entries(EntryList& entries);
+
+ private:
+  LogMemoryUsage& usage_;
+  proto::LogBase base_;
+  std::deque<proto::LogEntry> entries_;
+  // The indexes of the membership entries in `entries_`, ascending.
+  std::vector<LogIndex> membership_indexes_;
+  LogIndex applied_index_ = 0;
+  size_t applied_byte_count_ = 0;
+};
+
+// Returns the approximate memory use of `entry`.
+inline size_t get_entry_size(const proto::LogEntry& entry) {
+  return sizeof(entry) + sizeof(std::string) + entry.payload().size();
+}
+
+}  // namespace tessera

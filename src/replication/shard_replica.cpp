@@ -1,0 +1,282 @@
+#include "replication/shard_replica.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/check.h"
+#include "replication/protocol_constants.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kUnlimitedByteCount = std::numeric_limits<size_t>::max();
+
+}  // namespace
+
+ShardReplica::ShardReplica(ReplicationLoop& loop, ShardId shard_id)
+    : loop_(loop), shard_id_(shard_id), log_(loop.get_memory_usage()) {
+  lease_history_.record_grant(loop.get_initial_epoch(shard_id), loop.get_inherited_lease_bound());
+  state_machine_ = loop.get_context().create_state_machine(shard_id, *this);
+}
+
+const ShardPlacement& ShardReplica::get_placement() const {
+  return loop_.get_view().get_map().shards[shard_id_];
+}
+
+bool ShardReplica::is_lagging() const {
+  return !is_current_ || is_behind_ || is_data_missing_ ||
+         !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
+}
+
+LogIndex ShardReplica::append_entry(std::string payload) {
+  TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
+  TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",
+                payload.size());
+  proto::LogEntry entry;
+  entry.set_payload(std::move(payload));
+  const LogIndex index = append_local_entry(std::move(entry));
+  primary_->replicate_entries();
+  return index;
+}
+
+bool ShardReplica::has_lease(Timestamp timestamp) {
+  return is_serving() && primary_->has_lease(timestamp);
+}
+
+LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
+  entry.set_epoch(epoch_);
+  log_.append_entry(std::move(entry));
+  write_record(log_.get_last_index());
+  return log_.get_last_index();
+}
+
+void ShardReplica::write_record(LogIndex first_index) {
+  proto::LogRecord& record = loop_.get_scratch_record();
+  record.set_sequence(++record_sequence_);
+  record.set_epoch(epoch_);
+  record.set_commit_index(commit_index_);
+  record.set_first_index(first_index);
+  if (first_index != 0) {
+    log_.lend_entries(first_index, kUnlimitedByteCount, *record.mutable_entries());
+  }
+  loop_.get_log_writer().write_record(shard_id_, record);
+  ShardLog::reclaim_entries(*record.mutable_entries());
+  needs_checkpoint_ = true;
+  if (is_appointed()) await_record_sync();
+}
+
+void ShardReplica::await_record_sync() {
+  ++unsynced_record_count_;
+  loop_.get_log_writer().call_when_durable([this] {
+    --unsynced_record_count_;
+    if (primary_ != nullptr) primary_->advance_commit_index();
+    advance_takeover();
+  });
+}
+
+void ShardReplica::raise_epoch(Epoch epoch) {
+  if (epoch <= epoch_) return;
+  if (primary_ != nullptr) {
+    primary_->stop_serving();
+    if (primary_->has_served()) {
+      lease_history_.record_release(epoch_, primary_->get_served_timestamp());
+    }
+  }
+  primary_.reset();
+  takeover_.reset();
+  lease_history_.detach_session(shard_id_, epoch_, epoch);
+  epoch_ = epoch;
+  write_record(0);
+}
+
+void ShardReplica::handle_map_change() {
+  const ShardPlacement& placement = get_placement();
+  raise_epoch(placement.epoch);
+  if (placement.epoch == epoch_ && epoch_ > used_epoch_ &&
+      placement.primary == loop_.get_local_node_id() &&
+      placement.primary_incarnation == loop_.get_view().get_local_incarnation()) {
+    used_epoch_ = epoch_;
+    takeover_ = std::make_unique<ShardTakeover>(loop_, *this);
+    await_record_sync();
+  }
+  if (primary_ != nullptr) primary_->update_followers();
+  advance_takeover();
+}
+
+void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
+  if (primary_ != nullptr) primary_->handle_tick(now);
+  if (takeover_ != nullptr) takeover_->handle_tick();
+  advance_takeover();
+  if (is_removal_check_due && !is_appointed() && !is_copying_ &&
+      (log_.get_last_index() > 0 || is_data_missing_) &&
+      !contains_node(get_placement().replicas, loop_.get_local_node_id())) {
+    if (PeerLink* link = loop_.find_link(get_placement().primary, shard_id_)) {
+      link->enqueue_removal_query(*this);
+    }
+  }
+}
+
+void ShardReplica::advance_takeover() {
+  if (takeover_ == nullptr) return;
+  const std::optional<std::vector<NodeId>> members = takeover_->advance_takeover();
+  if (!members) return;
+  is_current_ = true;
+  is_behind_ = false;
+  primary_ = std::make_unique<ShardPrimary>(loop_, *this, takeover_->get_earlier_leases());
+  takeover_.reset();
+  primary_->append_membership(*members);
+}
+
+void ShardReplica::handle_vote(PeerLink& link, const proto::ShardFence& fence,
+                               proto::ShardVote* vote) {
+  if (vote != nullptr) raise_epoch(vote->epoch());
+  if (fence.epoch() != epoch_) return;
+  if (primary_ != nullptr && vote != nullptr) primary_->handle_late_vote(*vote);
+  if (takeover_ != nullptr) takeover_->handle_vote(link, vote);
+  advance_takeover();
+}
+
+proto::ShardVote ShardReplica::create_vote() const {
+  proto::ShardVote vote;
+  vote.set_epoch(epoch_);
+  vote.set_last_index(log_.get_last_index());
+  vote.set_last_epoch(log_.get_last_epoch());
+  for (const NodeId member : log_.get_latest_members()) vote.add_members(member);
+  vote.set_is_current(is_current_);
+  vote.set_is_data_missing(is_data_missing_);
+  *vote.mutable_lease() = lease_history_.create_report(epoch_, loop_.get_time());
+  return vote;
+}
+
+void ShardReplica::handle_fence(const proto::ShardFence& fence, proto::ShardVote& vote,
+                                size_t& entry_byte_count) {
+  ++request_count_;
+  raise_epoch(fence.epoch());
+  vote = create_vote();
+  if (fence.epoch() != epoch_ || !fence.is_fetch() || is_data_missing_ ||
+      entry_byte_count >= kMaxMessageEntryBytes) {
+    return;
+  }
+  const LogIndex previous_index =
+      std::clamp(fence.fetch_index(), log_.get_base_index(), log_.get_last_index());
+  proto::ShardAppend& fetched = *vote.mutable_fetched();
+  fetched.set_previous_index(previous_index);
+  fetched.set_previous_epoch(log_.get_epoch(previous_index));
+  fetched.set_commit_index(commit_index_);
+  fetched.set_is_log_start(previous_index == log_.get_base_index());
+  EntryList entries;
+  entry_byte_count +=
+      log_.lend_entries(previous_index + 1, kMaxMessageEntryBytes - entry_byte_count, entries);
+  *fetched.mutable_entries() = entries;
+  ShardLog::reclaim_entries(entries);
+}
+
+std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAppend& append,
+                                                                  NodeId sender_id,
+                                                                  LeaseSession& session) {
+  raise_epoch(append.epoch());
+  if (append.epoch() == epoch_) {
+    TESSERA_CHECK(!is_appointed(), "shard {} has two primaries in epoch {}", shard_id_, epoch_);
+    ++request_count_;
+    lease_history_.attach_session(session);
+    const LogIndex last_index = append.previous_index() + append.entries_size();
+    const bool is_accepted = accept_entries(append, sender_id);
+    is_behind_ = !is_accepted || last_index < append.commit_index();
+    if (is_accepted) {
+      is_current_ |= append.completes_catch_up() && last_index >= removal_index_;
+      set_replicated_index(append.replicated_index());
+      return std::nullopt;
+    }
+  }
+  proto::AppendRejection rejection;
+  rejection.set_epoch(epoch_);
+  rejection.set_last_index(log_.get_last_index());
+  rejection.set_last_epoch(log_.get_last_epoch());
+  rejection.set_commit_index(commit_index_);
+  rejection.set_is_copying(is_copying_);
+  return rejection;
+}
+
+bool ShardReplica::accept_entries(proto::ShardAppend& append, NodeId sender_id) {
+  if (is_copying_) return false;
+  // The entries up to the base are committed, and so equal to the sender's.
+  const bool is_match = append.previous_index() < log_.get_base_index() ||
+                        log_.contains_entry(append.previous_index(), append.previous_epoch());
+  if (is_data_missing_ || (!is_match && append.is_log_start())) {
+    if (PeerLink* link = loop_.find_link(sender_id, shard_id_)) start_copy(*link);
+    return false;
+  }
+  if (!is_match) return false;
+
+  LogIndex index = append.previous_index();
+  LogIndex first_new_index = 0;
+  for (proto::LogEntry& entry : *append.mutable_entries()) {
+    ++index;
+    if (index <= log_.get_base_index() || log_.contains_entry(index, entry.epoch())) continue;
+    if (first_new_index == 0) {
+      TESSERA_CHECK(index > commit_index_, "shard {}: conflict at index {} with commit index {}",
+                    shard_id_, index, commit_index_);
+      first_new_index = index;
+      log_.truncate_entries(index);
+    }
+    log_.append_entry(std::move(entry));
+  }
+  raise_commit_index(std::min(append.commit_index(), index));
+  if (first_new_index != 0) write_record(first_new_index);
+  return true;
+}
+
+void ShardReplica::raise_commit_index(LogIndex index) {
+  if (index <= commit_index_) return;
+  commit_index_ = index;
+  if (is_serving()) {
+    apply_entries(kUnlimitedByteCount);
+  } else {
+    enqueue_apply();
+  }
+}
+
+void ShardReplica::enqueue_apply() {
+  if (!std::exchange(is_apply_queued_, true)) loop_.enqueue_apply(*this);
+}
+
+size_t ShardReplica::apply_queued_entries(size_t max_byte_count) {
+  is_apply_queued_ = false;
+  if (is_data_missing_) return 0;
+  const size_t byte_count = apply_entries(max_byte_count);
+  if (log_.get_applied_index() < commit_index_) enqueue_apply();
+  if (primary_ != nullptr) primary_->start_serving_if_ready();
+  return byte_count;
+}
+
+size_t ShardReplica::apply_entries(size_t max_byte_count) {
+  size_t byte_count = 0;
+  while (log_.get_applied_index() < commit_index_ && byte_count < max_byte_count) {
+    log_.mark_next_entry_applied();
+    needs_checkpoint_ = true;
+    const proto::LogEntry& entry = log_.get_entry(log_.get_applied_index());
+    byte_count += get_entry_size(entry);
+    if (entry.members().empty()) {
+      state_machine_->apply_entry(log_.get_applied_index(), entry.epoch(), entry.payload());
+    }
+  }
+  trim_log();
+  return byte_count;
+}
+
+void ShardReplica::set_replicated_index(LogIndex index) {
+  if (std::exchange(replicated_index_, index) != index) trim_log();
+}
+
+void ShardReplica::trim_log() {
+  const LogIndex applied_index = log_.get_applied_index();
+  log_.trim_entries(std::min(replicated_index_, applied_index));
+  // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
+  const size_t limit = loop_.get_retention_limit();
+  if (loop_.get_memory_usage().applied_byte_count <= (is_appointed() ? limit : limit / 2)) return;
+  const bool is_pinned = loop_.get_time() < pin_expiry_ && log_.get_applied_byte_count() <= limit;
+  log_.trim_entries(is_pinned ? std::min(pinned_index_, applied_index) : applied_index);
+}
+
+}  // namespace tessera
