@@ -97,8 +97,15 @@ struct ScanNode {
   // At most one per column, in any order. The one for the distribution column prunes shards, and
   // those for a prefix of the primary key select key ranges. Others are ignored.
   std::vector<ColumnRestriction> restrictions;
-  // Set by create_statement_plan: reads the keys that a RoutedLock sends, without filtering.
+
+  // The executor sets the rest.
+  // Reads the keys that a RoutedLock sends, in their order and without filtering.
   bool reads_input_keys = false;
+  // The table columns to decode before the filter, and for the rows that pass it. Ascending.
+  std::vector<uint32_t> filter_columns;
+  std::vector<uint32_t> output_columns;
+  // A parent uses the shard and key columns.
+  bool outputs_row_identity = false;
 };
 
 // Whether `scan` reads exactly one shard, whatever the parameters are.
@@ -203,7 +210,7 @@ struct Fragment {
 };
 
 // Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
-// request's inputs. Each output row ends with the ordinal that its input row was sent with.
+// request's inputs. `returning` sees one more column: the ordinal that the row was sent with.
 struct InsertNode {
   std::shared_ptr<const RelationDescriptor> relation;
   ExpressionList check_constraints;
@@ -297,6 +304,8 @@ struct StatementDefinition {
 struct StatementPlan : StatementDefinition {
   // The distinct stored tables that the statement reads or writes.
   std::vector<std::shared_ptr<const RelationDescriptor>> relations;
+  // Indexes in `subqueries`, which also holds the session calls that are evaluated once.
+  std::vector<uint32_t> subquery_order;
   // The Scan of every Gather.
   std::vector<const ScanNode*> scans;
   // The statement writes or locks rows.

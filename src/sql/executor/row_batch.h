@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 
@@ -21,6 +22,7 @@ class RowBatch {
     column_count_ = column_count;
     row_count_ = 0;
   }
+  void reserve_rows(size_t row_count) { values_.reserve(row_count * column_count_); }
   // Returns a new last row, whose values are unspecified until assigned. Invalidates spans.
   std::span<Value> append_row() {
     const size_t value_count = ++row_count_ * column_count_;
@@ -30,6 +32,11 @@ class RowBatch {
   // Keeps the first `row_count` rows.
   void truncate_rows(size_t row_count) { row_count_ = row_count; }
   void remove_last_row() { --row_count_; }
+  // Moves a row's values to an earlier or the same index, to close the gaps of removed rows.
+  void move_row(size_t source_index, size_t target_index) {
+    if (source_index == target_index) return;
+    std::ranges::move(get_row(source_index), get_row(target_index).begin());
+  }
 
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] size_t get_column_count() const { return column_count_; }

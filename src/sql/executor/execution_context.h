@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "sql/executor/evaluator.h"
+#include "sql/executor/plan.h"
+#include "sql/executor/shard_dispatcher.h"
+
+namespace tessera {
+
+// The state that the operators of one statement (on a coordinator) or one request (on a worker)
+// share.
+struct ExecutionContext : EvaluationContext {
+  uint32_t shard_count = 0;
+  size_t memory_limit = 0;
+  size_t reserved_byte_count = 0;
+  // On a worker: since the last batch. On a coordinator: the sum of the batches received.
+  uint64_t affected_row_count = 0;
+
+  // Workers only.
+  ShardAccess* access = nullptr;
+  std::span<const std::string_view> inputs;
+
+  // Coordinators only.
+  const StatementPlan* plan = nullptr;
+  ShardDispatcher* dispatcher = nullptr;
+  SessionServices* services = nullptr;
+  // Cleared by the first request.
+  bool allows_whole_statement = false;
+
+  [[nodiscard]] Task<> yield_if_needed() const {
+    return access != nullptr ? access->yield_if_needed() : dispatcher->yield_if_needed();
+  }
+};
+
+inline size_t get_row_memory_size(std::span<const Value> row) {
+  size_t byte_count = 0;
+  for (const Value& value : row) byte_count += value.get_memory_size();
+  return byte_count;
+}
+
+// The part of ExecutionContext::memory_limit that one data structure uses.
+class MemoryReservation {
+ public:
+  explicit MemoryReservation(ExecutionContext& context) : context_(context) {}
+  MemoryReservation(const MemoryReservation&) = delete;
+  MemoryReservation& operator=(const MemoryReservation&) = delete;
+  ~MemoryReservation() { release_bytes(byte_count_); }
+
+  // Throws 53200 beyond the limit.
+  void reserve_bytes(size_t byte_count) {
+    byte_count_ += byte_count;
+    context_.reserved_byte_count += byte_count;
+    if (context_.reserved_byte_count > context_.memory_limit) {
+      throw SqlError(SqlState::kOutOfMemory, "out of memory")
+          .with_detail(fmt::format("The statement holds more than {} bytes of rows in memory.",
+                                   context_.memory_limit))
+          .with_hint("Sort, group or return fewer rows, or add a LIMIT.");
+    }
+  }
+  void release_bytes(size_t byte_count) {
+    byte_count_ -= byte_count;
+    context_.reserved_byte_count -= byte_count;
+  }
+
+ private:
+  ExecutionContext& context_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,342 @@
+#include "sql/executor/explain.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
+#include <utility>
+
+#include "sql/executor/plan_traversal.h"
+#include "sql/executor/restrictions.h"
+
+namespace tessera {
+
+namespace {
+
+using Texts = std::vector<std::string>;
+
+constexpr size_t kMaxColumnTextSize = 80;
+
+std::string join_texts(std::span<const std::string> texts, const char* separator = ", ") {
+  return absl::StrJoin(texts, separator);
+}
+
+// `columns` describes the input columns.
+std::string format_expression(const Expression& node, const Texts& columns);
+
+Texts format_expressions(const ExpressionList& expressions, const Texts& columns) {
+  Texts texts;
+  for (const ExpressionPtr& expression : expressions) {
+    texts.push_back(format_expression(*expression, columns));
+  }
+  return texts;
+}
+
+std::string format_constant(const Expression& node) {
+  if (node.value.is_null()) return "NULL";
+  if (node.type.id == TypeId::kBool) return node.value.get_bool() ? "true" : "false";
+  std::string text = format_value(node.value, node.type.id);
+  if (get_type_info(node.type.id).category == TypeCategory::kNumeric) return text;
+  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "''"}}));
+}
+
+std::string format_call(const std::string& name, const Texts& operands) {
+  if (absl::ascii_isalpha(name[0])) return fmt::format("{}({})", name, join_texts(operands));
+  if (operands.size() == 1) return fmt::format("({} {})", name, operands[0]);
+  return fmt::format("({} {} {})", operands[0], name, operands[1]);
+}
+
+std::string format_case(const Texts& operands) {
+  std::string text = "CASE";
+  for (size_t index = 0; index + 1 < operands.size(); index += 2) {
+    text += fmt::format(" WHEN {} THEN {}", operands[index], operands[index + 1]);
+  }
+  return fmt::format("{} ELSE {} END", text, operands.back());
+}
+
+// Not inlined, which keeps the frames of format_expression's recursion small.
+[[gnu::noinline]] std::string format_node(const Expression& node, const Texts& operands,
+                                          const Texts& columns) {
+  switch (node.kind) {
+    case ExpressionKind::kConstant:
+      return format_constant(node);
+    case ExpressionKind::kColumn:
+      return columns.at(node.index);
+    case ExpressionKind::kParameter:
+      return fmt::format("${}", node.index + 1);
+    case ExpressionKind::kCall:
+      return format_call(node.function->name, operands);
+    case ExpressionKind::kSessionCall:
+      return format_call(node.session_function->name, operands);
+    case ExpressionKind::kCast:
+      if (node.cast.is_identity() || node.type.id == TypeId::kAny) return operands[0];
+      return fmt::format("{}::{}", operands[0], format_type_name(node.type));
+    case ExpressionKind::kAnd:
+      return fmt::format("({})", join_texts(operands, " AND "));
+    case ExpressionKind::kOr:
+      return fmt::format("({})", join_texts(operands, " OR "));
+    case ExpressionKind::kNot:
+      return fmt::format("(NOT {})", operands[0]);
+    case ExpressionKind::kIsNull:
+      return fmt::format("({} IS NULL)", operands[0]);
+    case ExpressionKind::kIsTrue:
+      return fmt::format("({} IS TRUE)", operands[0]);
+    case ExpressionKind::kIsFalse:
+      return fmt::format("({} IS FALSE)", operands[0]);
+    case ExpressionKind::kIsDistinct:
+      return fmt::format("({} IS DISTINCT FROM {})", operands[0], operands[1]);
+    case ExpressionKind::kCase:
+      return format_case(operands);
+    case ExpressionKind::kCoalesce:
+      return format_call("COALESCE", operands);
+    case ExpressionKind::kGreatest:
+      return format_call("GREATEST", operands);
+    case ExpressionKind::kLeast:
+      return format_call("LEAST", operands);
+    case ExpressionKind::kInList:
+      return fmt::format("({} IN ({}))", operands[0], join_texts(std::span(operands).subspan(1)));
+    case ExpressionKind::kLet:
+      return fmt::format("(LET value = {} IN {})", operands[0], operands[1]);
+    case ExpressionKind::kLetValue:
+      return "value";
+    case ExpressionKind::kSubquery:
+      return fmt::format("(InitPlan {})", node.index + 1);
+    case ExpressionKind::kInSubquery:
+      return fmt::format("({} IN (InitPlan {}))", operands[0], node.index + 1);
+    case ExpressionKind::kAggregate:
+      break;
+  }
+  return fmt::format("(aggregate {})", node.index + 1);
+}
+
+std::string format_expression(const Expression& node, const Texts& columns) {
+  return format_node(node, format_expressions(node.children, columns), columns);
+}
+
+Texts list_column_names(const RelationDescriptor& relation) {
+  Texts names;
+  for (const ColumnDescriptor& column : relation.columns) names.push_back(column.name);
+  return names;
+}
+
+Texts list_scan_columns(const RelationDescriptor& relation) {
+  Texts names = list_column_names(relation);
+  names.insert(names.end(), {"(shard)", "(key)"});
+  return names;
+}
+
+Texts list_numbered_columns(size_t column_count) {
+  Texts names;
+  while (names.size() < column_count) names.push_back(fmt::format("column{}", names.size() + 1));
+  return names;
+}
+
+// The text of a subtree.
+struct Description {
+  // The node's title, its properties, and the lines of its inputs.
+  Texts lines;
+  // Describes each output column.
+  Texts columns;
+};
+
+// Describes one node, given the columns of its input.
+class NodeDescriber {
+ public:
+  NodeDescriber(const PlanNode& node, Texts input_columns, uint32_t shard_count)
+      : node_(node), columns_(std::move(input_columns)), shard_count_(shard_count) {}
+
+  Description describe_node() {
+    lines_.emplace_back();
+    std::string title = std::visit(*this, node_.operation);
+    lines_[0] = std::move(title);
+    return {std::move(lines_), std::move(columns_)};
+  }
+
+  // Each overload adds the properties, updates `columns_` and returns the title.
+  std::string operator()(const ValuesNode& node) {
+    columns_ = list_numbered_columns(count_output_columns(node_));
+    if (node.rows.size() == 1) add_expressions("Output", node.rows[0]);
+    return fmt::format("Values (rows={})", node.rows.size());
+  }
+  std::string operator()(const GenerateSeriesNode& node) {
+    columns_ = {"generate_series"};
+    add_expressions("Arguments", {node.start, node.stop, node.step});
+    return "Function Scan on generate_series";
+  }
+  std::string operator()(const VirtualTableNode& node) {
+    columns_ = list_column_names(*node.relation);
+    return "Virtual Table Scan on " + node.relation->name;
+  }
+  std::string operator()(const CopySourceNode& node) {
+    columns_ = list_numbered_columns(node.column_count);
+    return "Copy Source";
+  }
+  std::string operator()(const ScanNode& node) {
+    columns_ = list_scan_columns(*node.relation);
+    Texts key_columns;
+    size_t equality_count = 0;
+    for (const uint32_t index : node.relation->primary_key) {
+      const ColumnRestriction* restriction = find_restriction(node, index);
+      if (restriction == nullptr) break;
+      key_columns.push_back(columns_[index]);
+      if (!is_equality(restriction)) break;
+      ++equality_count;
+    }
+    add_property("Key Columns", key_columns);
+    add_expression("Filter", node.filter);
+    const char* method = key_columns.empty()                                   ? "Seq Scan"
+                         : equality_count == node.relation->primary_key.size() ? "Key Lookup"
+                                                                               : "Key Range Scan";
+    return fmt::format("{} on {}", method, node.relation->name);
+  }
+  std::string operator()(const FilterNode& node) {
+    add_expression("Condition", node.condition);
+    return "Filter";
+  }
+  std::string operator()(const ProjectNode& node) {
+    columns_ = format_expressions(node.expressions, columns_);
+    add_property("Output", columns_);
+    // Nested projections that use a column twice would otherwise double its text at each level.
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      if (columns_[index].size() > kMaxColumnTextSize) {
+        columns_[index] = fmt::format("column{}", index + 1);
+      }
+    }
+    return "Project";
+  }
+  std::string operator()(const AggregateNode& node) {
+    const bool is_final = node.mode == AggregateMode::kFinal;
+    const bool is_partial = node.mode == AggregateMode::kPartial;
+    Texts outputs = is_final ? Texts(columns_.begin(), columns_.begin() + node.group_keys.size())
+                             : format_expressions(node.group_keys, columns_);
+    add_property("Group Key", outputs);
+    Texts calls;
+    size_t state_index = node.group_keys.size();
+    for (const AggregateCall& call : node.aggregates) {
+      const size_t state_size = call.function->initial_state.size();
+      calls.push_back(is_final ? columns_.at(state_index) : format_aggregate(call));
+      outputs.insert(outputs.end(), is_partial ? state_size : 1, calls.back());
+      state_index += state_size;
+    }
+    add_property("Aggregates", calls);
+    columns_ = std::move(outputs);
+    return is_final ? "Finalize Aggregate" : is_partial ? "Partial Aggregate" : "Aggregate";
+  }
+  std::string operator()(const DistinctNode& node) {
+    add_expressions("Key", node.keys);
+    return "Distinct";
+  }
+  std::string operator()(const SortNode& node) {
+    Texts keys;
+    for (const SortKey& key : node.keys) {
+      keys.push_back(format_expression(*key.expression, columns_));
+      if (key.is_descending) keys.back() += " DESC";
+      if (key.is_nulls_first != key.is_descending) {
+        keys.back() += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+      }
+    }
+    add_property("Sort Key", keys);
+    return "Sort";
+  }
+  std::string operator()(const LimitNode& node) {
+    add_expression("Count", node.count);
+    add_expression("Offset", node.offset);
+    return node.is_partial ? "Partial Limit" : "Limit";
+  }
+  std::string operator()(const LockNode& /*node*/) { return "Lock Rows"; }
+  std::string operator()(const UpdateNode& node) {
+    Texts assignments;
+    for (const Assignment& assignment : node.assignments) {
+      assignments.push_back(fmt::format("{} = {}", columns_.at(assignment.column_index),
+                                        format_expression(*assignment.value, columns_)));
+    }
+    add_property("Set", assignments);
+    return describe_write("Update", *find_scan(node_)->relation, node.returning);
+  }
+  std::string operator()(const DeleteNode& node) {
+    return describe_write("Delete", *find_scan(node_)->relation, node.returning);
+  }
+  std::string operator()(const InsertNode& node) {
+    return describe_write("Insert", *node.relation, node.returning);
+  }
+  std::string operator()(const RoutedInsertNode& node) {
+    return describe_write("Routed Insert", *node.relation, node.returning);
+  }
+  std::string operator()(const RoutedLockNode& node) {
+    columns_ = list_scan_columns(*node.relation);
+    return "Routed Lock Rows on " + node.relation->name;
+  }
+  std::string operator()(const GatherNode& /*node*/) {
+    const ScanNode& scan = *find_scan(node_);
+    const ColumnRestriction* restriction =
+        find_restriction(scan, scan.relation->placement.distribution_column);
+    std::string shards = "all";
+    if (is_single_shard_scan(scan)) {
+      shards = "1 of";
+    } else if (is_equality(restriction)) {
+      const size_t value_count = restriction->equal_values.size();
+      shards = value_count == 0
+                   ? "selected by a subquery from"
+                   : fmt::format("at most {} of", std::min<size_t>(value_count, shard_count_));
+    }
+    return fmt::format("Gather (shards: {} {})", shards, shard_count_);
+  }
+
+ private:
+  void add_property(std::string_view name, const Texts& values) {
+    if (!values.empty()) lines_.push_back(fmt::format("  {}: {}", name, join_texts(values)));
+  }
+  void add_expressions(std::string_view name, const ExpressionList& expressions) {
+    add_property(name, format_expressions(expressions, columns_));
+  }
+  void add_expression(std::string_view name, const ExpressionPtr& expression) {
+    if (expression) add_expressions(name, {expression});
+  }
+
+  [[nodiscard]] std::string format_aggregate(const AggregateCall& call) const {
+    std::string text = fmt::format(
+        "{}({}{})", call.function->name, call.is_distinct ? "DISTINCT " : "",
+        call.arguments.empty() ? "*" : join_texts(format_expressions(call.arguments, columns_)));
+    if (!call.filter) return text;
+    return fmt::format("{} FILTER (WHERE {})", text, format_expression(*call.filter, columns_));
+  }
+
+  std::string describe_write(std::string_view command, const RelationDescriptor& relation,
+                             const ExpressionList& returning) {
+    columns_ = format_expressions(returning, list_scan_columns(relation));
+    add_property("Returning", columns_);
+    return fmt::format("{} on {}", command, relation.name);
+  }
+
+  const PlanNode& node_;
+  Texts columns_;
+  uint32_t shard_count_;
+  Texts lines_;
+};
+
+void append_input_lines(const Texts& input_lines, Texts& lines) {
+  for (size_t index = 0; index < input_lines.size(); ++index) {
+    lines.push_back((index == 0 ? "  ->  " : "      ") + input_lines[index]);
+  }
+}
+
+Description describe_tree(const PlanNode& node, uint32_t shard_count) {
+  Description input;
+  if (!node.inputs.empty()) input = describe_tree(*node.inputs[0], shard_count);
+  Description result = NodeDescriber(node, std::move(input.columns), shard_count).describe_node();
+  append_input_lines(input.lines, result.lines);
+  return result;
+}
+
+}  // namespace
+
+std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_count) {
+  Texts lines = describe_tree(*plan.root, shard_count).lines;
+  for (size_t index = 0; index < plan.subqueries.size(); ++index) {
+    lines.push_back(fmt::format("InitPlan {}", index + 1));
+    append_input_lines(describe_tree(*plan.subqueries[index].root, shard_count).lines, lines);
+  }
+  return lines;
+}
+
+}  // namespace tessera

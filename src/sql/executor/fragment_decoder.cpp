@@ -1,0 +1,241 @@
+#include <utility>
+
+#include "common/sql_error.h"
+#include "sql/executor/fragment.pb.h"
+#include "sql/executor/fragment_codec.h"
+#include "sql/executor/plan_traversal.h"
+#include "sql/functions/registry.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+using Message = proto::FragmentProgram;
+
+// Throws unless `is_valid`.
+void check_field(bool is_valid, std::string_view field_name) {
+  if (!is_valid) {
+    throw SqlError(SqlState::kProtocolViolation, "plan fragment has an invalid {}", field_name);
+  }
+}
+
+template <typename Enum>
+Enum decode_enum(uint32_t number, Enum last_enumerator, std::string_view field_name) {
+  check_field(number <= static_cast<uint32_t>(last_enumerator), field_name);
+  return static_cast<Enum>(number);
+}
+
+TypeId decode_type_id(uint32_t oid) {
+  const std::optional<TypeId> id = find_type_by_oid(oid);
+  check_field(id.has_value(), "type");
+  return *id;
+}
+
+DataType decode_type(const Message::Type& message) {
+  return {decode_type_id(message.oid()), message.modifier() - 1};
+}
+
+template <typename Function>
+const Function* require_function(const Function* function, std::string_view signature) {
+  if (function == nullptr) {
+    throw SqlError(SqlState::kProtocolViolation, "plan fragment uses the unknown function {}",
+                   signature);
+  }
+  return function;
+}
+
+class FragmentDecoder {
+ public:
+  explicit FragmentDecoder(const Message& program)
+      : program_(program),
+        relation_(std::make_shared<const RelationDescriptor>(
+            decode_relation_descriptor(program.relation()))) {}
+
+  FragmentProgram decode_program() {
+    expressions_.reserve(program_.expressions_size() + 1);
+    expressions_.emplace_back();
+    for (const Message::Expression& message : program_.expressions()) {
+      expressions_.push_back(decode_expression(message));
+    }
+    PlanNodePtr root;
+    for (const Message::Operation& message : program_.operations()) {
+      const bool is_source = message.has_scan() || message.has_insert_rows();
+      check_field(is_source == (root == nullptr), "order of operations");
+      root = make_plan_node(decode_operation(message), std::move(root));
+    }
+    check_field(root != nullptr, "operation count");
+    select_scan_columns(*root);
+    return {std::move(root), program_.parameter_count(), program_.subquery_count()};
+  }
+
+ private:
+  [[nodiscard]] const ExpressionPtr& find_expression(uint32_t id) const {
+    check_field(id < expressions_.size(), "expression id");
+    return expressions_[id];
+  }
+
+  [[nodiscard]] const ExpressionPtr& get_expression(uint32_t id) const {
+    check_field(id != 0, "expression id");
+    return find_expression(id);
+  }
+
+  [[nodiscard]] ExpressionList get_expressions(
+      const google::protobuf::RepeatedField<uint32_t>& ids) const {
+    ExpressionList expressions;
+    expressions.reserve(ids.size());
+    for (const uint32_t id : ids) expressions.push_back(get_expression(id));
+    return expressions;
+  }
+
+  [[nodiscard]] ExpressionPtr decode_expression(const Message::Expression& message) const {
+    Expression node{
+        .kind = decode_enum(message.kind(), ExpressionKind::kInSubquery, "expression kind"),
+        .type = decode_type(message.type()),
+        .index = message.index(),
+        .children = get_expressions(message.children())};
+    switch (node.kind) {
+      case ExpressionKind::kConstant: {
+        std::string_view bytes = message.value();
+        node.value = decode_value(bytes);
+        break;
+      }
+      case ExpressionKind::kParameter:
+        check_field(node.index < program_.parameter_count(), "parameter index");
+        break;
+      case ExpressionKind::kSubquery:
+      case ExpressionKind::kInSubquery:
+        check_field(node.index < program_.subquery_count(), "subquery index");
+        break;
+      case ExpressionKind::kCall:
+        node.function = require_function(find_function_by_signature(message.function_signature()),
+                                         message.function_signature());
+        break;
+      case ExpressionKind::kCast: {
+        const std::optional<Cast> cast =
+            find_cast(decode_type(message.cast_source()), node.type,
+                      decode_enum(message.cast_context(), CastContext::kExplicit, "cast context"));
+        check_field(cast.has_value(), "cast");
+        node.cast = *cast;
+        break;
+      }
+      default:
+        break;
+    }
+    return make_expression(std::move(node));
+  }
+
+  [[nodiscard]] PlanOperation decode_operation(const Message::Operation& message) const {
+    switch (message.kind_case()) {
+      case Message::Operation::kScan:
+        return decode_scan(message.scan());
+      case Message::Operation::kFilterCondition:
+        return FilterNode{get_expression(message.filter_condition())};
+      case Message::Operation::kProject:
+        return ProjectNode{get_expressions(message.project().ids())};
+      case Message::Operation::kAggregate:
+        return decode_aggregate(message.aggregate());
+      case Message::Operation::kDistinct:
+        return DistinctNode{get_expressions(message.distinct().ids())};
+      case Message::Operation::kSort:
+        return decode_sort(message.sort());
+      case Message::Operation::kLimit:
+        return LimitNode{find_expression(message.limit().count()),
+                         find_expression(message.limit().offset()), message.limit().is_partial()};
+      case Message::Operation::kLockWaitPolicy:
+        return LockNode{
+            decode_enum(message.lock_wait_policy(), LockWaitPolicy::kSkipLocked, "wait policy")};
+      case Message::Operation::kUpdateRows:
+        return decode_update(message.update_rows());
+      case Message::Operation::kDeleteRows:
+        return DeleteNode{get_expressions(message.delete_rows().returning())};
+      default:
+        check_field(message.has_insert_rows(), "operation kind");
+        return InsertNode{relation_, decode_check_constraints(message.insert_rows()),
+                          get_expressions(message.insert_rows().returning())};
+    }
+  }
+
+  [[nodiscard]] ScanNode decode_scan(const Message::Scan& scan) const {
+    ScanNode node{.relation = relation_,
+                  .filter = find_expression(scan.filter()),
+                  .reads_input_keys = scan.reads_input_keys()};
+    for (const Message::Restriction& message : scan.restrictions()) {
+      ColumnRestriction restriction{.column_index = message.column_index(),
+                                    .equal_values = get_expressions(message.equal_values()),
+                                    .lower_bound = find_expression(message.lower_bound()),
+                                    .upper_bound = find_expression(message.upper_bound()),
+                                    .is_lower_inclusive = !message.is_lower_exclusive(),
+                                    .is_upper_inclusive = !message.is_upper_exclusive()};
+      if (message.has_subquery_index()) {
+        check_field(message.subquery_index() < program_.subquery_count(), "subquery index");
+        restriction.subquery_index = message.subquery_index();
+        restriction.subquery_type = decode_type_id(message.subquery_type_oid());
+      }
+      node.restrictions.push_back(std::move(restriction));
+    }
+    return node;
+  }
+
+  [[nodiscard]] AggregateNode decode_aggregate(const Message::Aggregate& aggregate) const {
+    AggregateNode node{
+        .mode = decode_enum(aggregate.mode(), AggregateMode::kFinal, "aggregate mode"),
+        .group_keys = get_expressions(aggregate.group_keys())};
+    for (const Message::AggregateCall& call : aggregate.calls()) {
+      node.aggregates.push_back(
+          {.function = require_function(find_aggregate_by_signature(call.function_signature()),
+                                        call.function_signature()),
+           .arguments = get_expressions(call.arguments()),
+           .filter = find_expression(call.filter()),
+           .is_distinct = call.is_distinct()});
+    }
+    return node;
+  }
+
+  [[nodiscard]] SortNode decode_sort(const Message::Sort& sort) const {
+    SortNode node;
+    for (const Message::SortKey& key : sort.keys()) {
+      node.keys.push_back(
+          {get_expression(key.expression()), key.is_descending(), key.is_nulls_first()});
+    }
+    return node;
+  }
+
+  [[nodiscard]] UpdateNode decode_update(const Message::Write& write) const {
+    UpdateNode node{.check_constraints = decode_check_constraints(write),
+                    .returning = get_expressions(write.returning())};
+    check_field(write.assigned_columns_size() == write.assigned_values_size(), "assignment count");
+    for (int index = 0; index < write.assigned_columns_size(); ++index) {
+      check_field(write.assigned_columns(index) < relation_->columns.size(), "assigned column");
+      node.assignments.push_back(
+          {write.assigned_columns(index), get_expression(write.assigned_values(index))});
+    }
+    return node;
+  }
+
+  [[nodiscard]] ExpressionList decode_check_constraints(const Message::Write& write) const {
+    ExpressionList conditions = get_expressions(write.check_constraints());
+    check_field(conditions.size() == relation_->check_constraints.size(), "constraint count");
+    return conditions;
+  }
+
+  const Message& program_;
+  std::shared_ptr<const RelationDescriptor> relation_;
+  // Indexed by expression id.
+  ExpressionList expressions_;
+};
+
+}  // namespace
+
+FragmentProgram decode_fragment(std::string_view program) {
+  google::protobuf::Arena arena;
+  Message& message = *google::protobuf::Arena::CreateMessage<Message>(&arena);
+  check_field(message.ParseFromArray(program.data(), static_cast<int>(program.size())), "encoding");
+  if (message.format_version() != kFragmentFormatVersion) {
+    throw SqlError(SqlState::kProtocolViolation, "plan fragment has format version {}; expected {}",
+                   message.format_version(), kFragmentFormatVersion);
+  }
+  return FragmentDecoder(message).decode_program();
+}
+
+}  // namespace tessera

@@ -1,0 +1,214 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+#include "common/sql_error.h"
+#include "sql/executor/fragment.pb.h"
+#include "sql/executor/fragment_codec.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+using Message = proto::FragmentProgram;
+using IdList = google::protobuf::RepeatedField<uint32_t>;
+
+void encode_type(DataType type, Message::Type& message) {
+  message.set_oid(get_type_oid(type.id));
+  message.set_modifier(type.typmod + 1);
+}
+
+// Maps a statement's indexes to consecutive ones, in the order of first use.
+struct Renumbering {
+  uint32_t map_index(uint32_t index) {
+    const auto [entry, is_new] = new_indexes.try_emplace(index, original_indexes.size());
+    if (is_new) original_indexes.push_back(index);
+    return entry->second;
+  }
+
+  absl::flat_hash_map<uint32_t, uint32_t> new_indexes;
+  std::vector<uint32_t> original_indexes;
+};
+
+class FragmentEncoder {
+ public:
+  Fragment encode_program(const PlanNode& root,
+                          std::shared_ptr<const RelationDescriptor> relation) {
+    encode_node(root);
+    // Workers get these expressions in bound form, and do not need their text.
+    RelationDescriptor descriptor = *relation;
+    for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
+    for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
+    program_.set_format_version(kFragmentFormatVersion);
+    program_.set_relation(encode_relation_descriptor(descriptor));
+    program_.set_parameter_count(parameters_.original_indexes.size());
+    program_.set_subquery_count(subqueries_.original_indexes.size());
+    return {.relation = std::move(relation),
+            .program = program_.SerializeAsString(),
+            .parameter_indexes = std::move(parameters_.original_indexes),
+            .subquery_indexes = std::move(subqueries_.original_indexes),
+            .takes_locks = takes_locks_};
+  }
+
+ private:
+  // Returns the expression's id. A shared subtree is stored once.
+  uint32_t encode_expression(const ExpressionPtr& expression) {
+    if (!expression) return 0;
+    if (const auto entry = ids_.find(expression.get()); entry != ids_.end()) return entry->second;
+    IdList children;
+    encode_expressions(expression->children, children);
+    return append_expression(*expression, children);
+  }
+
+  void encode_expressions(const ExpressionList& expressions, IdList& ids) {
+    for (const ExpressionPtr& expression : expressions) ids.Add(encode_expression(expression));
+  }
+
+  uint32_t append_expression(const Expression& node, const IdList& children) {
+    Message::Expression& message = *program_.add_expressions();
+    message.set_kind(static_cast<uint32_t>(node.kind));
+    encode_type(node.type, *message.mutable_type());
+    *message.mutable_children() = children;
+    switch (node.kind) {
+      case ExpressionKind::kConstant:
+        encode_value(node.value, *message.mutable_value());
+        break;
+      case ExpressionKind::kParameter:
+        message.set_index(parameters_.map_index(node.index));
+        break;
+      case ExpressionKind::kSubquery:
+      case ExpressionKind::kInSubquery:
+        message.set_index(subqueries_.map_index(node.index));
+        break;
+      case ExpressionKind::kCall:
+        message.set_function_signature(node.function->signature);
+        break;
+      case ExpressionKind::kCast:
+        encode_type(node.cast.source, *message.mutable_cast_source());
+        encode_type(node.cast.target, *message.mutable_type());
+        message.set_cast_context(static_cast<uint32_t>(node.cast.context));
+        break;
+      default:
+        message.set_index(node.index);
+    }
+    return ids_[&node] = program_.expressions_size();
+  }
+
+  void encode_node(const PlanNode& node) {
+    for (const PlanNodePtr& input : node.inputs) encode_node(*input);
+    Message::Operation& message = *program_.add_operations();
+    std::visit([&](const auto& operation) { encode_operation(operation, message); },
+               node.operation);
+  }
+
+  void encode_operation(const ScanNode& node, Message::Operation& operation) {
+    Message::Scan& scan = *operation.mutable_scan();
+    scan.set_filter(encode_expression(node.filter));
+    scan.set_reads_input_keys(node.reads_input_keys);
+    for (const ColumnRestriction& restriction : node.restrictions) {
+      Message::Restriction& message = *scan.add_restrictions();
+      message.set_column_index(restriction.column_index);
+      encode_expressions(restriction.equal_values, *message.mutable_equal_values());
+      if (restriction.subquery_index) {
+        message.set_subquery_index(subqueries_.map_index(*restriction.subquery_index));
+        message.set_subquery_type_oid(get_type_oid(restriction.subquery_type));
+      }
+      message.set_lower_bound(encode_expression(restriction.lower_bound));
+      message.set_upper_bound(encode_expression(restriction.upper_bound));
+      message.set_is_lower_exclusive(!restriction.is_lower_inclusive);
+      message.set_is_upper_exclusive(!restriction.is_upper_inclusive);
+    }
+  }
+
+  void encode_operation(const FilterNode& node, Message::Operation& operation) {
+    operation.set_filter_condition(encode_expression(node.condition));
+  }
+
+  void encode_operation(const ProjectNode& node, Message::Operation& operation) {
+    encode_expressions(node.expressions, *operation.mutable_project()->mutable_ids());
+  }
+
+  void encode_operation(const AggregateNode& node, Message::Operation& operation) {
+    Message::Aggregate& aggregate = *operation.mutable_aggregate();
+    aggregate.set_mode(static_cast<uint32_t>(node.mode));
+    encode_expressions(node.group_keys, *aggregate.mutable_group_keys());
+    for (const AggregateCall& call : node.aggregates) {
+      Message::AggregateCall& message = *aggregate.add_calls();
+      message.set_function_signature(call.function->signature);
+      encode_expressions(call.arguments, *message.mutable_arguments());
+      message.set_filter(encode_expression(call.filter));
+      message.set_is_distinct(call.is_distinct);
+    }
+  }
+
+  void encode_operation(const DistinctNode& node, Message::Operation& operation) {
+    encode_expressions(node.keys, *operation.mutable_distinct()->mutable_ids());
+  }
+
+  void encode_operation(const SortNode& node, Message::Operation& operation) {
+    Message::Sort& sort = *operation.mutable_sort();
+    for (const SortKey& key : node.keys) {
+      Message::SortKey& message = *sort.add_keys();
+      message.set_expression(encode_expression(key.expression));
+      message.set_is_descending(key.is_descending);
+      message.set_is_nulls_first(key.is_nulls_first);
+    }
+  }
+
+  void encode_operation(const LimitNode& node, Message::Operation& operation) {
+    Message::Limit& limit = *operation.mutable_limit();
+    limit.set_count(encode_expression(node.count));
+    limit.set_offset(encode_expression(node.offset));
+    limit.set_is_partial(node.is_partial);
+  }
+
+  void encode_operation(const LockNode& node, Message::Operation& operation) {
+    operation.set_lock_wait_policy(static_cast<uint32_t>(node.wait_policy));
+    takes_locks_ = true;
+  }
+
+  void encode_operation(const UpdateNode& node, Message::Operation& operation) {
+    Message::Write& write = *operation.mutable_update_rows();
+    for (const Assignment& assignment : node.assignments) {
+      write.add_assigned_columns(assignment.column_index);
+      write.add_assigned_values(encode_expression(assignment.value));
+    }
+    encode_write(node.check_constraints, node.returning, write);
+  }
+
+  void encode_operation(const DeleteNode& node, Message::Operation& operation) {
+    encode_write({}, node.returning, *operation.mutable_delete_rows());
+  }
+
+  void encode_operation(const InsertNode& node, Message::Operation& operation) {
+    encode_write(node.check_constraints, node.returning, *operation.mutable_insert_rows());
+  }
+
+  template <typename CoordinatorNode>
+  void encode_operation(const CoordinatorNode& /*node*/, Message::Operation& /*operation*/) {
+    throw SqlError(SqlState::kInternalError, "fragment contains a coordinator's plan node");
+  }
+
+  void encode_write(const ExpressionList& check_constraints, const ExpressionList& returning,
+                    Message::Write& write) {
+    encode_expressions(check_constraints, *write.mutable_check_constraints());
+    encode_expressions(returning, *write.mutable_returning());
+    takes_locks_ = true;
+  }
+
+  google::protobuf::Arena arena_;
+  Message& program_ = *google::protobuf::Arena::CreateMessage<Message>(&arena_);
+  absl::flat_hash_map<const Expression*, uint32_t> ids_;
+  Renumbering parameters_;
+  Renumbering subqueries_;
+  bool takes_locks_ = false;
+};
+
+}  // namespace
+
+Fragment encode_fragment(const PlanNode& root, std::shared_ptr<const RelationDescriptor> relation) {
+  return FragmentEncoder().encode_program(root, std::move(relation));
+}
+
+}  // namespace tessera

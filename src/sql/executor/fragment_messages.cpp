@@ -1,0 +1,119 @@
+#include "sql/executor/fragment_messages.h"
+
+#include <xxhash.h>
+#include <boost/endian/conversion.hpp>
+
+#include "types/row_codec.h"
+#include "types/time_zone.h"
+
+namespace tessera {
+
+namespace {
+
+constexpr size_t kBatchHeaderSize = sizeof(uint32_t);
+
+void encode_integer(uint64_t number, std::string& output) {
+  encode_value(Value::from_integer(static_cast<int64_t>(number)), output);
+}
+
+int64_t decode_integer(std::string_view& input) { return decode_value(input).get_integer(); }
+
+// A result is a SQLSTATE, followed by its values if that is 0 and by a message otherwise.
+void encode_subquery_result(const SubqueryResult& result, std::string& output) {
+  if (result.error) {
+    encode_integer(static_cast<uint32_t>(result.error->sqlstate), output);
+    encode_value(Value::from_string(result.error->message), output);
+    return;
+  }
+  encode_integer(0, output);
+  encode_integer(result.values.size(), output);
+  for (const Value& value : result.values) encode_value(value, output);
+}
+
+SubqueryResult decode_subquery_result(std::string_view& input) {
+  SubqueryResult result;
+  if (const int64_t sqlstate = decode_integer(input); sqlstate != 0) {
+    result.error = std::make_unique<SqlError>(
+        SqlError(static_cast<SqlState>(sqlstate), "{}", decode_value(input).get_string()));
+    return result;
+  }
+  for (int64_t remaining = decode_integer(input); remaining > 0; --remaining) {
+    result.values.push_back(decode_value(input));
+  }
+  return result;
+}
+
+}  // namespace
+
+std::string encode_arguments(const Fragment& fragment, ExecutionContext& context) {
+  FunctionContext& functions = context.functions;
+  std::string output;
+  output.reserve(112);
+  encode_integer(context.shard_count, output);
+  encode_integer(context.memory_limit, output);
+  encode_value(functions.time_zone == absl::UTCTimeZone()
+                   ? Value()
+                   : Value::from_string(functions.time_zone.name()),
+               output);
+  encode_integer(functions.transaction_timestamp, output);
+  encode_integer(functions.statement_timestamp, output);
+  encode_integer(functions.extra_float_digits, output);
+  encode_integer(functions.generate_random_bits(), output);
+  encode_integer(functions.generate_random_bits(), output);
+  for (const uint32_t index : fragment.parameter_indexes) {
+    encode_value(context.parameters[index], output);
+  }
+  for (const uint32_t index : fragment.subquery_indexes) {
+    encode_subquery_result(context.subqueries[index], output);
+  }
+  return output;
+}
+
+void decode_arguments(std::string_view arguments, const FragmentProgram& program,
+                      ExecutionContext& context) {
+  FunctionContext& functions = context.functions;
+  context.shard_count = decode_integer(arguments);
+  context.memory_limit = decode_integer(arguments);
+  if (const Value name = decode_value(arguments); !name.is_null()) {
+    functions.time_zone = load_time_zone(name.get_string());
+  }
+  functions.transaction_timestamp = decode_integer(arguments);
+  functions.statement_timestamp = decode_integer(arguments);
+  functions.extra_float_digits = static_cast<int>(decode_integer(arguments));
+  // All event loops of a request get the same seed. Their shards are disjoint, so hashing it with
+  // the first shard gives each its own random sequence.
+  const int64_t seed[] = {decode_integer(arguments), decode_integer(arguments)};
+  const XXH128_hash_t state =
+      XXH3_128bits_withSeed(seed, sizeof(seed), context.access->get_shards().front());
+  functions.random_state[0] = state.low64;
+  functions.random_state[1] = state.high64;
+
+  context.parameters.reserve(program.parameter_count);
+  for (uint32_t index = 0; index < program.parameter_count; ++index) {
+    context.parameters.push_back(decode_value(arguments));
+  }
+  for (uint32_t index = 0; index < program.subquery_count; ++index) {
+    context.subqueries.push_back(decode_subquery_result(arguments));
+  }
+}
+
+void begin_result_batch(std::string& batch) { batch.resize(kBatchHeaderSize); }
+
+void finish_result_batch(uint32_t affected_row_count, std::string& batch) {
+  if (affected_row_count == 0 && batch.size() == kBatchHeaderSize) return batch.clear();
+  boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(batch.data()),
+                                  affected_row_count);
+}
+
+uint32_t decode_affected_row_count(std::string_view& batch) {
+  if (batch.size() < kBatchHeaderSize) {
+    throw SqlError(SqlState::kProtocolViolation, "result batch has {} bytes; expected at least {}",
+                   batch.size(), kBatchHeaderSize);
+  }
+  const uint32_t row_count =
+      boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(batch.data()));
+  batch.remove_prefix(kBatchHeaderSize);
+  return row_count;
+}
+
+}  // namespace tessera

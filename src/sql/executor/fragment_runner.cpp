@@ -1,0 +1,117 @@
+// The worker's entry point: runs the fragments that coordinators send.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+#include "sql/executor/fragment_codec.h"
+#include "sql/executor/fragment_messages.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/shard_access.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+// The encoded size of one generation of the cache. A decoded program is about 15 times larger.
+constexpr size_t kGenerationByteCount = size_t{512} << 10;
+
+// Decoded programs by content. Two generations approximate LRU without work on a hit: when the
+// current one is full it replaces the previous one, whose entries survive only if used again.
+class ProgramCache {
+ public:
+  std::shared_ptr<const FragmentProgram> find_or_decode_program(std::string_view bytes) {
+    const absl::string_view key(bytes.data(), bytes.size());
+    if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
+    const auto previous_entry = previous_.find(key);
+    auto program = previous_entry != previous_.end()
+                       ? previous_entry->second
+                       : std::make_shared<const FragmentProgram>(decode_fragment(bytes));
+    if (bytes.size() > kGenerationByteCount) return program;
+    if (current_byte_count_ + bytes.size() > kGenerationByteCount) {
+      previous_ = std::exchange(current_, {});
+      current_byte_count_ = 0;
+    }
+    current_byte_count_ += bytes.size();
+    current_.emplace(bytes, program);
+    return program;
+  }
+
+ private:
+  using Generation = absl::flat_hash_map<std::string, std::shared_ptr<const FragmentProgram>>;
+
+  Generation current_;
+  Generation previous_;
+  size_t current_byte_count_ = 0;
+};
+
+class FragmentExecution final : public ProgramExecution {
+ public:
+  FragmentExecution(ProgramCache& cache, std::string_view program, std::string_view arguments,
+                    std::span<const std::string_view> inputs, ShardAccess& access)
+      : cache_(cache), program_bytes_(program), arguments_(arguments) {
+    context_.access = &access;
+    context_.inputs = inputs;
+  }
+
+  Task<bool> produce_batch(std::string& batch) override {
+    if (arguments_.empty()) co_return false;
+    if (!root_) {
+      program_ = cache_.find_or_decode_program(program_bytes_);
+      decode_arguments(arguments_, *program_, context_);
+      root_ = create_operator(*program_->root, context_);
+    }
+    begin_result_batch(batch);
+    while (has_more_rows() && batch.size() < kBatchByteCount &&
+           context_.affected_row_count < kMaxAffectedRowCount) {
+      if (next_index_ < rows_.get_row_count()) {
+        encode_row(rows_.get_row(next_index_++), batch);
+      } else {
+        next_index_ = 0;
+        has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
+      }
+    }
+    finish_result_batch(std::exchange(context_.affected_row_count, 0), batch);
+    co_return has_more_rows();
+  }
+
+ private:
+  // Keeps a batch's count within its 32-bit field.
+  static constexpr uint64_t kMaxAffectedRowCount = uint64_t{1} << 31;
+
+  [[nodiscard]] bool has_more_rows() const {
+    return has_more_input_ || next_index_ < rows_.get_row_count();
+  }
+
+  ProgramCache& cache_;
+  std::string_view program_bytes_;
+  std::string_view arguments_;
+  std::shared_ptr<const FragmentProgram> program_;
+  ExecutionContext context_;
+  OperatorPtr root_;
+  RowBatch rows_;
+  size_t next_index_ = 0;
+  bool has_more_input_ = true;
+};
+
+class FragmentRunner final : public ProgramRunner {
+ public:
+  std::unique_ptr<ProgramExecution> start_program(std::string_view program,
+                                                  std::string_view arguments,
+                                                  std::span<const std::string_view> inputs,
+                                                  ShardAccess& access) override {
+    return std::make_unique<FragmentExecution>(cache_, program, arguments, inputs, access);
+  }
+
+ private:
+  ProgramCache cache_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProgramRunner> create_fragment_runner() {
+  return std::make_unique<FragmentRunner>();
+}
+
+}  // namespace tessera

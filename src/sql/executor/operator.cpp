@@ -1,0 +1,110 @@
+#include "sql/executor/operator.h"
+
+#include <utility>
+
+#include "sql/executor/plan_traversal.h"
+
+namespace tessera {
+
+namespace {
+
+class OperatorFactory {
+ public:
+  OperatorFactory(const PlanNode& node, ExecutionContext& context)
+      : node_(node), context_(context) {}
+
+  OperatorPtr operator()(const ValuesNode& values) {
+    return create_values_operator(values, context_);
+  }
+  OperatorPtr operator()(const GenerateSeriesNode& series) {
+    return create_series_operator(series, context_);
+  }
+  OperatorPtr operator()(const VirtualTableNode& table) {
+    return create_source_operator(context_.services->open_virtual_table(*table.relation),
+                                  table.relation->columns.size(), context_);
+  }
+  OperatorPtr operator()(const CopySourceNode& source) {
+    return create_source_operator(context_.services->open_copy_source(), source.column_count,
+                                  context_);
+  }
+  OperatorPtr operator()(const ScanNode& scan) {
+    if (context_.access == nullptr) {
+      throw SqlError(SqlState::kInternalError, "table scan is outside a fragment");
+    }
+    return create_scan_operator(scan, context_);
+  }
+  OperatorPtr operator()(const FilterNode& filter) {
+    return create_filter_operator(filter, create_input(), context_);
+  }
+  OperatorPtr operator()(const ProjectNode& project) {
+    return create_project_operator(project.expressions, create_input(), context_);
+  }
+  OperatorPtr operator()(const AggregateNode& aggregate) {
+    return create_aggregate_operator(aggregate, create_input(), context_);
+  }
+  OperatorPtr operator()(const DistinctNode& distinct) {
+    return create_distinct_operator(distinct, create_input(), context_);
+  }
+  OperatorPtr operator()(const SortNode& sort) {
+    return create_sort_operator(sort.keys, create_input(), context_);
+  }
+  OperatorPtr operator()(const LimitNode& /*limit*/) {
+    return create_limit_operator(node_, create_input(), context_);
+  }
+  OperatorPtr operator()(const LockNode& lock) { return create_locked_input(lock.wait_policy); }
+  OperatorPtr operator()(const UpdateNode& update) {
+    return add_returning(update.returning, create_update_operator(update, *get_scan().relation,
+                                                                  create_locked_input(), context_));
+  }
+  OperatorPtr operator()(const DeleteNode& deletion) {
+    return add_returning(
+        deletion.returning,
+        create_delete_operator(deletion, *get_scan().relation, create_locked_input(), context_));
+  }
+  OperatorPtr operator()(const InsertNode& insert) {
+    return add_returning(insert.returning, create_insert_operator(insert, context_));
+  }
+  OperatorPtr operator()(const GatherNode& gather) {
+    OperatorPtr result = create_gather_operator(node_, context_);
+    // A request that takes locks must be read to its end, even if the parent stops early.
+    if (gather.fragment.takes_locks && &node_ != context_.plan->root.get()) {
+      return create_sort_operator({}, std::move(result), context_);
+    }
+    return result;
+  }
+  OperatorPtr operator()(const RoutedInsertNode& /*insert*/) {
+    return create_routed_insert_operator(node_, create_input(), context_);
+  }
+  OperatorPtr operator()(const RoutedLockNode& /*lock*/) {
+    return create_routed_lock_operator(node_, create_input(), context_);
+  }
+
+ private:
+  OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
+
+  OperatorPtr create_locked_input(LockWaitPolicy wait_policy = LockWaitPolicy::kWait) {
+    return create_lock_operator(get_scan(), wait_policy, create_input(), context_);
+  }
+
+  [[nodiscard]] const ScanNode& get_scan() const {
+    const ScanNode* scan = find_scan(node_);
+    if (scan == nullptr) throw SqlError(SqlState::kInternalError, "row lock has no table scan");
+    return *scan;
+  }
+
+  OperatorPtr add_returning(const ExpressionList& returning, OperatorPtr write) {
+    if (returning.empty()) return write;
+    return create_project_operator(returning, std::move(write), context_);
+  }
+
+  const PlanNode& node_;
+  ExecutionContext& context_;
+};
+
+}  // namespace
+
+OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context) {
+  return std::visit(OperatorFactory(node, context), node.operation);
+}
+
+}  // namespace tessera

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "sql/executor/execution_context.h"
+#include "sql/executor/plan.h"
+#include "sql/executor/row_batch.h"
+
+namespace tessera {
+
+// One execution of a plan node. The node and the context outlive it.
+//
+// An operator evaluates and locks no more rows than its parent requests, so LIMIT is lazy. Sources
+// of rows call yield_if_needed before each batch but the first, and return even if the batch is
+// empty, so the loops of their parents need not yield.
+class Operator {
+ public:
+  virtual ~Operator() = default;
+  // Replaces `batch` with the next rows, possibly none, which the caller can modify. At most
+  // `max_row_count`, which is from 1 to kBatchRowCount. Returns false if no rows follow these, and
+  // is then not called again. Throws SqlError.
+  virtual Task<bool> read_batch(RowBatch& batch, size_t max_row_count) = 0;
+  // Promises, before the first read_batch, that only the first `row_count` rows will be read.
+  virtual void set_row_limit(uint64_t /*row_count*/) {}
+};
+
+using OperatorPtr = std::unique_ptr<Operator>;
+
+// Read the last two columns of a scan's row.
+inline ShardId get_scanned_shard(std::span<const Value> row) {
+  return static_cast<ShardId>(row[row.size() - 2].get_integer());
+}
+inline std::string_view get_scanned_key(std::span<const Value> row) {
+  return row.back().get_string();
+}
+
+// Creates the operators of the tree `node`, down to its fragments.
+OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context);
+
+// source_operators.cpp
+OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& context);
+OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context);
+OperatorPtr create_source_operator(std::unique_ptr<RowSource> source, size_t column_count,
+                                   ExecutionContext& context);
+
+// streaming_operators.cpp
+OperatorPtr create_filter_operator(const FilterNode& node, OperatorPtr input,
+                                   ExecutionContext& context);
+OperatorPtr create_project_operator(const ExpressionList& expressions, OperatorPtr input,
+                                    ExecutionContext& context);
+OperatorPtr create_distinct_operator(const DistinctNode& node, OperatorPtr input,
+                                     ExecutionContext& context);
+// `node` is a LimitNode.
+OperatorPtr create_limit_operator(const PlanNode& node, OperatorPtr input,
+                                  ExecutionContext& context);
+
+// sort_operator.cpp. Without `keys`, it reads all of its input and then returns it unchanged.
+OperatorPtr create_sort_operator(std::span<const SortKey> keys, OperatorPtr input,
+                                 ExecutionContext& context);
+
+// aggregate_operator.cpp
+OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
+                                      ExecutionContext& context);
+
+// scan_operators.cpp. The input of a lock operator has the rows of `scan`.
+OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context);
+OperatorPtr create_lock_operator(const ScanNode& scan, LockWaitPolicy wait_policy,
+                                 OperatorPtr input, ExecutionContext& context);
+
+// write_operators.cpp. The input has locked rows. If the node has `returning`, the output is the
+// rows to evaluate it on.
+OperatorPtr create_insert_operator(const InsertNode& node, ExecutionContext& context);
+OperatorPtr create_update_operator(const UpdateNode& node, const RelationDescriptor& relation,
+                                   OperatorPtr input, ExecutionContext& context);
+OperatorPtr create_delete_operator(const DeleteNode& node, const RelationDescriptor& relation,
+                                   OperatorPtr input, ExecutionContext& context);
+
+// gather_operators.cpp and routed_insert_operator.cpp. `node` has the operation of that name.
+OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_routed_lock_operator(const PlanNode& node, OperatorPtr input,
+                                        ExecutionContext& context);
+OperatorPtr create_routed_insert_operator(const PlanNode& node, OperatorPtr input,
+                                          ExecutionContext& context);
+
+}  // namespace tessera

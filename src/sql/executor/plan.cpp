@@ -1,0 +1,151 @@
+#include "sql/executor/plan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/sql_error.h"
+#include "sql/executor/fragment_codec.h"
+#include "sql/executor/plan_traversal.h"
+
+namespace tessera {
+
+namespace {
+
+size_t count_aggregate_columns(const AggregateNode& node) {
+  size_t column_count = node.group_keys.size();
+  for (const AggregateCall& call : node.aggregates) {
+    column_count += node.mode == AggregateMode::kPartial ? call.function->initial_state.size() : 1;
+  }
+  return column_count;
+}
+
+// Completes a StatementPlan from its definition.
+class PlanFinalizer {
+ public:
+  explicit PlanFinalizer(StatementPlan& plan) : plan_(plan) {}
+
+  void finalize_plan() {
+    const size_t defined_subquery_count = plan_.subqueries.size();
+    for (uint32_t index = 0; index < defined_subquery_count; ++index) {
+      finalize_node(*plan_.subqueries[index].root, /*is_in_fragment=*/false);
+      plan_.subquery_order.push_back(index);
+    }
+    finalize_node(*plan_.root, /*is_in_fragment=*/false);
+    plan_.has_several_cursors |= plan_.scans.size() > 1;
+  }
+
+ private:
+  void finalize_node(PlanNode& node, bool is_in_fragment) {
+    PlanOperation& operation = node.operation;
+    auto* gather = std::get_if<GatherNode>(&operation);
+    for (const PlanNodePtr& input : node.inputs) {
+      finalize_node(*input, is_in_fragment || gather != nullptr);
+    }
+    const bool can_await = !is_in_fragment && (std::holds_alternative<ValuesNode>(operation) ||
+                                               std::holds_alternative<FilterNode>(operation) ||
+                                               std::holds_alternative<ProjectNode>(operation));
+    for_each_expression(operation, [&](ExpressionPtr& expression) {
+      if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
+      plan_.has_session_calls = true;
+      if (!can_await) expression = hoist_session_calls(expression);
+    });
+
+    if (gather != nullptr) {
+      const ScanNode* scan = find_scan(*node.inputs[0]);
+      if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
+      plan_.scans.push_back(scan);
+      gather->fragment = create_fragment(*node.inputs[0], scan->relation);
+    } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
+      InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning};
+      if (!worker_node.returning.empty()) {
+        worker_node.returning.push_back(
+            make_column(insert->relation->columns.size(), TypeId::kInt8));
+      }
+      insert->fragment = create_fragment(*make_plan_node(std::move(worker_node)), insert->relation);
+    } else if (auto* lock = std::get_if<RoutedLockNode>(&operation)) {
+      PlanNodePtr scan = make_plan_node(
+          ScanNode{.relation = lock->relation, .filter = lock->filter, .reads_input_keys = true});
+      lock->fragment = create_fragment(
+          *make_plan_node(LockNode{lock->wait_policy}, std::move(scan)), lock->relation);
+      plan_.has_several_cursors = true;
+    }
+  }
+
+  // Replaces each session call with a new scalar subquery.
+  ExpressionPtr hoist_session_calls(const ExpressionPtr& root) {
+    return rewrite_expression(root, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (!node->contains_kind(ExpressionKind::kSessionCall)) return node;
+      if (node->kind != ExpressionKind::kSessionCall) return nullptr;
+      if (!node->is_row_independent()) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "calling {}() for each row is not supported in this clause",
+                       node->session_function->name);
+      }
+      const auto index = static_cast<uint32_t>(plan_.subqueries.size());
+      plan_.subqueries.push_back({Subquery::Kind::kScalar, make_plan_node(ValuesNode{{{node}}})});
+      plan_.subquery_order.push_back(index);
+      return make_expression(ExpressionKind::kSubquery, node->type, {}, index);
+    });
+  }
+
+  Fragment create_fragment(const PlanNode& root,
+                           const std::shared_ptr<const RelationDescriptor>& relation) {
+    Fragment fragment = encode_fragment(root, relation);
+    plan_.takes_locks |= fragment.takes_locks;
+    if (std::ranges::none_of(plan_.relations,
+                             [&](const auto& other) { return other->id == relation->id; })) {
+      plan_.relations.push_back(relation);
+    }
+    return fragment;
+  }
+
+  StatementPlan& plan_;
+};
+
+}  // namespace
+
+bool is_single_shard_scan(const ScanNode& scan) {
+  return !scan.relation->is_hash_distributed() ||
+         std::ranges::any_of(scan.restrictions, [&](const ColumnRestriction& restriction) {
+           return restriction.column_index == scan.relation->placement.distribution_column &&
+                  restriction.equal_values.size() == 1;
+         });
+}
+
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input) {
+  auto node = std::make_unique<PlanNode>();
+  node->operation = std::move(operation);
+  if (input) node->inputs.push_back(std::move(input));
+  return node;
+}
+
+uint32_t count_output_columns(const PlanNode& node) {
+  return std::visit(
+      Overloaded{
+          [](const ValuesNode& values) { return values.rows.empty() ? 0 : values.rows[0].size(); },
+          [](const GenerateSeriesNode&) { return size_t{1}; },
+          [](const VirtualTableNode& table) { return table.relation->columns.size(); },
+          [](const CopySourceNode& source) { return size_t{source.column_count}; },
+          [](const ScanNode& scan) { return scan.relation->columns.size() + 2; },
+          [](const RoutedLockNode& lock) { return lock.relation->columns.size() + 2; },
+          [](const ProjectNode& project) { return project.expressions.size(); },
+          [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
+          [&](const auto& other) -> size_t {
+            if constexpr (requires { other.returning; }) {
+              return other.returning.size();
+            } else {
+              return count_output_columns(*node.inputs[0]);
+            }
+          },
+      },
+      node.operation);
+}
+
+std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition definition) {
+  auto plan = std::make_shared<StatementPlan>();
+  static_cast<StatementDefinition&>(*plan) = std::move(definition);
+  PlanFinalizer(*plan).finalize_plan();
+  return plan;
+}
+
+}  // namespace tessera

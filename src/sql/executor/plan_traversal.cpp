@@ -1,0 +1,116 @@
+#include "sql/executor/plan_traversal.h"
+
+#include <vector>
+
+#include "common/sql_error.h"
+
+namespace tessera {
+
+namespace {
+
+void mark_used_columns(const Expression& root, std::vector<bool>& is_used) {
+  visit_expression(root, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kColumn) return;
+    if (node.index >= is_used.size()) {
+      throw SqlError(SqlState::kInternalError, "plan refers to column {} of a row with {} columns",
+                     node.index, is_used.size());
+    }
+    is_used[node.index] = true;
+  });
+}
+
+void set_scan_columns(ScanNode& scan, const std::vector<bool>& is_output_used) {
+  const size_t column_count = scan.relation->columns.size();
+  std::vector<bool> is_filtered(column_count);
+  if (scan.filter) mark_used_columns(*scan.filter, is_filtered);
+  for (uint32_t index = 0; index < column_count; ++index) {
+    if (is_filtered[index]) {
+      scan.filter_columns.push_back(index);
+    } else if (is_output_used[index]) {
+      scan.output_columns.push_back(index);
+    }
+  }
+  scan.outputs_row_identity = is_output_used[column_count] || is_output_used[column_count + 1];
+}
+
+// `is_used` has one element for each output column of `node`.
+void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
+  PlanOperation& operation = node.operation;
+  if (auto* scan = std::get_if<ScanNode>(&operation)) return set_scan_columns(*scan, is_used);
+  if (node.inputs.empty()) return;
+  const bool is_update = std::holds_alternative<UpdateNode>(operation);
+  const bool is_write = is_update || std::holds_alternative<DeleteNode>(operation);
+  if (is_write || std::holds_alternative<ProjectNode>(operation) ||
+      std::holds_alternative<AggregateNode>(operation)) {
+    const auto* aggregate = std::get_if<AggregateNode>(&operation);
+    const bool uses_all = is_update || (aggregate && aggregate->mode == AggregateMode::kFinal);
+    is_used.assign(count_output_columns(*node.inputs[0]), uses_all);
+  }
+  if (is_write || std::holds_alternative<LockNode>(operation)) is_used.back() = true;
+  for_each_expression(operation,
+                      [&](ExpressionPtr& expression) { mark_used_columns(*expression, is_used); });
+  propagate_used_columns(*node.inputs[0], std::move(is_used));
+}
+
+}  // namespace
+
+void for_each_expression(PlanOperation& operation,
+                         absl::FunctionRef<void(ExpressionPtr&)> visitor) {
+  const Overloaded visit_one{[&](ExpressionPtr& expression) {
+                               if (expression) visitor(expression);
+                             },
+                             [&](ExpressionList& expressions) {
+                               for (ExpressionPtr& expression : expressions) visitor(expression);
+                             }};
+  const auto visit_all = [&](auto&... fields) { (visit_one(fields), ...); };
+  std::visit(Overloaded{
+                 [&](ValuesNode& node) {
+                   for (ExpressionList& row : node.rows) visit_all(row);
+                 },
+                 [&](GenerateSeriesNode& node) { visit_all(node.start, node.stop, node.step); },
+                 [&](ScanNode& node) {
+                   visit_all(node.filter);
+                   for (ColumnRestriction& restriction : node.restrictions) {
+                     visit_all(restriction.equal_values, restriction.lower_bound,
+                               restriction.upper_bound);
+                   }
+                 },
+                 [&](FilterNode& node) { visit_all(node.condition); },
+                 [&](ProjectNode& node) { visit_all(node.expressions); },
+                 [&](AggregateNode& node) {
+                   if (node.mode == AggregateMode::kFinal) return;
+                   visit_all(node.group_keys);
+                   for (AggregateCall& call : node.aggregates) {
+                     visit_all(call.arguments, call.filter);
+                   }
+                 },
+                 [&](DistinctNode& node) { visit_all(node.keys); },
+                 [&](SortNode& node) {
+                   for (SortKey& key : node.keys) visit_all(key.expression);
+                 },
+                 [&](LimitNode& node) { visit_all(node.count, node.offset); },
+                 [&](UpdateNode& node) {
+                   for (Assignment& assignment : node.assignments) visit_all(assignment.value);
+                   visit_all(node.check_constraints, node.returning);
+                 },
+                 [&](DeleteNode& node) { visit_all(node.returning); },
+                 [&](InsertNode& node) { visit_all(node.check_constraints, node.returning); },
+                 [&](RoutedInsertNode& node) { visit_all(node.check_constraints, node.returning); },
+                 [&](RoutedLockNode& node) { visit_all(node.filter); },
+                 [](VirtualTableNode&) {},
+                 [](CopySourceNode&) {},
+                 [](LockNode&) {},
+                 [](GatherNode&) {},
+             },
+             operation);
+}
+
+const ScanNode* find_scan(const PlanNode& node) {
+  return node.inputs.empty() ? std::get_if<ScanNode>(&node.operation) : find_scan(*node.inputs[0]);
+}
+
+void select_scan_columns(PlanNode& root) {
+  propagate_used_columns(root, std::vector<bool>(count_output_columns(root), true));
+}
+
+}  // namespace tessera

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/executor/plan.h"
+
+namespace tessera {
+
+// Combines lambdas into one visitor for std::visit.
+template <typename... Visitors>
+struct Overloaded : Visitors... {
+  using Visitors::operator()...;
+};
+template <typename... Visitors>
+Overloaded(Visitors...) -> Overloaded<Visitors...>;
+
+// Calls `visitor` for each expression that `operation` evaluates, except null ones.
+void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(ExpressionPtr&)> visitor);
+
+// Returns the Scan at the end of the chain of inputs that starts at `node`, or nullptr.
+const ScanNode* find_scan(const PlanNode& node);
+
+// Sets the columns that the Scan of the fragment `root` must decode.
+void select_scan_columns(PlanNode& root);
+
+}  // namespace tessera

@@ -1,0 +1,155 @@
+// Operators that read and lock stored rows.
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/operator.h"
+#include "sql/executor/restrictions.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+// Decodes the used columns of `stored_row` into `row`. Returns false, without decoding all of
+// them, if the row does not pass `filter`.
+bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
+                         std::string_view stored_row, std::span<Value> row,
+                         ExecutionContext& context) {
+  if (!scan.filter_columns.empty()) decode_columns(stored_row, scan.filter_columns, row);
+  if (!evaluate_condition(filter, row, context)) return false;
+  if (!scan.output_columns.empty()) decode_columns(stored_row, scan.output_columns, row);
+  return true;
+}
+
+class ScanOperator final : public Operator {
+ public:
+  ScanOperator(const ScanNode& node, ExecutionContext& context)
+      : node_(node),
+        context_(context),
+        shards_(context.access->get_shards()),
+        key_ranges_(node, context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (fetch_row_count_ > 0) co_await context_.yield_if_needed();
+    batch.reset_rows(node_.relation->columns.size() + 2);
+    if (next_index_ == stored_rows_.get_row_count()) {
+      if (!cursor_ && !open_next_cursor()) co_return false;
+      // The first fetch is as small as the parent's LIMIT. If the filter rejects rows, they grow.
+      fetch_row_count_ = std::clamp(2 * fetch_row_count_, max_row_count, kBatchRowCount);
+      next_index_ = 0;
+      if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
+    }
+    decode_rows(batch, max_row_count);
+    co_return next_index_ < stored_rows_.get_row_count() || cursor_ || !input_keys_.empty() ||
+        next_shard_index_ < shards_.size();
+  }
+
+ private:
+  // Returns false if there is none.
+  bool open_next_cursor() {
+    std::vector<KeyRange> ranges;
+    while (ranges.empty()) {
+      if (!input_keys_.empty()) {
+        // A cursor reads in key order, so each key needs its own to keep the input order.
+        ranges.push_back(
+            {.start = std::string(decode_value(input_keys_).get_string()), .is_single_key = true});
+        break;
+      }
+      if (next_shard_index_ == shards_.size()) return false;
+      shard_id_ = shards_[next_shard_index_];
+      if (node_.reads_input_keys) {
+        input_keys_ = context_.inputs[next_shard_index_];
+      } else {
+        ranges = key_ranges_.take_ranges(shard_id_);
+      }
+      ++next_shard_index_;
+    }
+    cursor_ = context_.access->open_cursor(shard_id_, node_.relation->id, std::move(ranges));
+    return true;
+  }
+
+  void decode_rows(RowBatch& batch, size_t max_row_count) {
+    const ExpressionPtr no_filter;
+    const ExpressionPtr& filter = node_.reads_input_keys ? no_filter : node_.filter;
+    batch.reserve_rows(std::min(max_row_count, stored_rows_.get_row_count() - next_index_));
+    for (; next_index_ < stored_rows_.get_row_count() && batch.get_row_count() < max_row_count;
+         ++next_index_) {
+      const std::span<Value> row = batch.append_row();
+      if (!decode_matching_row(node_, filter, stored_rows_.get_value(next_index_), row, context_)) {
+        batch.remove_last_row();
+      } else if (node_.outputs_row_identity) {
+        row[row.size() - 2] = Value::from_integer(shard_id_);
+        row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
+      }
+    }
+  }
+
+  const ScanNode& node_;
+  ExecutionContext& context_;
+  std::span<const ShardId> shards_;
+  KeyRangeSelection key_ranges_;
+  size_t next_shard_index_ = 0;
+  ShardId shard_id_ = 0;
+  // For ScanNode::reads_input_keys: the current shard's remaining input.
+  std::string_view input_keys_;
+  std::unique_ptr<RowCursor> cursor_;
+  size_t fetch_row_count_ = 0;
+  RowBuffer stored_rows_;
+  size_t next_index_ = 0;
+};
+
+// Implements READ COMMITTED: after waiting for a lock, the row's newest version takes its place
+// if it still passes the filter.
+class LockOperator final : public Operator {
+ public:
+  LockOperator(const ScanNode& scan, LockWaitPolicy wait_policy, OperatorPtr input,
+               ExecutionContext& context)
+      : scan_(scan), wait_policy_(wait_policy), input_(std::move(input)), context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      LockedRow locked_row;
+      try {
+        locked_row = co_await context_.access->lock_row(get_scanned_shard(row), scan_.relation->id,
+                                                        get_scanned_key(row), wait_policy_);
+      } catch (SqlError& error) {
+        if (error.sqlstate == SqlState::kLockNotAvailable &&
+            wait_policy_ == LockWaitPolicy::kNoWait) {
+          error.message =
+              fmt::format("could not obtain lock on row in relation \"{}\"", scan_.relation->name);
+        }
+        throw;
+      }
+      if (locked_row.state == LockedRow::State::kUnchanged ||
+          (locked_row.state == LockedRow::State::kUpdated &&
+           decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_))) {
+        batch.move_row(index, kept_count++);
+      }
+    }
+    batch.truncate_rows(kept_count);
+    co_return has_more;
+  }
+
+ private:
+  const ScanNode& scan_;
+  LockWaitPolicy wait_policy_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+};
+
+}  // namespace
+
+OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context) {
+  return std::make_unique<ScanOperator>(node, context);
+}
+
+OperatorPtr create_lock_operator(const ScanNode& scan, LockWaitPolicy wait_policy,
+                                 OperatorPtr input, ExecutionContext& context) {
+  return std::make_unique<LockOperator>(scan, wait_policy, std::move(input), context);
+}
+
+}  // namespace tessera

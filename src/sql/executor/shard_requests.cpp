@@ -1,0 +1,68 @@
+#include "sql/executor/shard_requests.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/fragment_messages.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
+                                           std::vector<ShardInput> shards, bool is_last_request,
+                                           ExecutionContext& context) {
+  // Any operator above `node` could fail after the request has committed.
+  const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
+                                  is_last_request && &node == context.plan->root.get();
+  return context.dispatcher->start_request({.program = fragment.program,
+                                            .arguments = encode_arguments(fragment, context),
+                                            .shards = std::move(shards),
+                                            .relation = fragment.relation->get_relation_version(),
+                                            .takes_locks = fragment.takes_locks,
+                                            .is_whole_statement = is_whole_statement});
+}
+
+Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {
+  std::vector<RelationId> relation_ids;
+  for (const ScanNode* scan : context.plan->scans) {
+    if (std::ranges::count(relation_ids, scan->relation->id) == 0) {
+      relation_ids.push_back(scan->relation->id);
+    }
+  }
+  co_await context.dispatcher->acquire_snapshot(relation_ids, shards);
+}
+
+Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) {
+  const auto* gather = std::get_if<GatherNode>(&node.operation);
+  if (gather == nullptr) {
+    for (const PlanNodePtr& input : node.inputs) co_await check_relation_versions(*input, context);
+    co_return;
+  }
+  const RelationDescriptor& relation = *gather->fragment.relation;
+  context.allows_whole_statement = false;
+  const std::unique_ptr<ShardStream> stream =
+      context.dispatcher->start_request({.program = gather->fragment.program,
+                                         .shards = {{.shard_id = get_first_shard(relation)}},
+                                         .relation = relation.get_relation_version()});
+  // A request without arguments has no results, so one read reaches its end.
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
+void ResultDecoder::start_batch(ExecutionContext& context) {
+  remaining_rows_ = buffer_;
+  context.affected_row_count += decode_affected_row_count(remaining_rows_);
+}
+
+void ResultDecoder::decode_rows(RowBatch& batch, size_t max_row_count) {
+  while (has_rows() && batch.get_row_count() < max_row_count) {
+    decode_next_row(remaining_rows_, row_);
+    if (row_.size() != batch.get_column_count()) {
+      throw SqlError(SqlState::kProtocolViolation, "fragment returned {} columns; expected {}",
+                     row_.size(), batch.get_column_count());
+    }
+    std::ranges::move(row_, batch.append_row().begin());
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/execution_context.h"
+#include "sql/executor/restrictions.h"
+#include "sql/executor/row_batch.h"
+
+// The coordinator's side of running a fragment.
+namespace tessera {
+
+// Sends `fragment`, which belongs to `node`, to `shards`. `is_last_request` tells that `node` will
+// send no other request.
+std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
+                                           std::vector<ShardInput> shards, bool is_last_request,
+                                           ExecutionContext& context);
+
+// Fixes the snapshot for all the relations of the statement on `shards`.
+Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context);
+
+// For a tree that will not be read: throws kStalePlan if one of its relations has changed.
+Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context);
+
+// Decodes the result batches of a fragment.
+class ResultDecoder {
+ public:
+  // The string to read the next batch into, once has_rows is false. Then call start_batch.
+  std::string& get_buffer() { return buffer_; }
+  // Adds the batch's affected row count to `context`.
+  void start_batch(ExecutionContext& context);
+  [[nodiscard]] bool has_rows() const { return !remaining_rows_.empty(); }
+  // Appends rows to `batch` until it has `max_row_count`.
+  void decode_rows(RowBatch& batch, size_t max_row_count);
+
+ private:
+  std::string buffer_;
+  std::string_view remaining_rows_;
+  Row row_;
+};
+
+}  // namespace tessera

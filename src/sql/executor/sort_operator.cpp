@@ -1,0 +1,168 @@
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "sql/executor/operator.h"
+#include "types/comparison.h"
+
+namespace tessera {
+
+namespace {
+
+// Rows are sorted in runs of this size and merged, so that no step blocks the event loop for long.
+constexpr size_t kRunRowCount = 4096;
+
+class SortOperator final : public Operator {
+ public:
+  SortOperator(std::span<const SortKey> keys, OperatorPtr input, ExecutionContext& context)
+      : keys_(keys), input_(std::move(input)), context_(context), memory_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (input_) {
+      for (bool has_more = true; has_more;) {
+        has_more = co_await input_->read_batch(batch, kBatchRowCount);
+        store_rows(batch);
+      }
+      column_count_ = batch.get_column_count();
+      input_.reset();
+      order_.resize(rows_.get_row_count());
+      std::iota(order_.begin(), order_.end(), 0);
+      for (size_t start = 0; start < order_.size(); start += kRunRowCount) {
+        if (start > 0) co_await context_.yield_if_needed();
+        add_run(start, std::min(start + kRunRowCount, order_.size()));
+      }
+    } else {
+      co_await context_.yield_if_needed();
+    }
+    merge_runs(batch, max_row_count);
+    co_return !runs_.empty();
+  }
+
+  void set_row_limit(uint64_t row_count) override { row_limit_ = row_count; }
+
+ private:
+  // A sorted range of `order_`.
+  struct Run {
+    size_t next;
+    size_t end;
+  };
+
+  // Whether stored row `left` is output before stored row `right`. Ties keep the input order.
+  [[nodiscard]] bool is_ordered_before(size_t left, size_t right) const {
+    const std::span<const Value> left_row = rows_.get_row(left);
+    const std::span<const Value> right_row = rows_.get_row(right);
+    for (size_t index = 0; index < keys_.size(); ++index) {
+      const Value& left_value = left_row[index];
+      const Value& right_value = right_row[index];
+      if (left_value.is_null() != right_value.is_null()) {
+        return left_value.is_null() == keys_[index].is_nulls_first;
+      }
+      const int order = compare_values(left_value, right_value);
+      if (order != 0) return (order > 0) == keys_[index].is_descending;
+    }
+    return left < right;
+  }
+
+  [[nodiscard]] auto get_row_comparator() const {
+    return [this](size_t left, size_t right) { return is_ordered_before(left, right); };
+  }
+
+  // Puts the run with the first row on top of the heap.
+  [[nodiscard]] auto get_run_comparator() const {
+    return [this](const Run& left, const Run& right) {
+      return is_ordered_before(order_[right.next], order_[left.next]);
+    };
+  }
+
+  void store_rows(RowBatch& batch) {
+    if (rows_.get_row_count() == 0) {
+      rows_.reset_rows(keys_.size() + batch.get_column_count());
+      rows_.reserve_rows(batch.get_row_count());
+    }
+    for (size_t row_index = 0; row_index < batch.get_row_count(); ++row_index) {
+      const std::span<Value> input_row = batch.get_row(row_index);
+      const std::span<Value> row = rows_.append_row();
+      for (size_t index = 0; index < keys_.size(); ++index) {
+        row[index] = evaluate_expression(*keys_[index].expression, input_row, context_);
+      }
+      if (cutoff_index_ && !is_ordered_before(rows_.get_row_count() - 1, *cutoff_index_)) {
+        rows_.remove_last_row();
+        continue;
+      }
+      std::ranges::move(input_row, row.subspan(keys_.size()).begin());
+      memory_.reserve_bytes(get_row_memory_size(row) + sizeof(size_t));
+    }
+    if (rows_.get_row_count() >= kBatchRowCount && rows_.get_row_count() / 2 >= row_limit_) {
+      discard_rows_beyond_limit();
+    }
+  }
+
+  // Top-N in amortized linear time: runs whenever the stored rows have doubled.
+  void discard_rows_beyond_limit() {
+    order_.resize(rows_.get_row_count());
+    std::iota(order_.begin(), order_.end(), 0);
+    const auto last_kept = order_.begin() + row_limit_ - 1;
+    std::nth_element(order_.begin(), last_kept, order_.end(), get_row_comparator());
+    std::vector<bool> is_kept(order_.size());
+    std::for_each(order_.begin(), last_kept + 1, [&](size_t index) { is_kept[index] = true; });
+    size_t kept_count = 0;
+    for (size_t index = 0; index < is_kept.size(); ++index) {
+      if (index == *last_kept) cutoff_index_ = kept_count;
+      if (is_kept[index]) {
+        rows_.move_row(index, kept_count++);
+      } else {
+        memory_.release_bytes(get_row_memory_size(rows_.get_row(index)) + sizeof(size_t));
+        std::ranges::fill(rows_.get_row(index), Value());
+      }
+    }
+    rows_.truncate_rows(kept_count);
+  }
+
+  void add_run(size_t start, size_t end) {
+    std::sort(order_.begin() + start, order_.begin() + end, get_row_comparator());
+    runs_.push_back({start, end});
+    std::ranges::push_heap(runs_, get_run_comparator());
+  }
+
+  void merge_runs(RowBatch& batch, size_t max_row_count) {
+    batch.reset_rows(column_count_);
+    while (!runs_.empty() && batch.get_row_count() < max_row_count) {
+      std::ranges::pop_heap(runs_, get_run_comparator());
+      Run& run = runs_.back();
+      std::ranges::move(rows_.get_row(order_[run.next++]).subspan(keys_.size()),
+                        batch.append_row().begin());
+      if (run.next == run.end) {
+        runs_.pop_back();
+      } else {
+        std::ranges::push_heap(runs_, get_run_comparator());
+      }
+    }
+  }
+
+  std::span<const SortKey> keys_;
+  // Null once it has been read.
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  MemoryReservation memory_;
+  uint64_t row_limit_ = std::numeric_limits<uint64_t>::max();
+  size_t column_count_ = 0;
+  // In input order: each row's sort keys, then its columns.
+  RowBatch rows_;
+  // The stored row that no row within `row_limit_` follows, once known.
+  std::optional<size_t> cutoff_index_;
+  absl::InlinedVector<size_t, 16> order_;
+  absl::InlinedVector<Run, 1> runs_;
+};
+
+}  // namespace
+
+OperatorPtr create_sort_operator(std::span<const SortKey> keys, OperatorPtr input,
+                                 ExecutionContext& context) {
+  return std::make_unique<SortOperator>(keys, std::move(input), context);
+}
+
+}  // namespace tessera

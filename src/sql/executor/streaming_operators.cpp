@@ -1,0 +1,189 @@
+// Operators that process their input one batch at a time.
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "sql/executor/operator.h"
+#include "sql/executor/row_set.h"
+#include "sql/executor/shard_requests.h"
+
+namespace tessera {
+
+namespace {
+
+class FilterOperator final : public Operator {
+ public:
+  FilterOperator(const FilterNode& node, OperatorPtr input, ExecutionContext& context)
+      : condition_(node.condition), input_(std::move(input)), context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<const Value> row = batch.get_row(index);
+      Value result;
+      if (condition_->contains_kind(ExpressionKind::kSessionCall)) {
+        result =
+            co_await evaluate_session_expression(*condition_, row, context_, *context_.services);
+      } else {
+        result = evaluate_expression(*condition_, row, context_);
+      }
+      if (result.is_true()) batch.move_row(index, kept_count++);
+    }
+    batch.truncate_rows(kept_count);
+    co_return has_more;
+  }
+
+ private:
+  const ExpressionPtr& condition_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+};
+
+class ProjectOperator final : public Operator {
+ public:
+  ProjectOperator(const ExpressionList& expressions, OperatorPtr input, ExecutionContext& context)
+      : expressions_(expressions), input_(std::move(input)), context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (next_index_ == input_rows_.get_row_count()) {
+      next_index_ = 0;
+      has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
+    } else {
+      co_await context_.yield_if_needed();
+    }
+    batch.reset_rows(expressions_.size());
+    size_t byte_count = 0;
+    while (next_index_ < input_rows_.get_row_count() && batch.get_row_count() < max_row_count &&
+           byte_count < kBatchByteCount) {
+      const std::span<const Value> row = input_rows_.get_row(next_index_++);
+      Value* output = batch.append_row().data();
+      for (const ExpressionPtr& expression : expressions_) {
+        if (expression->contains_kind(ExpressionKind::kSessionCall)) {
+          *output =
+              co_await evaluate_session_expression(*expression, row, context_, *context_.services);
+        } else {
+          *output = evaluate_expression(*expression, row, context_);
+        }
+        byte_count += output++->get_memory_size();
+      }
+    }
+    co_return has_more_input_ || next_index_ < input_rows_.get_row_count();
+  }
+
+  void set_row_limit(uint64_t row_count) override { input_->set_row_limit(row_count); }
+
+ private:
+  const ExpressionList& expressions_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  RowBatch input_rows_;
+  size_t next_index_ = 0;
+  bool has_more_input_ = true;
+};
+
+class DistinctOperator final : public Operator {
+ public:
+  DistinctOperator(const DistinctNode& node, OperatorPtr input, ExecutionContext& context)
+      : keys_(node.keys),
+        input_(std::move(input)),
+        context_(context),
+        key_values_(keys_.size()),
+        seen_keys_(keys_.size(), context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      evaluate_expressions(keys_, batch.get_row(index), context_, key_values_);
+      if (seen_keys_.insert_row(key_values_).is_new) batch.move_row(index, kept_count++);
+    }
+    batch.truncate_rows(kept_count);
+    co_return has_more;
+  }
+
+ private:
+  const ExpressionList& keys_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  Row key_values_;
+  RowSet seen_keys_;
+};
+
+class LimitOperator final : public Operator {
+ public:
+  LimitOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node), input_(std::move(input)), context_(context) {
+    const auto& limit = std::get<LimitNode>(node.operation);
+    skip_count_ =
+        evaluate_row_count(limit.offset, SqlState::kInvalidRowCountInResultOffsetClause, "OFFSET")
+            .value_or(0);
+    if (const std::optional<uint64_t> count =
+            evaluate_row_count(limit.count, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
+      // Both terms are below 2^63.
+      remaining_count_ = *count == 0 ? 0 : *count + skip_count_;
+      input_->set_row_limit(remaining_count_);
+    }
+    if (limit.is_partial) skip_count_ = 0;
+  }
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (remaining_count_ == 0) {
+      if (context_.dispatcher != nullptr) co_await check_relation_versions(node_, context_);
+      batch.reset_rows(count_output_columns(node_));
+      co_return false;
+    }
+    const uint64_t row_count = skip_count_ > 0
+                                   ? std::min<uint64_t>(skip_count_, kBatchRowCount)
+                                   : std::min<uint64_t>(remaining_count_, max_row_count);
+    const bool has_more = co_await input_->read_batch(batch, row_count);
+    remaining_count_ -= batch.get_row_count();
+    if (skip_count_ > 0) {
+      skip_count_ -= batch.get_row_count();
+      batch.truncate_rows(0);
+    }
+    co_return has_more&& remaining_count_ > 0;
+  }
+
+ private:
+  std::optional<uint64_t> evaluate_row_count(const ExpressionPtr& expression, SqlState sqlstate,
+                                             std::string_view clause) {
+    const Value value = expression ? evaluate_expression(*expression, {}, context_) : Value();
+    if (value.is_null()) return std::nullopt;
+    if (value.get_integer() < 0) throw SqlError(sqlstate, "{} must not be negative", clause);
+    return value.get_integer();
+  }
+
+  const PlanNode& node_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  uint64_t skip_count_ = 0;
+  // The input rows still to read, including those to skip.
+  uint64_t remaining_count_ = std::numeric_limits<uint64_t>::max();
+};
+
+}  // namespace
+
+OperatorPtr create_filter_operator(const FilterNode& node, OperatorPtr input,
+                                   ExecutionContext& context) {
+  return std::make_unique<FilterOperator>(node, std::move(input), context);
+}
+
+OperatorPtr create_project_operator(const ExpressionList& expressions, OperatorPtr input,
+                                    ExecutionContext& context) {
+  return std::make_unique<ProjectOperator>(expressions, std::move(input), context);
+}
+
+OperatorPtr create_distinct_operator(const DistinctNode& node, OperatorPtr input,
+                                     ExecutionContext& context) {
+  return std::make_unique<DistinctOperator>(node, std::move(input), context);
+}
+
+OperatorPtr create_limit_operator(const PlanNode& node, OperatorPtr input,
+                                  ExecutionContext& context) {
+  return std::make_unique<LimitOperator>(node, std::move(input), context);
+}
+
+}  // namespace tessera
