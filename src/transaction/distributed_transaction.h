@@ -8,6 +8,7 @@
 #include "common/sql_error.h"
 #include "metadata/cluster_client.h"
 #include "sql/executor/shard_dispatcher.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 
@@ -75,6 +76,8 @@ class TransactionDriver {
   // Requires ClusterView::has_map. The result must be destroyed before this object.
   virtual std::unique_ptr<DistributedTransaction> create_transaction() = 0;
   virtual void fill_report(LoopReport& report) = 0;
+  // Asks every live worker. Throws 40001 if one of them does not answer.
+  virtual Task<proto::ActivityResponse> fetch_activity() = 0;
 };
 
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,

@@ -9,10 +9,11 @@ namespace {
 
 // What one event loop of the worker owns.
 struct WorkerLoop {
-  WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store)
+  WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
+             Duration decision_retention)
       : clock(rpc_node.get_loop()),
         program_runner(create_fragment_runner()),
-        participant(rpc_node, cluster_view, store, clock, *program_runner) {}
+        participant(rpc_node, cluster_view, store, clock, *program_runner, decision_retention) {}
 
   HybridClock clock;
   std::unique_ptr<ProgramRunner> program_runner;
@@ -50,7 +51,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     RpcNode& rpc_node = parts.rpc_server->get_node(index);
     ClusterView& cluster_view = parts.cluster_client->get_view(index);
     MvccStore& store = parts.storage->get_store(index);
-    WorkerLoop& loop = parts.loops.emplace_back(rpc_node, cluster_view, store);
+    WorkerLoop& loop =
+        parts.loops.emplace_back(rpc_node, cluster_view, store, options.decision_retention);
     loop_contexts.push_back({.rpc_node = rpc_node,
                              .cluster_view = cluster_view,
                              .store = store,

@@ -10,6 +10,8 @@ namespace tessera {
 struct WorkerOptions {
   NodeOptions node;
   ReplicationOptions replication;
+  // How long the outcome of a transaction can be looked up, at least.
+  Duration decision_retention = 24h;
 };
 
 // The worker role: shard replicas, and the transactions and plan fragments that run on them.

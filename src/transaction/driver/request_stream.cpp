@@ -26,10 +26,10 @@ RequestStream::RequestStream(SessionState& session, ShardRequest request,
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
-  // Otherwise read_batch takes the transaction's snapshot first.
-  if (snapshot_ != 0 ||
-      session.statement.options.isolation_level == IsolationLevel::kReadCommitted ||
-      request_.program.empty()) {
+  // Otherwise read_batch takes or checks the transaction's snapshot first.
+  if (session.statement.options.isolation_level == IsolationLevel::kReadCommitted ||
+      request_.program.empty() ||
+      (snapshot_ != 0 && session.transaction.missed_shard_ids.empty())) {
     send_calls(std::exchange(request_.shards, {}));
   }
 }
@@ -147,6 +147,14 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   }
   if (!request_.shards.empty()) {
     snapshot_ = co_await acquire_transaction_snapshot(session_);
+    for (const ShardInput& shard : request_.shards) {
+      if (std::ranges::binary_search(session_.transaction.missed_shard_ids, shard.shard_id)) {
+        throw SqlError(SqlState::kSerializationFailure,
+                       "could not serialize access: shard {} was unavailable when the "
+                       "transaction took its snapshot",
+                       shard.shard_id);
+      }
+    }
     send_calls(std::exchange(request_.shards, {}));
   }
   while (!calls_.empty()) {

@@ -1,7 +1,5 @@
 #include "transaction/driver/snapshot_round.h"
 
-#include <numeric>
-
 #include "transaction/messages.pb.h"
 #include "transaction/peer_groups.h"
 
@@ -10,20 +8,19 @@ namespace {
 
 // The answers of one round. It outlives a canceled statement.
 struct Round {
-  // Null once the session has stopped waiting.
+  // Null while the session is not waiting.
   WaitQueue* wakeup = nullptr;
   size_t pending_count = 0;
   Timestamp max_timestamp = 0;
+  // Shards to ask again, and shards that `max_timestamp` will not cover.
   std::vector<ShardId> failed_shard_ids;
-  std::unique_ptr<SqlError> error;
+  std::vector<ShardId> missed_shard_ids;
 };
 
 void send_round(SessionState& session, const proto::SnapshotRequest& prototype,
                 const std::shared_ptr<Round>& round) {
-  PeerGroups<std::vector<ShardId>> groups;
-  for (const ShardId shard_id : std::exchange(round->failed_shard_ids, {})) {
-    groups.open_group(session.context.cluster_view.get_primary_peer(shard_id)).push_back(shard_id);
-  }
+  auto groups =
+      group_by_primary(session.context.cluster_view, std::exchange(round->failed_shard_ids, {}));
   for (auto& [peer, group] : groups.get_groups()) {
     proto::SnapshotRequest request = prototype;
     request.mutable_shard_ids()->Assign(group.begin(), group.end());
@@ -32,21 +29,23 @@ void send_round(SessionState& session, const proto::SnapshotRequest& prototype,
         request, kNoTimeout,
         [round, shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
+          std::ranges::copy(result.response.missed_shard_ids(),
+                            std::back_inserter(round->missed_shard_ids));
           if (result.status != RpcStatus::kOk) {
             std::ranges::copy(shard_ids, std::back_inserter(round->failed_shard_ids));
-            round->error = std::move(result.error);
           }
           if (--round->pending_count == 0 && round->wakeup != nullptr) round->wakeup->notify_all();
         });
   }
 }
 
-Task<Timestamp> run_round(SessionState& session, const proto::SnapshotRequest& prototype,
-                          std::span<const ShardId> shard_ids) {
+// Raises the session's latest timestamp to the answers. Returns the missed shards, sorted.
+Task<std::vector<ShardId>> run_round(SessionState& session, const proto::SnapshotRequest& prototype,
+                                     std::span<const ShardId> shard_ids) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
   RetryPacer retry_pacer(session.context);
-  while (true) {
+  do {
     send_round(session, prototype, round);
     while (round->pending_count > 0) {
       session.throw_if_canceled();
@@ -54,11 +53,11 @@ Task<Timestamp> run_round(SessionState& session, const proto::SnapshotRequest& p
       co_await session.wakeup.wait_for_notification(session.context.loop);
       round->wakeup = nullptr;
     }
-    if (round->failed_shard_ids.empty()) co_return round->max_timestamp;
-    if (!co_await retry_pacer.wait_before_retry()) {
-      throw make_unreachable_error(round->failed_shard_ids.front(), *round->error);
-    }
-  }
+  } while (!round->failed_shard_ids.empty() && co_await retry_pacer.wait_before_retry());
+  session.observe_timestamp(round->max_timestamp);
+  std::ranges::copy(round->failed_shard_ids, std::back_inserter(round->missed_shard_ids));
+  std::ranges::sort(round->missed_shard_ids);
+  co_return std::move(round->missed_shard_ids);
 }
 
 }  // namespace
@@ -67,24 +66,37 @@ Task<Timestamp> collect_snapshot(SessionState& session, std::span<const Relation
                                  std::span<const ShardId> shard_ids) {
   proto::SnapshotRequest request;
   request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
-  session.observe_timestamp(co_await run_round(session, request, shard_ids));
+  const std::vector<ShardId> missed_shard_ids = co_await run_round(session, request, shard_ids);
+  if (!missed_shard_ids.empty()) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not take a snapshot: shard {} is unavailable", missed_shard_ids.front());
+  }
   session.retain_snapshot(session.latest_timestamp);
   co_return session.latest_timestamp;
 }
 
 Task<Timestamp> acquire_transaction_snapshot(SessionState& session) {
-  if (session.transaction.snapshot == 0) {
-    std::vector<ShardId> shard_ids(session.context.cluster_view.get_shard_count());
-    std::iota(shard_ids.begin(), shard_ids.end(), 0);
-    const Timestamp snapshot = co_await collect_snapshot(session, {}, shard_ids);
-    proto::SnapshotRequest announcement;
-    announcement.set_min_timestamp(snapshot);
-    announcement.set_is_announcement(true);
-    co_await run_round(session, announcement, shard_ids);
-    session.transaction.snapshot = snapshot;
+  TransactionState& transaction = session.transaction;
+  if (transaction.snapshot == 0) {
+    const ClusterView& view = session.context.cluster_view;
+    const std::vector<ShardId> all_shard_ids = list_all_shards(view);
+    std::vector<ShardId> shard_ids = all_shard_ids;
+    std::erase_if(shard_ids, [&](ShardId shard_id) { return !has_live_primary(view, shard_id); });
+    proto::SnapshotRequest request;
+    for (const bool is_announcement : {false, true}) {
+      request.set_is_announcement(is_announcement);
+      request.set_min_timestamp(session.latest_timestamp);
+      const std::vector<ShardId> missed = co_await run_round(session, request, shard_ids);
+      std::erase_if(shard_ids,
+                    [&](ShardId shard_id) { return std::ranges::binary_search(missed, shard_id); });
+    }
+    std::ranges::set_difference(all_shard_ids, shard_ids,
+                                std::back_inserter(transaction.missed_shard_ids));
+    transaction.snapshot = request.min_timestamp();
+    session.retain_snapshot(transaction.snapshot);
   }
-  session.statement.snapshot = session.transaction.snapshot;
-  co_return session.transaction.snapshot;
+  session.statement.snapshot = transaction.snapshot;
+  co_return transaction.snapshot;
 }
 
 }  // namespace tessera

@@ -12,7 +12,7 @@ Task<Timestamp> collect_snapshot(SessionState& session, std::span<const Relation
                                  std::span<const ShardId> shard_ids);
 
 // Returns the transaction's cluster-wide snapshot, taking it on the first call. Commits that start
-// after that call are above it.
+// after that call are above it. Unavailable shards are left out, and listed in the transaction.
 Task<Timestamp> acquire_transaction_snapshot(SessionState& session);
 
 }  // namespace tessera

@@ -1,9 +1,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/task_group.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
+#include "transaction/peer_groups.h"
 #include "transaction/time_slice.h"
 
 namespace tessera {
@@ -112,6 +114,8 @@ class SessionTransaction final : public DistributedTransaction {
         co_return TransactionStatus::kCommitted;
       case proto::Verdict::ABORTED:
         co_return TransactionStatus::kAborted;
+      case proto::Verdict::EXPIRED:
+        co_return TransactionStatus::kUnknown;
       default:
         throw SqlError(SqlState::kSerializationFailure,
                        "could not look up transaction {}: shard {} is unavailable", id,
@@ -176,6 +180,13 @@ class SessionTransaction final : public DistributedTransaction {
   bool is_next_id_usable_ = false;
 };
 
+Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& activity) {
+  const proto::ActivityRequest request;
+  const auto result = co_await peer.call_method<proto::ActivityResponse>(request);
+  if (result.status != RpcStatus::kOk) throw make_unreachable_error(shard_id, *result.error);
+  activity.MergeFrom(result.response);
+}
+
 class LoopTransactionDriver final : public TransactionDriver {
  public:
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
@@ -198,6 +209,19 @@ class LoopTransactionDriver final : public TransactionDriver {
   void fill_report(LoopReport& report) override {
     if (context_.snapshots.empty()) return;
     report.oldest_snapshot = std::min(report.oldest_snapshot, *context_.snapshots.begin());
+  }
+
+  Task<proto::ActivityResponse> fetch_activity() override {
+    proto::ActivityResponse activity;
+    TaskGroup calls(context_.loop);
+    auto groups = group_by_primary(context_.cluster_view, list_all_shards(context_.cluster_view));
+    for (const auto& [peer, shard_ids] : groups.get_groups()) {
+      if (has_live_primary(context_.cluster_view, shard_ids.front())) {
+        calls.start_task(add_activity(*peer, shard_ids.front(), activity));
+      }
+    }
+    co_await calls.wait_for_tasks();
+    co_return activity;
   }
 
  private:

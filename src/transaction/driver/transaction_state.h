@@ -34,6 +34,8 @@ struct TransactionState {
   Timestamp snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
   Timestamp oldest_snapshot = 0;
+  // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
+  std::vector<ShardId> missed_shard_ids;
   absl::btree_map<ShardId, ParticipantShard> participants;
 };
 

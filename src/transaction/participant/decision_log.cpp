@@ -1,5 +1,6 @@
 #include "transaction/participant/decision_log.h"
 
+#include <absl/functional/function_ref.h>
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
@@ -49,6 +50,30 @@ std::optional<Timestamp> find_in_batch(std::span<const Decision> decisions, Tran
   return found->commit_timestamp;
 }
 
+TransactionId get_first_id(uint64_t block) {
+  return make_transaction_id(block << kIdBlockBitCount, 0);
+}
+
+// Passes the batches with ids from `first_id` to `end_id` to `visitor` until it returns false.
+Task<> visit_batches(MvccStore& store, ShardId shard_id, TransactionId first_id,
+                     TransactionId end_id,
+                     absl::FunctionRef<bool(std::span<const Decision>)> visitor) {
+  KeyRange range{.start = encode_batch_key(first_id), .end = encode_batch_key(end_id)};
+  while (true) {
+    RowBuffer records;
+    auto remainder =
+        co_await store.scan_records(RecordSpace::kShardState, shard_id, range, records);
+    for (size_t index = 0; index < records.get_row_count(); ++index) {
+      proto::DecisionBatch batch;
+      TESSERA_CHECK(batch.ParseFromString(std::string(records.get_value(index))),
+                    "malformed decision batch on shard {}", shard_id);
+      if (!visitor(decode_batch(batch))) co_return;
+    }
+    if (!remainder) co_return;
+    range.start = std::move(*remainder);
+  }
+}
+
 }  // namespace
 
 void DecisionLog::record_commit(Decision decision) {
@@ -74,36 +99,63 @@ void DecisionLog::write_batches() {
 }
 
 Task<std::optional<Timestamp>> DecisionLog::find_commit(TransactionId id) const {
-  if (const auto timestamp = find_in_batch(recent_decisions_, id)) co_return timestamp;
+  std::optional<Timestamp> timestamp = find_in_batch(recent_decisions_, id);
+  if (timestamp) co_return timestamp;
+  const auto search_batch = [&](std::span<const Decision> decisions) {
+    timestamp = find_in_batch(decisions, id);
+    return !timestamp;
+  };
+  co_await visit_batches(store_, shard_id_, id, get_first_id(get_id_block(id) + 1), search_batch);
+  co_return timestamp;
+}
 
+// Within a block, the search ends at the first batch that must stay, so it reads little else.
+Task<std::vector<TransactionId>> DecisionLog::find_expired_batches(Timestamp cutoff) const {
   MvccStore& store = store_;
   const ShardId shard_id = shard_id_;
-  const uint64_t next_block = get_id_block(id) + 1;
-  KeyRange range{.start = encode_batch_key(id),
-                 .end = encode_batch_key(make_transaction_id(next_block << kIdBlockBitCount, 0))};
-  while (true) {
-    RowBuffer records;
-    auto remainder =
-        co_await store.scan_records(RecordSpace::kShardState, shard_id, range, records);
-    for (size_t index = 0; index < records.get_row_count(); ++index) {
-      proto::DecisionBatch batch;
-      TESSERA_CHECK(batch.ParseFromString(std::string(records.get_value(index))),
-                    "malformed decision batch on shard {}", shard_id);
-      if (const auto timestamp = find_in_batch(decode_batch(batch), id)) co_return timestamp;
+  std::vector<TransactionId> batch_ids;
+  std::optional<TransactionId> next_id = 0;
+  const auto collect_batch = [&](std::span<const Decision> decisions) {
+    const TransactionId batch_id = decisions.back().transaction_id;
+    if (std::ranges::max(decisions, {}, &Decision::commit_timestamp).commit_timestamp >= cutoff) {
+      next_id = get_first_id(get_id_block(batch_id) + 1);
+      return false;
     }
-    if (!remainder) co_return std::nullopt;
-    range.start = std::move(*remainder);
+    batch_ids.push_back(batch_id);
+    return true;
+  };
+  while (const auto first_id = std::exchange(next_id, std::nullopt)) {
+    co_await visit_batches(store, shard_id, *first_id, std::numeric_limits<TransactionId>::max(),
+                           collect_batch);
   }
+  co_return batch_ids;
+}
+
+void DecisionLog::expire_batch(TransactionId batch_id) {
+  store_.write_record(RecordSpace::kShardState, shard_id_, encode_batch_key(batch_id),
+                      std::nullopt);
+  TransactionId& mark = expiry_marks_[get_id_block(batch_id)];
+  mark = std::max(mark, batch_id);
+  fenced_ids_.erase(fenced_ids_.lower_bound(get_first_id(get_id_block(batch_id))),
+                    fenced_ids_.upper_bound(mark));
+}
+
+bool DecisionLog::is_expired(TransactionId id) const {
+  const auto mark = expiry_marks_.find(get_id_block(id));
+  return mark != expiry_marks_.end() && id <= mark->second;
 }
 
 void DecisionLog::save_state(proto::SavedShardState& state) const {
   *state.mutable_recent_decisions() = encode_batch(recent_decisions_);
   state.mutable_fenced_transaction_ids()->Assign(fenced_ids_.begin(), fenced_ids_.end());
+  for (const auto& [block, mark] : expiry_marks_) state.add_expiry_marks(mark);
 }
 
 void DecisionLog::restore_state(const proto::SavedShardState& state) {
   recent_decisions_ = decode_batch(state.recent_decisions());
   fenced_ids_ = {state.fenced_transaction_ids().begin(), state.fenced_transaction_ids().end()};
+  expiry_marks_.clear();
+  for (const TransactionId mark : state.expiry_marks()) expiry_marks_[get_id_block(mark)] = mark;
 }
 
 }  // namespace tessera

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <optional>
@@ -24,10 +25,17 @@ class DecisionLog {
   void record_commit(Decision decision);
   void record_fence(TransactionId id) { fenced_ids_.insert(id); }
   // True if no commit of `id` can be recorded any more. It can have been recorded before.
-  [[nodiscard]] bool is_fenced(TransactionId id) const { return fenced_ids_.contains(id); }
-  // Finds every commit that was recorded before the call. This object may be destroyed while the
-  // task is suspended.
+  [[nodiscard]] bool is_fenced(TransactionId id) const {
+    return fenced_ids_.contains(id) || is_expired(id);
+  }
+  // True if a commit of `id` can have been deleted.
+  [[nodiscard]] bool is_expired(TransactionId id) const;
+  // Finds every unexpired commit that was recorded before the call. This object may be destroyed
+  // while this task, or the next one, is suspended.
   [[nodiscard]] Task<std::optional<Timestamp>> find_commit(TransactionId id) const;
+  // Returns the ids of the stored batches whose commits are all below `cutoff`.
+  [[nodiscard]] Task<std::vector<TransactionId>> find_expired_batches(Timestamp cutoff) const;
+  void expire_batch(TransactionId batch_id);
 
   void save_state(proto::SavedShardState& state) const;
   void restore_state(const proto::SavedShardState& state);
@@ -39,6 +47,8 @@ class DecisionLog {
   ShardId shard_id_;
   std::vector<Decision> recent_decisions_;
   absl::btree_set<TransactionId> fenced_ids_;
+  // Maps an id block to its highest expired id.
+  absl::btree_map<uint64_t, TransactionId> expiry_marks_;
 };
 
 }  // namespace tessera

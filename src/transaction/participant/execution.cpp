@@ -179,7 +179,7 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockMode mo
 
 Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
   EventLoop& loop = environment_.loop;
-  const TimePoint start_time = loop.get_time();
+  const TimePoint start_time = waiter.start_time = loop.get_time();
   const TimePoint timeout_time = request_.lock_timeout_nanoseconds() == 0
                                      ? TimePoint::max()
                                      : start_time + Duration(request_.lock_timeout_nanoseconds());

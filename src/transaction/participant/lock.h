@@ -38,6 +38,7 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   uint64_t wait_id = 0;
   uint64_t victim_rank = 0;
   uint64_t last_probe_id = 0;
+  TimePoint start_time;
   WaitQueue wakeup;
 };
 

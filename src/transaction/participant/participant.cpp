@@ -3,19 +3,33 @@
 #include "runtime/task_group.h"
 
 namespace tessera {
+namespace {
+
+// A snapshot round stops waiting for a prepared transaction whose home shard has had enough time to
+// fail over.
+constexpr Duration kInDoubtTimeout = 4s;
+constexpr Duration kInDoubtPollInterval = 100ms;
+
+}  // namespace
 
 Participant::Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
-                         HybridClock& clock, ProgramRunner& program_runner)
+                         HybridClock& clock, ProgramRunner& program_runner,
+                         Duration decision_retention)
     : rpc_node_(rpc_node),
       shards_(rpc_node.get_loop(), store, clock),
       executions_(rpc_node, shards_, program_runner),
-      recovery_(rpc_node, cluster_view, shards_) {
+      recovery_(rpc_node, cluster_view, shards_),
+      decision_expiry_(rpc_node, cluster_view, shards_, decision_retention) {
   register_method(&Participant::take_snapshot);
   register_method(&Participant::prepare_shards);
   register_method(&Participant::commit_on_home);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller /*caller*/) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
+      });
+  rpc_node.register_handler<proto::ActivityRequest>(
+      [this](const proto::ActivityRequest& /*request*/, RpcCaller caller) {
+        rpc_node_.send_response(caller, list_activity());
       });
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
 }
@@ -54,22 +68,30 @@ std::shared_ptr<ShardPrimary> Participant::get_primary(ShardId shard_id, SqlStat
 Task<proto::SnapshotResponse> Participant::take_snapshot(proto::SnapshotRequest request) {
   ShardEnvironment& environment = shards_.get_environment();
   environment.clock.observe_timestamp(request.min_timestamp());
+  const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
+                                             request.relation_ids().end());
   std::vector<std::shared_ptr<ShardPrimary>> primaries;
-  std::vector<ShardTransactionPointer> undecided;
+  std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   for (const ShardId shard_id : request.shard_ids()) {
     primaries.push_back(get_primary(shard_id, SqlState::kNotPrimary));
     if (request.is_announcement()) continue;
-    std::ranges::move(
-        primaries.back()->get_locks().find_undecided_in_relations(
-            {request.relation_ids().data(), static_cast<size_t>(request.relation_ids_size())}),
-        std::back_inserter(undecided));
-  }
-  for (const ShardTransactionPointer& transaction : undecided) {
-    while (transaction->state != ShardTransaction::State::kEnded) {
-      co_await transaction->ended.wait_for_notification(environment.loop);
+    for (auto& transaction :
+         primaries.back()->get_locks().find_undecided_in_relations(relation_ids)) {
+      undecided.emplace_back(shard_id, std::move(transaction));
     }
   }
   proto::SnapshotResponse response;
+  for (const auto& [shard_id, transaction] : undecided) {
+    while (transaction->state != ShardTransaction::State::kEnded) {
+      const TimePoint now = environment.loop.get_time();
+      if (transaction->is_home_unavailable && now - transaction->prepare_time > kInDoubtTimeout) {
+        response.add_missed_shard_ids(shard_id);
+        break;
+      }
+      co_await transaction->ended.wait_for_notification(environment.loop,
+                                                        now + kInDoubtPollInterval);
+    }
+  }
   response.set_timestamp(environment.clock.generate_timestamp());
   for (const auto& primary : primaries) co_await primary->wait_for_lease(request.min_timestamp());
   co_return response;
@@ -126,6 +148,33 @@ void Participant::handle_disconnect(ConnectionId connection_id) {
     for (const auto& transaction : orphans) primary->disconnect_transaction(*transaction);
   }
   recovery_.request_pass();
+}
+
+proto::ActivityResponse Participant::list_activity() {
+  const TimePoint now = rpc_node_.get_loop().get_time();
+  proto::ActivityResponse response;
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
+      if (transaction->state == ShardTransaction::State::kPrepared) {
+        auto& prepared = *response.add_prepared_transactions();
+        prepared.set_transaction_id(id);
+        prepared.set_shard_id(shard_id);
+        prepared.set_age_microseconds((now - transaction->prepare_time) / 1us);
+        prepared.set_has_coordinator(transaction->connection_id != 0);
+      }
+      for (const LockWaiter* waiter : transaction->waiters) {
+        if (!waiter->is_linked()) continue;
+        for (const ShardTransaction* blocker : waiter->lock.find_blockers(*waiter)) {
+          auto& wait = *response.add_lock_waits();
+          wait.set_transaction_id(id);
+          wait.set_blocking_transaction_id(blocker->id);
+          wait.set_shard_id(shard_id);
+          wait.set_age_microseconds((now - waiter->start_time) / 1us);
+        }
+      }
+    }
+  }
+  return response;
 }
 
 }  // namespace tessera

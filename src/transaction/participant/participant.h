@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/cluster_client.h"
+#include "transaction/participant/decision_expiry.h"
 #include "transaction/participant/execution_service.h"
 #include "transaction/participant/recovery.h"
 
@@ -11,7 +12,7 @@ namespace tessera {
 class Participant {
  public:
   Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store, HybridClock& clock,
-              ProgramRunner& program_runner);
+              ProgramRunner& program_runner, Duration decision_retention);
 
   ShardSet& get_shards() { return shards_; }
   void fill_report(LoopReport& report);
@@ -31,11 +32,13 @@ class Participant {
   Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
   Task<> finish_shards(proto::FinishRequest request);
   void handle_disconnect(ConnectionId connection_id);
+  proto::ActivityResponse list_activity();
 
   RpcNode& rpc_node_;
   ShardSet shards_;
   ExecutionService executions_;
   TransactionRecovery recovery_;
+  DecisionExpiry decision_expiry_;
 };
 
 }  // namespace tessera

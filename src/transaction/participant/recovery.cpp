@@ -57,10 +57,11 @@ Task<> TransactionRecovery::ask_home_shards(RpcPeer& peer, std::vector<InDoubt> 
   for (int index = 0; index < request.transaction_ids_size(); ++index) {
     const auto& [primary, transaction] = batch[index];
     transaction->is_resolving = false;
-    if (index >= result.response.verdicts_size()) continue;
-    const proto::Verdict& verdict = result.response.verdicts(index);
-    if (verdict.status() == proto::Verdict::COMMITTED ||
-        verdict.status() == proto::Verdict::ABORTED) {
+    const proto::Verdict& verdict = index < result.response.verdicts_size()
+                                        ? result.response.verdicts(index)
+                                        : proto::Verdict::default_instance();
+    transaction->is_home_unavailable = verdict.status() == proto::Verdict::UNAVAILABLE;
+    if (!transaction->is_home_unavailable && verdict.status() != proto::Verdict::IN_PROGRESS) {
       primary->finish_transaction(*transaction, verdict.commit_timestamp());
     }
   }

@@ -119,6 +119,7 @@ Task<> ShardPrimary::wait_for_lease(Timestamp timestamp) {
 LogIndex ShardPrimary::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
                                     Timestamp timestamp, std::string write_set) {
   proto::ShardEntry& entry = environment_.entry_buffer;
+  entry.Clear();
   entry.set_kind(kind);
   entry.set_transaction_id(id);
   entry.set_timestamp(timestamp);
@@ -282,13 +283,39 @@ Task<proto::Verdict> ShardPrimary::resolve_transaction(TransactionId id, bool fo
     }
     if (was_fenced) {
       if (const auto transaction = locks_.find_transaction(id)) finish_transaction(*transaction, 0);
-      co_return make_verdict(proto::Verdict::ABORTED);
+      co_return make_verdict(state_.get_decisions().is_expired(id) ? proto::Verdict::EXPIRED
+                                                                   : proto::Verdict::ABORTED);
     }
     fencing_ids_.insert(id);
     co_await wait_until_applied(append_entry(proto::ShardEntry::FENCE, id, 0));
     fencing_ids_.erase(id);
   }
   co_return make_verdict(proto::Verdict::UNAVAILABLE);
+}
+
+Task<Timestamp> ShardPrimary::find_settled_timestamp() {
+  const auto self = shared_from_this();
+  const Timestamp now = environment_.clock.generate_timestamp();
+  co_await wait_for_lease(now);
+  Timestamp settled = now;
+  // The replicated state keeps a transaction until its last entry is durable.
+  for (const auto& [id, prepared] : state_.get_prepared_transactions()) {
+    settled = std::min(settled, prepared.prepare_timestamp);
+  }
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (transaction->is_undecided()) settled = std::min(settled, transaction->timestamp);
+  }
+  co_return settled;
+}
+
+Task<> ShardPrimary::expire_decisions(Timestamp cutoff) {
+  const auto self = shared_from_this();
+  const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
+  if (batch_ids.empty() || is_stopped_) co_return;
+  proto::ShardEntry entry;
+  entry.set_kind(proto::ShardEntry::EXPIRE);
+  entry.mutable_expired_batch_ids()->Assign(batch_ids.begin(), batch_ids.end());
+  replica_.append_entry(entry.SerializeAsString());
 }
 
 }  // namespace tessera

@@ -59,6 +59,10 @@ class ShardPrimary : public std::enable_shared_from_this<ShardPrimary> {
   // On the home shard: returns the outcome, after making a commit impossible if the transaction
   // has no connected coordinator or `force_abort` is set.
   Task<proto::Verdict> resolve_transaction(TransactionId id, bool force_abort);
+  // Returns a timestamp below which no transaction is or will be prepared on this shard.
+  Task<Timestamp> find_settled_timestamp();
+  // Deletes decisions below `cutoff`, which must be settled on every shard.
+  Task<> expire_decisions(Timestamp cutoff);
 
  private:
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);

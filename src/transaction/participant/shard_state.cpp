@@ -39,6 +39,10 @@ void ShardState::apply_entry(std::string_view payload) {
     case proto::ShardEntry::FENCE:
       decisions_.record_fence(id);
       break;
+    case proto::ShardEntry::EXPIRE:
+      for (const TransactionId batch_id : entry.expired_batch_ids())
+        decisions_.expire_batch(batch_id);
+      break;
     default:
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
                     shard_id_);

@@ -96,6 +96,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.
   bool is_resolving = false;
+  // The last attempt to ask the home shard got no answer.
+  bool is_home_unavailable = false;
   std::vector<RowTable::iterator> rows;
   absl::InlinedVector<RelationLock, 1> relation_locks;
   absl::InlinedVector<LockWaiter*, 1> waiters;
