@@ -10,7 +10,8 @@ namespace tessera {
 // Where a cast occurs. Each context also allows the casts of the earlier ones.
 enum class CastContext : uint8_t { kImplicit, kAssignment, kExplicit };
 
-using CastImplementation = Value (*)(const Value& value, TypeId source, TypeId target,
+struct Cast;
+using CastImplementation = Value (*)(const Value& value, const Cast& cast,
                                      const FormatContext& context);
 
 // A conversion followed by coercion to `target.typmod`. To serialize it, send `source`, `target`

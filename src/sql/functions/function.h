@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,16 +11,26 @@
 #include "types/value.h"
 #include "types/value_io.h"
 
+namespace re2 {
+class RE2;
+}  // namespace re2
+
 namespace tessera {
 
 // Everything that a function reads besides its arguments. The base has `time_zone` and
-// `transaction_timestamp`. All fields are sent to workers with a statement.
+// `transaction_timestamp`. Every field but `compiled_patterns` is sent to workers.
 struct FunctionContext : FormatContext {
-  // A timestamptz: the value of statement_timestamp() and clock_timestamp().
+  // A timestamptz: the value of statement_timestamp().
   int64_t statement_timestamp = 0;
   // The state of random() and gen_random_uuid(). Seed both words from the runtime, and give each
   // request to a worker its own seed, such as two results of generate_random_bits.
   uint64_t random_state[2] = {0, 0};
+  // A cache, so that a regular expression is compiled once instead of once for each row.
+  struct CompiledPattern {
+    Value pattern;
+    std::shared_ptr<const re2::RE2> expression;
+  };
+  std::vector<CompiledPattern> compiled_patterns = {};
 
   uint64_t generate_random_bits();
 };

@@ -1,0 +1,185 @@
+#include "sql/functions/casts.h"
+
+#include <algorithm>
+
+#include "sql/functions/datetime_conversions.h"
+#include "sql/functions/range_checks.h"
+#include "types/numeric.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+using enum CastContext;
+
+// A cast without its types.
+struct Conversion {
+  CastContext context;
+  CastImplementation implementation = nullptr;
+  bool is_stable = false;
+};
+
+// A cast to a higher rank is implicit, and a cast to a lower rank needs an assignment.
+constexpr TypeId kNumberTypesByRank[] = {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8};
+constexpr TypeId kDatetimeTypesByRank[] = {kDate, kTimestamp, kTimestamptz};
+
+std::optional<CastContext> find_ranked_context(std::span<const TypeId> types, TypeId source,
+                                               TypeId target) {
+  const auto source_position = std::ranges::find(types, source);
+  const auto target_position = std::ranges::find(types, target);
+  if (source_position == types.end() || target_position == types.end()) return std::nullopt;
+  return source_position < target_position ? kImplicit : kAssignment;
+}
+
+bool is_float_type(TypeId type) { return type == kFloat4 || type == kFloat8; }
+bool is_string_type(TypeId type) { return get_type_info(type).category == TypeCategory::kString; }
+bool is_plain_string_type(TypeId type) { return type == kText || type == kVarchar; }
+bool is_exact_number_type(TypeId type) { return is_integer_type(type) || type == kNumeric; }
+
+Value convert_through_text(const Value& value, const Cast& cast, const FormatContext& context) {
+  // Only the input of an interval depends on the typmod, which apply_cast applies afterwards.
+  return parse_text_value(format_value(value, cast.source.id, context),
+                          cast.target.id == kInterval ? cast.target : cast.target.id, context);
+}
+
+Value convert_padded_string(const Value& value, const Cast& cast, const FormatContext& context) {
+  return parse_text_value(remove_trailing_spaces(value.get_string()), cast.target.id, context);
+}
+
+Value convert_bool_to_string(const Value& value, const Cast& cast, const FormatContext& context) {
+  return parse_text_value(value.get_bool() ? "true" : "false", cast.target.id, context);
+}
+
+Value convert_bool_to_integer(const Value& value, const Cast&, const FormatContext&) {
+  return Value::from_integer(value.get_bool());
+}
+
+Value convert_integer(const Value& value, const Cast& cast, const FormatContext&) {
+  const int64_t number = value.get_integer();
+  const TypeId target = cast.target.id;
+  if (target == kBool) return Value::from_bool(number != 0);
+  if (target == kNumeric) return Value::from_numeric(number);
+  if (target == kFloat4) return Value::from_float(static_cast<float>(number));
+  if (target == kFloat8) return Value::from_float(static_cast<double>(number));
+  // Casts between oid and int4 keep the bits.
+  if (target == kOid && cast.source.id != kInt8)
+    return Value::from_integer(static_cast<uint32_t>(number));
+  if (cast.source.id == kOid && target == kInt4)
+    return Value::from_integer(static_cast<int32_t>(number));
+  return Value::from_integer(check_integer_range(number, target));
+}
+
+Value convert_float(const Value& value, const Cast& cast, const FormatContext&) {
+  const double number = value.get_float();
+  const TypeId target = cast.target.id;
+  if (target == kFloat4) {
+    return Value::from_float(
+        check_float_range(static_cast<float>(number), std::isinf(number), number == 0));
+  }
+  if (target == kNumeric) {
+    return parse_numeric_text(format_value(value, cast.source.id, {.extra_float_digits = 0}));
+  }
+  if (!(std::abs(number) <= 0x1p63)) throw_integer_overflow(target);
+  return Value::from_integer(check_integer_range(static_cast<Int128>(std::rint(number)), target));
+}
+
+Value convert_numeric(const Value& value, const Cast& cast, const FormatContext& context) {
+  const TypeId target = cast.target.id;
+  if (is_float_type(target)) return convert_through_text(value, cast, context);
+  if (!is_finite_numeric(value)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot convert {} to {}",
+                   is_nan_numeric(value) ? "NaN" : "infinity", get_type_info(target).display_name);
+  }
+  const std::optional<int64_t> number = convert_numeric_to_exact_integer(round_numeric(value, 0));
+  if (!number) throw_integer_overflow(target);
+  return Value::from_integer(check_integer_range(*number, target));
+}
+
+Value convert_datetime_value(const Value& value, const Cast& cast, const FormatContext& context) {
+  return Value::from_integer(
+      convert_datetime(value.get_integer(), cast.source.id, cast.target.id, context.time_zone));
+}
+
+Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
+  return {context, convert_through_text,
+          source == kTimestamptz || is_float_type(source) ||
+              get_type_info(target).category == TypeCategory::kDatetime};
+}
+
+Conversion make_string_conversion(TypeId source, TypeId target) {
+  const CastContext context = source == kName && target != kText ? kAssignment : kImplicit;
+  if (source == kBpchar) return {context, convert_padded_string};
+  return {context, is_plain_string_type(target) ? nullptr : convert_through_text};
+}
+
+Conversion make_number_conversion(TypeId source, TypeId target, CastContext context) {
+  if (source == kNumeric) return {context, convert_numeric};
+  if (is_float_type(source)) return {context, target == kFloat8 ? nullptr : convert_float};
+  return {context, is_integer_type(target) && context == kImplicit ? nullptr : convert_integer};
+}
+
+std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
+  if (source == target) return Conversion{kImplicit};
+  if (source == kUnknown || target == kAny) {
+    const bool is_identity = source == kUnknown ? is_plain_string_type(target) || target == kAny
+                                                : is_plain_string_type(source);
+    return is_identity ? Conversion{kImplicit} : make_text_conversion(source, target, kImplicit);
+  }
+  if (const auto context = find_ranked_context(kNumberTypesByRank, source, target)) {
+    return make_number_conversion(source, target, *context);
+  }
+  if (const auto context = find_ranked_context(kDatetimeTypesByRank, source, target)) {
+    return Conversion{*context, convert_datetime_value,
+                      source == kTimestamptz || target == kTimestamptz};
+  }
+  if (is_integer_type(source) && target == kOid) return Conversion{kImplicit, convert_integer};
+  if (source == kOid && (target == kInt4 || target == kInt8))
+    return Conversion{kAssignment, convert_integer};
+  if (source == kInt4 && target == kBool) return Conversion{kExplicit, convert_integer};
+  if (source == kBool && target == kInt4) return Conversion{kExplicit, convert_bool_to_integer};
+  if (is_string_type(target)) {
+    if (is_string_type(source)) return make_string_conversion(source, target);
+    if (source == kBool && target != kName) return Conversion{kAssignment, convert_bool_to_string};
+    return make_text_conversion(source, target, kAssignment);
+  }
+  if (is_string_type(source)) return make_text_conversion(source, target, kExplicit);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Cast> find_cast(DataType source, DataType target, CastContext context) {
+  const std::optional<Conversion> conversion = find_conversion(source.id, target.id);
+  if (!conversion || conversion->context > context) return std::nullopt;
+  return Cast{source, target, context, conversion->implementation,
+              conversion->is_stable ? Volatility::kStable : Volatility::kImmutable};
+}
+
+Value apply_cast(const Cast& cast, Value value, const FormatContext& context) {
+  if (value.is_null()) return value;
+  if (cast.implementation != nullptr) value = cast.implementation(value, cast, context);
+  return apply_typmod(std::move(value), cast.target, cast.context == kExplicit);
+}
+
+bool can_convert_exactly(TypeId value_type, TypeId column_type) {
+  return value_type == column_type ||
+         (is_exact_number_type(value_type) && is_exact_number_type(column_type)) ||
+         (is_plain_string_type(value_type) && is_plain_string_type(column_type));
+}
+
+std::optional<Value> convert_value_exactly(const Value& value, TypeId value_type,
+                                           TypeId column_type) {
+  if (value.is_null()) return std::nullopt;
+  if (is_integer_type(column_type)) {
+    const std::optional<int64_t> number =
+        value_type == kNumeric ? convert_numeric_to_exact_integer(value) : value.get_integer();
+    if (!number || !is_in_integer_range(*number, column_type)) return std::nullopt;
+    return Value::from_integer(*number);
+  }
+  if (column_type == kNumeric && value_type != kNumeric)
+    return Value::from_numeric(value.get_integer());
+  return value;
+}
+
+}  // namespace tessera

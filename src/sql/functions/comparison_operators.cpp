@@ -1,0 +1,42 @@
+#include "sql/functions/registry_builder.h"
+#include "types/comparison.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+template <typename Predicate>
+bool test_order(const Value& left, const Value& right) {
+  return Predicate()(compare_values(left, right), 0);
+}
+
+template <typename Predicate>
+void add_comparisons(RegistryBuilder& builder, std::string_view symbol, ComparisonKind kind) {
+  constexpr auto kTest = kFunction<test_order<Predicate>>;
+  for (const TypeInfo& left : get_all_types()) {
+    // varchar uses the operators of text.
+    if (!is_column_type(left.id) || left.id == kVarchar) continue;
+    for (const TypeInfo& right : get_all_types()) {
+      if (left.id == right.id || (is_integer_type(left.id) && is_integer_type(right.id))) {
+        builder.add_function(symbol, {left.id, right.id}, kBool, kTest).comparison = kind;
+      }
+    }
+  }
+  // With these, a float4 is compared with an integer or a numeric in double precision.
+  builder.add_function(symbol, {kFloat4, kFloat8}, kBool, kTest);
+  builder.add_function(symbol, {kFloat8, kFloat4}, kBool, kTest);
+}
+
+}  // namespace
+
+void register_comparison_operators(RegistryBuilder& builder) {
+  add_comparisons<std::equal_to<>>(builder, "=", ComparisonKind::kEqual);
+  add_comparisons<std::not_equal_to<>>(builder, "<>", ComparisonKind::kNotEqual);
+  add_comparisons<std::less<>>(builder, "<", ComparisonKind::kLess);
+  add_comparisons<std::less_equal<>>(builder, "<=", ComparisonKind::kLessOrEqual);
+  add_comparisons<std::greater<>>(builder, ">", ComparisonKind::kGreater);
+  add_comparisons<std::greater_equal<>>(builder, ">=", ComparisonKind::kGreaterOrEqual);
+}
+
+}  // namespace tessera

@@ -1,0 +1,110 @@
+#include "sql/functions/registry.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/functions/registry_builder.h"
+
+namespace tessera {
+namespace {
+
+std::string make_signature(const FunctionSignature& function) {
+  std::string signature = function.name + '(';
+  for (const TypeId type : function.argument_types) {
+    if (!signature.ends_with('(')) signature += ',';
+    signature += get_type_info(type).name;
+  }
+  return signature + (function.is_variadic ? "...)" : ")");
+}
+
+// A signature starts with the name and a parenthesis, so overloads become adjacent.
+template <typename Function>
+void sort_by_signature(std::vector<Function>& functions) {
+  for (Function& function : functions) function.signature = make_signature(function);
+  std::ranges::sort(functions, {}, &Function::signature);
+  const auto duplicate = std::ranges::adjacent_find(functions, {}, &Function::signature);
+  TESSERA_CHECK(duplicate == functions.end(), "duplicate function {}", duplicate->signature);
+}
+
+const RegistryBuilder& get_registry() {
+  static const RegistryBuilder registry = [] {
+    RegistryBuilder builder;
+    register_aggregates(builder);
+    register_comparison_operators(builder);
+    register_integer_functions(builder);
+    register_float_functions(builder);
+    register_numeric_functions(builder);
+    register_string_functions(builder);
+    register_pattern_functions(builder);
+    register_datetime_functions(builder);
+    register_datetime_field_functions(builder);
+    register_system_functions(builder);
+    builder.add_alias("@", "abs");
+    builder.add_alias("^", "power");
+    builder.add_alias("pow", "power");
+    builder.add_alias("ceiling", "ceil");
+    sort_by_signature(builder.functions);
+    sort_by_signature(builder.aggregates);
+    return builder;
+  }();
+  return registry;
+}
+
+template <typename Function>
+auto find_lower_bound(const std::vector<Function>& functions, std::string_view signature) {
+  return std::ranges::lower_bound(functions, signature, std::less(), &Function::signature);
+}
+
+template <typename Function>
+const Function* find_by_signature(const std::vector<Function>& functions,
+                                  std::string_view signature) {
+  const auto function = find_lower_bound(functions, signature);
+  return function != functions.end() && function->signature == signature ? &*function : nullptr;
+}
+
+template <typename Function>
+std::span<const Function> get_overloads(const std::vector<Function>& functions,
+                                        std::string_view name) {
+  const auto first = find_lower_bound(functions, std::string(name) + '(');
+  auto last = first;
+  while (last != functions.end() && last->name == name) ++last;
+  return {first, last};
+}
+
+}  // namespace
+
+ScalarFunction& RegistryBuilder::add_implementation(std::string_view name,
+                                                    std::vector<TypeId> argument_types,
+                                                    TypeId result_type,
+                                                    ScalarImplementation implementation) {
+  ScalarFunction& function = functions.emplace_back();
+  function.name = name;
+  function.argument_types = std::move(argument_types);
+  function.result_type = result_type;
+  function.implementation = implementation;
+  return function;
+}
+
+void RegistryBuilder::add_alias(std::string_view alias, std::string_view name) {
+  for (size_t index = functions.size(); index-- > 0;) {
+    if (functions[index].name == name) functions.emplace_back(functions[index]).name = alias;
+  }
+}
+
+const ScalarFunction* find_function_by_signature(std::string_view signature) {
+  return find_by_signature(get_registry().functions, signature);
+}
+
+const AggregateFunction* find_aggregate_by_signature(std::string_view signature) {
+  return find_by_signature(get_registry().aggregates, signature);
+}
+
+std::span<const ScalarFunction> get_function_overloads(std::string_view name) {
+  return get_overloads(get_registry().functions, name);
+}
+
+std::span<const AggregateFunction> get_aggregate_overloads(std::string_view name) {
+  return get_overloads(get_registry().aggregates, name);
+}
+
+}  // namespace tessera

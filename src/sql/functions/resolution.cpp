@@ -1,0 +1,227 @@
+#include "sql/functions/resolution.h"
+
+#include <algorithm>
+
+#include "common/sql_error.h"
+#include "sql/functions/casts.h"
+#include "sql/functions/registry.h"
+#include "sql/functions/unsupported_functions.h"
+
+// The steps are those of the chapter "Type Conversion" of PostgreSQL's manual.
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+struct Candidate {
+  size_t index;
+  // A variadic function has fewer types than arguments.
+  std::span<const TypeId> types;
+
+  [[nodiscard]] TypeId get_type(size_t position) const {
+    return types[std::min(position, types.size() - 1)];
+  }
+};
+
+bool can_cast_implicitly(TypeId source, TypeId target) {
+  return find_cast(source, target, CastContext::kImplicit).has_value();
+}
+
+TypeCategory get_category(TypeId type) { return get_type_info(type).category; }
+
+// Counts the positions at which `predicate`(argument type, parameter type) holds.
+template <typename Predicate>
+size_t count_matches(const Candidate& candidate, std::span<const TypeId> arguments,
+                     Predicate predicate) {
+  size_t count = 0;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    count += predicate(arguments[position], candidate.get_type(position));
+  }
+  return count;
+}
+
+template <typename Predicate>
+void keep_full_matches(std::vector<Candidate>& candidates, std::span<const TypeId> arguments,
+                       Predicate predicate) {
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return count_matches(candidate, arguments, predicate) < arguments.size();
+  });
+}
+
+template <typename Predicate>
+void keep_best_matches(std::vector<Candidate>& candidates, std::span<const TypeId> arguments,
+                       Predicate predicate) {
+  size_t best_count = 0;
+  for (const Candidate& candidate : candidates) {
+    best_count = std::max(best_count, count_matches(candidate, arguments, predicate));
+  }
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return count_matches(candidate, arguments, predicate) < best_count;
+  });
+}
+
+// At each unknown argument, selects the string category or the only category, and its preferred
+// type if a candidate has it. Changes nothing if that fails or leaves no candidate.
+void resolve_unknown_categories(std::vector<Candidate>& candidates,
+                                std::span<const TypeId> arguments) {
+  std::vector<Candidate> remaining = candidates;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    if (arguments[position] != kUnknown) continue;
+    TypeCategory category = TypeCategory::kString;
+    const auto is_in_category = [&](const Candidate& candidate) {
+      return get_category(candidate.get_type(position)) == category;
+    };
+    const auto is_preferred = [&](const Candidate& candidate) {
+      return is_in_category(candidate) && get_type_info(candidate.get_type(position)).is_preferred;
+    };
+    if (std::ranges::none_of(candidates, is_in_category)) {
+      category = get_category(candidates[0].get_type(position));
+      if (!std::ranges::all_of(candidates, is_in_category)) return;
+    }
+    const bool has_preferred_type = std::ranges::any_of(candidates, is_preferred);
+    std::erase_if(remaining, [&](const Candidate& candidate) {
+      return !(has_preferred_type ? is_preferred(candidate) : is_in_category(candidate));
+    });
+  }
+  if (!remaining.empty()) candidates = std::move(remaining);
+}
+
+// If all known arguments have one type, returns the arguments with that type for unknown ones.
+std::vector<TypeId> assume_known_type(std::span<const TypeId> arguments) {
+  std::vector<TypeId> known_types(arguments.begin(), arguments.end());
+  std::erase(known_types, kUnknown);
+  if (known_types.empty() ||
+      std::ranges::count(known_types, known_types[0]) < std::ssize(known_types)) {
+    return {arguments.begin(), arguments.end()};
+  }
+  return std::vector(arguments.size(), known_types[0]);
+}
+
+[[noreturn]] void throw_resolution_error(std::string_view name, std::span<const TypeId> arguments,
+                                         bool is_operator, bool is_ambiguous) {
+  std::string call = is_operator && arguments.size() == 1 ? fmt::format("{} ", name) : "";
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    if (position > 0) call += is_operator ? fmt::format(" {} ", name) : ", ";
+    call += get_type_info(arguments[position]).display_name;
+  }
+  const std::string_view kind = is_operator ? "operator" : "function";
+  const std::string_view problem = is_ambiguous ? "is not unique" : "does not exist";
+  const std::string message = is_operator ? fmt::format("operator {}: {}", problem, call)
+                                          : fmt::format("function {}({}) {}", name, call, problem);
+  const std::string cause =
+      is_ambiguous ? fmt::format("Could not choose a best candidate {}.", kind)
+                   : fmt::format("No {} matches the given name and argument types.", kind);
+  throw SqlError(is_ambiguous ? SqlState::kAmbiguousFunction : SqlState::kUndefinedFunction, "{}",
+                 message)
+      .with_hint(cause + " You might need to add explicit type casts.");
+}
+
+Candidate select_candidate(std::string_view name, std::vector<Candidate> candidates,
+                           std::span<const TypeId> arguments, bool is_operator) {
+  const std::vector<TypeId> assumed_types = assume_known_type(arguments);
+  for (const Candidate& candidate : candidates) {
+    if (std::ranges::equal(candidate.types, is_operator ? std::span(assumed_types) : arguments)) {
+      return candidate;
+    }
+  }
+  keep_full_matches(candidates, arguments, can_cast_implicitly);
+  if (candidates.empty()) throw_resolution_error(name, arguments, is_operator, false);
+  keep_best_matches(candidates, arguments, std::equal_to());
+  keep_best_matches(candidates, arguments, [](TypeId argument, TypeId parameter) {
+    return argument == parameter || (get_type_info(parameter).is_preferred &&
+                                     get_category(parameter) == get_category(argument));
+  });
+  resolve_unknown_categories(candidates, arguments);
+  if (candidates.size() > 1) keep_full_matches(candidates, assumed_types, can_cast_implicitly);
+  if (candidates.size() != 1) throw_resolution_error(name, arguments, is_operator, true);
+  return candidates[0];
+}
+
+template <typename Function>
+const Function& select_function(std::string_view name, std::span<const Function> overloads,
+                                std::span<const TypeId> arguments, bool is_operator,
+                                ResolvedFunction& result) {
+  std::vector<Candidate> candidates;
+  for (size_t index = 0; index < overloads.size(); ++index) {
+    const std::span<const TypeId> types = overloads[index].argument_types;
+    if (overloads[index].is_variadic ? types.size() <= arguments.size()
+                                     : types.size() == arguments.size()) {
+      candidates.push_back({index, types});
+    }
+  }
+  const Candidate selected = select_candidate(name, std::move(candidates), arguments, is_operator);
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    TypeId type = selected.get_type(position);
+    if (type == kAny && arguments[position] == kUnknown) type = kText;
+    // count() needs no conversion of its argument.
+    if (type == kAny && std::is_same_v<Function, AggregateFunction>) type = arguments[position];
+    result.argument_types.push_back(type);
+  }
+  result.result_type = overloads[selected.index].result_type;
+  return overloads[selected.index];
+}
+
+}  // namespace
+
+ResolvedFunction resolve_function(std::string_view name, std::span<const TypeId> argument_types) {
+  reject_unsupported_function(name, argument_types);
+  ResolvedFunction result;
+  if (const auto aggregates = get_aggregate_overloads(name); !aggregates.empty()) {
+    result.aggregate = &select_function(name, aggregates, argument_types, false, result);
+  } else {
+    result.scalar =
+        &select_function(name, get_function_overloads(name), argument_types, false, result);
+  }
+  return result;
+}
+
+ResolvedFunction resolve_operator(std::string_view symbol, std::span<const TypeId> operand_types) {
+  reject_unsupported_operator(symbol);
+  ResolvedFunction result;
+  result.scalar =
+      &select_function(symbol, get_function_overloads(symbol), operand_types, true, result);
+  return result;
+}
+
+size_t select_overload(std::string_view name, std::span<const std::vector<TypeId>> candidates,
+                       std::span<const TypeId> argument_types) {
+  std::vector<Candidate> same_arity;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (candidates[index].size() == argument_types.size())
+      same_arity.push_back({index, candidates[index]});
+  }
+  return select_candidate(name, std::move(same_arity), argument_types, false).index;
+}
+
+DataType select_common_type(std::span<const DataType> types, std::string_view construct) {
+  TypeId common = kUnknown;
+  for (const DataType& type : types) {
+    if (type.id == kUnknown || type.id == common) continue;
+    if (common != kUnknown && get_category(type.id) != get_category(common)) {
+      throw SqlError(SqlState::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
+                     format_type_name(common), format_type_name(type.id));
+    }
+    if (!get_type_info(common).is_preferred && can_cast_implicitly(common, type.id) &&
+        !can_cast_implicitly(type.id, common)) {
+      common = type.id;
+    }
+  }
+  if (common == kUnknown) return kText;
+  for (const DataType& type : types) {
+    if (!can_cast_implicitly(type.id, common)) {
+      throw SqlError(SqlState::kCannotCoerce, "{} could not convert type {} to {}", construct,
+                     format_type_name(type.id), format_type_name(common));
+    }
+  }
+  return std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;
+}
+
+std::optional<DataType> find_common_type(std::span<const DataType> types) {
+  try {
+    return select_common_type(types, "");
+  } catch (const SqlError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace tessera

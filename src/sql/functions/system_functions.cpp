@@ -1,0 +1,44 @@
+#include "sql/functions/registry_builder.h"
+#include "types/byte_order.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+// The output function of the SplitMix64 generator.
+uint64_t mix_bits(uint64_t bits) {
+  bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+  bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+  return bits ^ (bits >> 31);
+}
+
+double generate_random_fraction(FunctionContext& context) {
+  return static_cast<double>(context.generate_random_bits() >> 11) * 0x1p-53;
+}
+
+// Returns a UUID of version 4 and variant 1.
+std::string generate_random_uuid(FunctionContext& context) {
+  std::string bytes;
+  append_big_endian((context.generate_random_bits() & ~uint64_t{0xF000}) | 0x4000, 8, bytes);
+  append_big_endian(context.generate_random_bits() >> 2 | uint64_t{1} << 63, 8, bytes);
+  return bytes;
+}
+
+}  // namespace
+
+uint64_t FunctionContext::generate_random_bits() {
+  // The first word is a counter, and the second selects one of 2^64 sequences.
+  random_state[0] += 0x9E3779B97F4A7C15;
+  return mix_bits(mix_bits(random_state[0]) ^ random_state[1]);
+}
+
+void register_system_functions(RegistryBuilder& builder) {
+  builder.add_function("random", {}, kFloat8, kFunction<generate_random_fraction>).volatility =
+      Volatility::kVolatile;
+  builder.add_function("gen_random_uuid", {}, kUuid, kFunction<generate_random_uuid>).volatility =
+      Volatility::kVolatile;
+  builder.add_stable_function("version", {}, kText, [] { return "PostgreSQL 15.0 (Tessera)"; });
+}
+
+}  // namespace tessera
