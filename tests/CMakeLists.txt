@@ -24,3 +24,22 @@ add_tessera_test(controller unit/controller
 add_tessera_test(bench unit/bench tessera_bench)
 add_tessera_test(simulation simulation/cluster
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+
+# Without the fuzzer instrumentation, the fuzz targets are only compiled.
+add_custom_target(fuzzers)
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cpp)
+foreach(source IN LISTS fuzzer_sources)
+  get_filename_component(name ${source} NAME_WE)
+  if(TESSERA_SANITIZERS MATCHES fuzzer)
+    add_executable(${name} EXCLUDE_FROM_ALL ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE
+    tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+  add_dependencies(fuzzers ${name})
+endforeach()
+
+add_executable(storage_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/storage_benchmark.cpp)
+target_link_libraries(storage_benchmark PRIVATE tessera_storage jemalloc)

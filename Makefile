@@ -1,0 +1,73 @@
+# Each target installs the Debian 12 packages that it needs.
+
+BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
+  libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgmp-dev libgtest-dev \
+  libjemalloc-dev libmpfr-dev libpg-query-dev libpq-dev libprotobuf-c-dev libprotobuf-dev \
+  librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
+  libutf8proc-dev libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15
+RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
+TEST_PACKAGES := postgresql-15 python3-asyncpg python3-psycopg python3-psycopg2 python3-pytest
+SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
+LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
+
+JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 15
+# The test programs that start threads of their own.
+THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
+
+CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload $(wildcard bench))
+PYTHON_FILES = $(shell find tests $(wildcard bench) -name '*.py')
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+
+.PHONY: build demo test test-asan test-tsan fuzz lint format clean
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES)
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release --parallel $(JOBS) --target tessera
+
+demo: build
+	@scripts/demo
+
+test: build
+	@scripts/install-packages $(TEST_PACKAGES)
+	cmake --build build/release --parallel $(JOBS)
+	$(CTEST) --test-dir build/release
+	/usr/bin/python3 -m pytest
+
+test-asan:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
+	cmake --preset asan --log-level=WARNING
+	cmake --build build/asan --parallel $(JOBS)
+	$(CTEST) --test-dir build/asan
+
+test-tsan:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
+	cmake --preset tsan --log-level=WARNING
+	cmake --build build/tsan --parallel $(JOBS) --target $(THREADED_TESTS)
+	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))$$'
+
+fuzz:
+	@scripts/install-packages $(BUILD_PACKAGES) $(SANITIZER_PACKAGES)
+	cmake --preset asan --log-level=WARNING
+	cmake --build build/asan --parallel $(JOBS) --target fuzzers
+	scripts/run-fuzzers $(FUZZ_SECONDS) $(JOBS)
+
+# clang-tidy needs the generated headers.
+lint: build
+	@scripts/install-packages $(LINT_PACKAGES)
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	shellcheck $(SHELL_FILES)
+	flake8 $(PYTHON_FILES)
+	mypy --ignore-missing-imports --check-untyped-defs $(PYTHON_FILES)
+	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
+	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+
+format:
+	@scripts/install-packages clang-format-19
+	@clang-format-19 -i $(CXX_FILES)
+
+clean:
+	cmake -E rm -rf build/release build/asan build/tsan

@@ -1,0 +1,84 @@
+"""Tests of the flags and configuration files of `tessera controller|coordinator|worker`."""
+
+import socket
+import subprocess
+
+import pytest
+
+from local_cluster import TESSERA_BINARY, reserve_ports, run_tessera
+
+
+@pytest.mark.parametrize(
+    "contents, expected_message",
+    [
+        ('name = "a"\nthreds = 2', 'node.toml:2: key "threds": unknown key'),
+        ("threads = 0", 'node.toml:1: key "threads": --threads: Value 0 not in range'),
+        ('listen = "localhost"', 'invalid address "localhost": expected host:port'),
+        ("controllers = []", 'key "controllers": expected at least one value'),
+        ("threads = 1.5", 'key "threads": expected a string, an integer or an array'),
+        ("[worker]\nthreads = 2", 'key "worker": unknown key'),
+        ("name = ", "node.toml:1: Error while parsing"),
+        ("threads = 2", "--name is required"),
+        ('name = "a"', "--data-dir is required"),
+    ],
+)
+def test_configuration_errors_name_their_cause(tmp_path, contents, expected_message):
+    path = tmp_path / "node.toml"
+    path.write_text(contents)
+    result = run_tessera("worker", "--config", path, check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr
+
+
+def test_flags_override_the_configuration_file(tmp_path):
+    rpc_port, http_port, controller_port = reserve_ports(3)
+    path = tmp_path / "node.toml"
+    path.write_text(
+        f"""
+        name = "from-file"
+        data_dir = "{tmp_path}/data"
+        listen = "127.0.0.1:{rpc_port}"
+        http-listen = "127.0.0.1:{http_port}"
+        controllers = ["127.0.0.1:{controller_port}"]
+        threads = 1
+        """
+    )
+    command = [str(TESSERA_BINARY), "worker", "--config", str(path), "--threads=3"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stderr is not None
+            line = next(line for line in process.stderr if "listens on" in line)
+        finally:
+            process.terminate()
+    assert "from-file" in line and f"127.0.0.1:{rpc_port} with 3 event loops" in line
+    assert process.returncode == 0
+
+    result = run_tessera("worker", "--config", path, "--name=renamed", check=False)
+    assert 'belongs to worker "from-file" of cluster "tessera"' in result.stderr
+
+
+@pytest.mark.parametrize("busy_index", [0, 1])
+def test_busy_port_is_named(busy_index):
+    ports = reserve_ports(3)
+    flags = [
+        f"{flag}=127.0.0.1:{port}"
+        for flag, port in zip(["--listen", "--http-listen", "--etcd"], ports)
+    ]
+    with socket.create_server(("127.0.0.1", ports[busy_index])):
+        result = run_tessera("controller", "--name=controller", *flags, check=False)
+    assert result.returncode == 1
+    assert f"127.0.0.1:{ports[busy_index]}" in result.stderr
+    assert "Address already in use" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "contents, mode, expected_message",
+    [("secret\n", 0o644, "accessible to other users"), ("\n", 0o600, "is empty")],
+)
+def test_coordinator_refuses_a_bad_password_file(tmp_path, contents, mode, expected_message):
+    path = tmp_path / "password"
+    path.write_text(contents)
+    path.chmod(mode)
+    result = run_tessera("coordinator", "--name=a", "--password-file", path, check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr

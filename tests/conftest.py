@@ -1,0 +1,60 @@
+"""Fixtures that run clusters of real processes. TESSERA_BINARY selects another build."""
+
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import pytest
+
+from local_cluster import LocalCluster
+
+LOG_EXCERPT_LINE_COUNT = 15
+ClusterFactory = Callable[..., LocalCluster]
+
+
+def remove_cluster(cluster: LocalCluster) -> None:
+    """Kills the nodes, prints the end of their logs for failure reports, and deletes the files."""
+    cluster.kill_nodes()
+    for log_path in sorted(cluster.directory.glob("logs/*.log")):
+        if not log_path.stem.startswith("etcd"):
+            lines = cluster.read_log(log_path.stem).splitlines()
+            print(f"--- {log_path.name}", *lines[-LOG_EXCERPT_LINE_COUNT:], sep="\n")
+    shutil.rmtree(cluster.directory)
+
+
+@contextmanager
+def manage_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
+    clusters: list[LocalCluster] = []
+
+    def create_cluster(start: bool = True, **settings: int | None) -> LocalCluster:
+        cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), **settings)
+        clusters.append(cluster)
+        if start:
+            cluster.start_nodes()
+        return cluster
+
+    try:
+        yield create_cluster
+    finally:
+        for cluster in clusters:
+            remove_cluster(cluster)
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
+    """A function that returns a new LocalCluster for its keyword arguments."""
+    with manage_clusters(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture
+def cluster(create_cluster: ClusterFactory) -> LocalCluster:
+    """A running cluster for one test."""
+    return create_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """A running cluster for the tests of one module, which must leave its nodes running."""
+    with manage_clusters(tmp_path_factory) as factory:
+        yield factory()

@@ -1,0 +1,173 @@
+#include "metadata/etcd_store.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "common/check.h"
+#include "metadata/http_client.h"
+#include "runtime/process_runtime.h"
+
+namespace tessera {
+namespace {
+
+// A loopback socket that listens and never answers.
+class SilentListener {
+ public:
+  SilentListener() : descriptor_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof(address);
+    TESSERA_CHECK(bind(descriptor_, generic_address, size) == 0 && listen(descriptor_, 4) == 0 &&
+                      getsockname(descriptor_, generic_address, &size) == 0,
+                  "could not listen: errno {}", errno);
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+  ~SilentListener() { close(descriptor_); }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+
+ private:
+  int descriptor_;
+  std::string address_;
+};
+
+// Runs each test against its own single-member etcd.
+class EtcdStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    std::string peer_url;
+    {
+      const SilentListener client_listener;
+      address_ = client_listener.get_address();
+      peer_url = "http://" + SilentListener().get_address();
+    }
+    std::vector<std::string> command = {"etcd",
+                                        "--data-dir=" + directory_,
+                                        "--listen-client-urls=http://" + address_,
+                                        "--advertise-client-urls=http://" + address_,
+                                        "--listen-peer-urls=" + peer_url,
+                                        "--initial-advertise-peer-urls=" + peer_url,
+                                        "--initial-cluster=default=" + peer_url,
+                                        "--unsafe-no-fsync",
+                                        "--logger=zap",
+                                        "--log-level=error"};
+    std::vector<char*> arguments;
+    arguments.reserve(command.size() + 1);
+    for (std::string& argument : command) arguments.push_back(argument.data());
+    arguments.push_back(nullptr);
+    ASSERT_EQ(posix_spawnp(&pid_, "etcd", nullptr, nullptr, arguments.data(), environ), 0);
+    store_ = create_etcd_store(loop_, {address_});
+  }
+
+  void TearDown() override {
+    if (pid_ > 0) {
+      kill(pid_, SIGKILL);
+      waitpid(pid_, nullptr, 0);
+    }
+    std::filesystem::remove_all(directory_);
+  }
+
+  void run_scenario(Task<> scenario) {
+    loop_.spawn_task(run_after_startup(std::move(scenario)));
+    runtime_->run_loops();
+  }
+
+  Task<> run_after_startup(Task<> scenario) {
+    co_await loop_.yield_thread();
+    const TimePoint deadline = loop_.get_time() + 60s;
+    while (!(co_await store_->read_records("a")).has_value() && loop_.get_time() < deadline) {
+      co_await loop_.sleep_for(50ms);
+    }
+    co_await scenario;
+    runtime_->request_stop();
+  }
+
+  std::string directory_ = testing::TempDir() + "etcd_store_test.XXXXXX";
+  std::string address_;
+  pid_t pid_ = 0;
+  std::unique_ptr<ProcessRuntime> runtime_ =
+      create_process_runtime({.should_handle_signals = false});
+  EventLoop& loop_ = runtime_->get_loop(0);
+  std::unique_ptr<MetadataStore> store_;
+};
+
+Task<> check_conditional_writes(MetadataStore& store) {
+  const std::string binary_value("\0\xff\n", 3);
+  MetadataTransaction transaction{"a/guard", 0, {{"a/guard", binary_value}, {"a/empty", ""}}};
+  const int64_t revision = (co_await store.write_records(transaction)).value();
+  transaction.values["a/guard"] = "second";
+  EXPECT_EQ(co_await store.write_records(transaction), std::nullopt);
+
+  const MetadataRecords records = (co_await store.read_records("a/")).value();
+  EXPECT_EQ(records.at("a/guard").value, binary_value);
+  EXPECT_EQ(records.at("a/guard").revision, revision);
+  EXPECT_EQ(records.at("a/empty").value, "");
+  EXPECT_TRUE((co_await store.read_records("b/")).value().empty());
+
+  transaction.expected_revision = revision;
+  EXPECT_EQ(co_await store.write_records(transaction), revision + 1);
+}
+
+TEST_F(EtcdStoreTest, WritesOnlyIfTheConditionHolds) {
+  run_scenario(check_conditional_writes(*store_));
+}
+
+Task<> check_largest_transaction(MetadataStore& store) {
+  MetadataTransaction transaction{.condition_key = "absent"};
+  for (size_t index = 0; index < kMaxMetadataWriteCount; ++index) {
+    const std::string key = fmt::format("a/{:03}", index);
+    transaction.values[key].assign(kMaxMetadataWriteSize / kMaxMetadataWriteCount - key.size(),
+                                   static_cast<char>(index));
+  }
+  EXPECT_TRUE((co_await store.write_records(transaction)).has_value());
+  // "a0" is the end of the range of the prefix "a/".
+  EXPECT_TRUE((co_await store.write_records({"absent", 0, {{"a0", "x"}}})).has_value());
+
+  const MetadataRecords records = (co_await store.read_records("a/")).value();
+  EXPECT_EQ(records.size(), kMaxMetadataWriteCount);
+  for (const auto& [key, record] : records) EXPECT_TRUE(record.value == transaction.values[key]);
+}
+
+TEST_F(EtcdStoreTest, WritesTheLargestTransactionAndReadsItInPages) {
+  run_scenario(check_largest_transaction(*store_));
+}
+
+Task<> check_member_rotation(MetadataStore& store) {
+  EXPECT_FALSE((co_await store.read_records("a")).has_value());
+  EXPECT_TRUE((co_await store.read_records("a")).has_value());
+  EXPECT_TRUE((co_await store.read_records("a")).has_value());
+}
+
+TEST_F(EtcdStoreTest, TimesOutAndUsesTheNextMember) {
+  const SilentListener listener;
+  const auto store = create_etcd_store(loop_, {listener.get_address(), address_});
+  run_scenario(check_member_rotation(*store));
+}
+
+Task<> write_revisions(MetadataStore& store, int revision_count) {
+  for (int index = 0; index < revision_count; ++index) {
+    EXPECT_TRUE((co_await store.write_records({"absent", 0, {{"a", "x"}}})).has_value());
+  }
+}
+
+TEST_F(EtcdStoreTest, CompactsOldRevisions) {
+  run_scenario(write_revisions(*store_, 2000));
+  HttpClient client(address_, 10s);
+  EXPECT_THAT(client.send_post("/v3/kv/range", R"({"key": "YQ==", "revision": "999"})").body,
+              testing::HasSubstr("has been compacted"));
+  EXPECT_EQ(client.send_post("/v3/kv/range", R"({"key": "YQ==", "revision": "1000"})").status_code,
+            200);
+}
+
+}  // namespace
+}  // namespace tessera
