@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "transaction/participant/participant.h"
+#include "transaction/participant/participant_service.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +17,7 @@ struct WorkerLoop {
 
   HybridClock clock;
   std::unique_ptr<ProgramRunner> program_runner;
-  Participant participant;
+  ParticipantService participant;
 };
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 // Returns one request per worker event loop, which names its participants.
 template <typename Request>
-PeerGroups<Request> group_participants(const TransactionState& transaction, bool includes_home) {
+PeerGroups<Request> group_participants(const TransactionRecord& transaction, bool includes_home) {
   PeerGroups<Request> groups;
   for (const auto& [shard_id, participant] : transaction.participants) {
     if (!includes_home && shard_id == get_home_shard(transaction.id)) continue;
@@ -20,7 +20,7 @@ PeerGroups<Request> group_participants(const TransactionState& transaction, bool
 }
 
 // `commit_timestamp` is 0 for an abort.
-void send_outcome(const TransactionState& transaction, Timestamp commit_timestamp) {
+void send_outcome(const TransactionRecord& transaction, Timestamp commit_timestamp) {
   auto groups = group_participants<proto::FinishRequest>(transaction, commit_timestamp == 0);
   for (auto& [peer, request] : groups.get_groups()) {
     request.set_commit_timestamp(commit_timestamp);
@@ -43,7 +43,7 @@ Task<> collect_vote(RpcPeer& peer, const proto::PrepareRequest& request,
 }
 
 // Returns 0 if no participant had anything to prepare.
-Task<Timestamp> prepare_participants(SessionState& session) {
+Task<Timestamp> prepare_participants(DriverSession& session) {
   auto groups = group_participants<proto::PrepareRequest>(session.transaction, false);
   Timestamp max_prepare_timestamp = 0;
   TaskGroup votes(session.context.loop);
@@ -61,10 +61,10 @@ Task<Timestamp> prepare_participants(SessionState& session) {
 
 }  // namespace
 
-void send_abort(const TransactionState& transaction) { send_outcome(transaction, 0); }
+void send_abort(const TransactionRecord& transaction) { send_outcome(transaction, 0); }
 
-Task<> run_commit_protocol(SessionState& session) {
-  const TransactionState& transaction = session.transaction;
+Task<> run_commit_protocol(DriverSession& session) {
+  const TransactionRecord& transaction = session.transaction;
   const ShardId home_shard = get_home_shard(transaction.id);
   const Timestamp max_prepare_timestamp =
       transaction.participants.size() > 1 ? co_await prepare_participants(session) : 0;
@@ -105,7 +105,7 @@ Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, boo
   co_return proto::Verdict();
 }
 
-Task<Timestamp> resolve_commit(SessionState& session) {
+Task<Timestamp> resolve_commit(DriverSession& session) {
   const TransactionId id = session.transaction.id;
   const proto::Verdict verdict = co_await fetch_verdict(session.context, id, /*force_abort=*/true);
   if (verdict.status() == proto::Verdict::COMMITTED) co_return verdict.commit_timestamp();

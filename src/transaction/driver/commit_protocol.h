@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transaction/driver/transaction_state.h"
+#include "transaction/driver/driver_session.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -11,17 +11,17 @@ namespace tessera {
 // coordinator stores nothing, so participants never depend on its return.
 //
 // The home shard must be a participant. Throws 40001 after aborting the transaction, or 08007.
-Task<> run_commit_protocol(SessionState& session);
+Task<> run_commit_protocol(DriverSession& session);
 
 // Releases the locks of a transaction whose commit has not been requested, or has been refused.
-void send_abort(const TransactionState& transaction);
+void send_abort(const TransactionRecord& transaction);
 
 // Asks the home shard of `id` until it answers. Returns UNAVAILABLE after kUnavailableTimeout.
 Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, bool force_abort);
 
 // Forces the outcome of a commit request that got no answer, and returns the commit timestamp.
 // Throws 40001 after an abort, and 08007 if the home shard stays unavailable.
-Task<Timestamp> resolve_commit(SessionState& session);
+Task<Timestamp> resolve_commit(DriverSession& session);
 
 SqlError make_unknown_outcome_error(TransactionId id);
 

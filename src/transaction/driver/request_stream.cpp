@@ -14,7 +14,7 @@ constexpr uint64_t kOrdinaryVictimRank = uint64_t{1} << 63;
 
 }  // namespace
 
-RequestStream::RequestStream(SessionState& session, ShardRequest request,
+RequestStream::RequestStream(DriverSession& session, ShardRequest request,
                              std::optional<uint64_t> new_relation_version)
     : session_(session),
       request_(std::move(request)),
@@ -57,7 +57,7 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
 
 void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
-  TransactionState& transaction = session_.transaction;
+  TransactionRecord& transaction = session_.transaction;
   const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1;
   std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
@@ -94,7 +94,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
 }
 
 void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_other_locks) {
-  const TransactionState& transaction = session_.transaction;
+  const TransactionRecord& transaction = session_.transaction;
   const StatementOptions& options = session_.statement.options;
   request.set_execution_id(++session_.context.last_execution_id);
   request.set_program(request_.program.data(), request_.program.size());

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "transaction/driver/transaction_state.h"
+#include "transaction/driver/driver_session.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -16,7 +16,7 @@ namespace tessera {
 // destroyed before the session.
 class RequestStream final : public ShardStream {
  public:
-  RequestStream(SessionState& session, ShardRequest request,
+  RequestStream(DriverSession& session, ShardRequest request,
                 std::optional<uint64_t> new_relation_version);
   RequestStream(const RequestStream&) = delete;
   RequestStream& operator=(const RequestStream&) = delete;
@@ -49,7 +49,7 @@ class RequestStream final : public ShardStream {
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
   [[nodiscard]] bool can_resend(const Call& call, RpcStatus status, const SqlError& error) const;
 
-  SessionState& session_;
+  DriverSession& session_;
   ShardRequest request_;
   std::optional<uint64_t> new_relation_version_;
   uint64_t transaction_number_;

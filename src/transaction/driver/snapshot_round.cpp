@@ -17,7 +17,7 @@ struct Round {
   std::vector<ShardId> missed_shard_ids;
 };
 
-void send_round(SessionState& session, const proto::SnapshotRequest& prototype,
+void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
                 const std::shared_ptr<Round>& round) {
   auto groups =
       group_by_primary(session.context.cluster_view, std::exchange(round->failed_shard_ids, {}));
@@ -40,7 +40,8 @@ void send_round(SessionState& session, const proto::SnapshotRequest& prototype,
 }
 
 // Raises the session's latest timestamp to the answers. Returns the missed shards, sorted.
-Task<std::vector<ShardId>> run_round(SessionState& session, const proto::SnapshotRequest& prototype,
+Task<std::vector<ShardId>> run_round(DriverSession& session,
+                                     const proto::SnapshotRequest& prototype,
                                      std::span<const ShardId> shard_ids) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
@@ -62,7 +63,7 @@ Task<std::vector<ShardId>> run_round(SessionState& session, const proto::Snapsho
 
 }  // namespace
 
-Task<Timestamp> collect_snapshot(SessionState& session, std::span<const RelationId> relation_ids,
+Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                  std::span<const ShardId> shard_ids) {
   proto::SnapshotRequest request;
   request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
@@ -75,8 +76,8 @@ Task<Timestamp> collect_snapshot(SessionState& session, std::span<const Relation
   co_return session.latest_timestamp;
 }
 
-Task<Timestamp> acquire_transaction_snapshot(SessionState& session) {
-  TransactionState& transaction = session.transaction;
+Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
+  TransactionRecord& transaction = session.transaction;
   if (transaction.snapshot == 0) {
     const ClusterView& view = session.context.cluster_view;
     const std::vector<ShardId> all_shard_ids = list_all_shards(view);

@@ -2,17 +2,17 @@
 
 #include <span>
 
-#include "transaction/driver/transaction_state.h"
+#include "transaction/driver/driver_session.h"
 
 namespace tessera {
 
 // Returns a timestamp at or above every commit to `relation_ids` on `shard_ids` that was
 // acknowledged before the call. Throws 40001 if a shard stays unavailable.
-Task<Timestamp> collect_snapshot(SessionState& session, std::span<const RelationId> relation_ids,
+Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                  std::span<const ShardId> shard_ids);
 
 // Returns the transaction's cluster-wide snapshot, taking it on the first call. Commits that start
 // after that call are above it. Unavailable shards are left out, and listed in the transaction.
-Task<Timestamp> acquire_transaction_snapshot(SessionState& session);
+Task<Timestamp> acquire_transaction_snapshot(DriverSession& session);
 
 }  // namespace tessera

@@ -12,7 +12,7 @@ namespace tessera {
 namespace {
 
 // The sessions whose current transaction has an id.
-using SessionIndex = absl::flat_hash_map<TransactionId, SessionState*>;
+using SessionIndex = absl::flat_hash_map<TransactionId, DriverSession*>;
 
 class SessionTransaction final : public DistributedTransaction {
  public:
@@ -35,7 +35,7 @@ class SessionTransaction final : public DistributedTransaction {
   // DDL locks a relation on all of its shards before it commits on any. So if one shard rejects a
   // relation version, none can have accepted it within the same statement.
   [[nodiscard]] bool can_retry_statement() const override {
-    const StatementState& statement = session_.statement;
+    const StatementRecord& statement = session_.statement;
     return !statement.has_accepted_locking_request &&
            (statement.locking_relation_id == 0 ||
             statement.locking_relation_id == statement.stale_relation_id);
@@ -133,7 +133,7 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void assign_id(ShardId home_shard) {
-    TransactionState& transaction = session_.transaction;
+    TransactionRecord& transaction = session_.transaction;
     if (transaction.id != 0) return;
     transaction.is_id_disclosed = next_id_ != 0 && is_next_id_usable_;
     transaction.id =
@@ -160,7 +160,7 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void end_transaction() {
-    TransactionState& transaction = session_.transaction;
+    TransactionRecord& transaction = session_.transaction;
     if (transaction.id != 0) session_index_.erase(transaction.id);
     if (transaction.oldest_snapshot != 0) {
       auto& snapshots = session_.context.snapshots;
@@ -172,7 +172,7 @@ class SessionTransaction final : public DistributedTransaction {
     is_next_id_usable_ = true;
   }
 
-  SessionState session_;
+  DriverSession session_;
   SessionIndex& session_index_;
   TimeSlice time_slice_;
   // The reserved id, which the transaction that reserved it does not use.

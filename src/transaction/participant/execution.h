@@ -9,7 +9,7 @@
 
 #include "sql/executor/shard_access.h"
 #include "transaction/participant/deadlock_detector.h"
-#include "transaction/participant/shard_primary.h"
+#include "transaction/participant/shard_participant.h"
 #include "transaction/time_slice.h"
 
 namespace tessera {
@@ -18,7 +18,7 @@ namespace tessera {
 class Execution final : public ShardAccess {
  public:
   struct Target {
-    std::shared_ptr<ShardPrimary> primary;
+    std::shared_ptr<ShardParticipant> primary;
     // Null if the transaction has taken no lock on this shard.
     ShardTransactionPointer transaction;
   };

@@ -18,7 +18,7 @@ class TransactionRecovery {
 
  private:
   struct InDoubt {
-    std::shared_ptr<ShardPrimary> primary;
+    std::shared_ptr<ShardParticipant> primary;
     ShardTransactionPointer transaction;
   };
 

@@ -24,7 +24,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   void start_primary(Epoch epoch) override {
-    primary_ = std::make_shared<ShardPrimary>(shards_.environment_, state_, replica_, epoch);
+    primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
     shards_.primaries_[state_.get_shard_id()] = primary_;
   }
 
@@ -41,7 +41,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   ShardSet& shards_;
   Replica& replica_;
   ShardState state_;
-  std::shared_ptr<ShardPrimary> primary_;
+  std::shared_ptr<ShardParticipant> primary_;
 };
 
 std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_id,
@@ -49,7 +49,7 @@ std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_
   return std::make_unique<StateMachine>(*this, shard_id, replica);
 }
 
-std::shared_ptr<ShardPrimary> ShardSet::find_primary(ShardId shard_id) const {
+std::shared_ptr<ShardParticipant> ShardSet::find_primary(ShardId shard_id) const {
   const auto found = primaries_.find(shard_id);
   return found == primaries_.end() ? nullptr : found->second;
 }

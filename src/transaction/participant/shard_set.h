@@ -4,14 +4,14 @@
 
 #include <memory>
 
-#include "transaction/participant/shard_primary.h"
+#include "transaction/participant/shard_participant.h"
 
 namespace tessera {
 
 // The shard replicas of one worker event loop, as replication creates, promotes and removes them.
 class ShardSet {
  public:
-  using Primaries = absl::btree_map<ShardId, std::shared_ptr<ShardPrimary>>;
+  using Primaries = absl::btree_map<ShardId, std::shared_ptr<ShardParticipant>>;
 
   ShardSet(EventLoop& loop, MvccStore& store, HybridClock& clock)
       : environment_{.loop = loop, .store = store, .clock = clock} {}
@@ -22,7 +22,7 @@ class ShardSet {
   ShardEnvironment& get_environment() { return environment_; }
   [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
   // Returns null unless this loop is the shard's primary.
-  [[nodiscard]] std::shared_ptr<ShardPrimary> find_primary(ShardId shard_id) const;
+  [[nodiscard]] std::shared_ptr<ShardParticipant> find_primary(ShardId shard_id) const;
   // The highest id block of any transaction that a replica has applied.
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
 

@@ -26,10 +26,10 @@ SqlError make_unavailable_error(ShardId shard_id);
 //    below its snapshot, no version at or below that snapshot can still appear.
 // 3. Locks are released only after the entry that ends the transaction has been appended, so a log
 //    never holds two prepared transactions that conflict.
-class ShardPrimary : public std::enable_shared_from_this<ShardPrimary> {
+class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
  public:
   // Takes the locks of the prepared transactions of `state`.
-  ShardPrimary(ShardEnvironment& environment, ShardState& state, Replica& replica, Epoch epoch);
+  ShardParticipant(ShardEnvironment& environment, ShardState& state, Replica& replica, Epoch epoch);
 
   // Ends every transaction. Logged ones continue on the next primary.
   void stop_primary();

@@ -9,10 +9,11 @@ namespace tessera {
 
 // The transaction layer of one worker event loop. It serves snapshot rounds and the messages of
 // two-phase commit, and owns the services for statements and recovery.
-class Participant {
+class ParticipantService {
  public:
-  Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store, HybridClock& clock,
-              ProgramRunner& program_runner, Duration decision_retention);
+  ParticipantService(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
+                     HybridClock& clock, ProgramRunner& program_runner,
+                     Duration decision_retention);
 
   ShardSet& get_shards() { return shards_; }
   void fill_report(LoopReport& report);
@@ -20,12 +21,12 @@ class Participant {
  private:
   // Registers `method` as the handler of `Request`. Its result or SqlError is the answer.
   template <typename Request, typename Response>
-  void register_method(Task<Response> (Participant::*method)(Request));
+  void register_method(Task<Response> (ParticipantService::*method)(Request));
   template <typename Response>
   Task<> send_result(Task<Response> task, RpcCaller caller);
 
   // Throws `sqlstate` unless this loop is the shard's primary.
-  std::shared_ptr<ShardPrimary> get_primary(ShardId shard_id, SqlState sqlstate);
+  std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id, SqlState sqlstate);
   Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
   Task<> prepare_shard(TransactionId id, ShardId shard_id, proto::PrepareResponse& response);

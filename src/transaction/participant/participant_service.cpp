@@ -1,4 +1,4 @@
-#include "transaction/participant/participant.h"
+#include "transaction/participant/participant_service.h"
 
 #include "runtime/task_group.h"
 
@@ -12,17 +12,17 @@ constexpr Duration kInDoubtPollInterval = 100ms;
 
 }  // namespace
 
-Participant::Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
-                         HybridClock& clock, ProgramRunner& program_runner,
-                         Duration decision_retention)
+ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_view,
+                                       MvccStore& store, HybridClock& clock,
+                                       ProgramRunner& program_runner, Duration decision_retention)
     : rpc_node_(rpc_node),
       shards_(rpc_node.get_loop(), store, clock),
       executions_(rpc_node, shards_, program_runner),
       recovery_(rpc_node, cluster_view, shards_),
       decision_expiry_(rpc_node, cluster_view, shards_, decision_retention) {
-  register_method(&Participant::take_snapshot);
-  register_method(&Participant::prepare_shards);
-  register_method(&Participant::commit_on_home);
+  register_method(&ParticipantService::take_snapshot);
+  register_method(&ParticipantService::prepare_shards);
+  register_method(&ParticipantService::commit_on_home);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller /*caller*/) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
@@ -35,14 +35,14 @@ Participant::Participant(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore
 }
 
 template <typename Request, typename Response>
-void Participant::register_method(Task<Response> (Participant::*method)(Request)) {
+void ParticipantService::register_method(Task<Response> (ParticipantService::*method)(Request)) {
   rpc_node_.register_handler<Request>([this, method](Request request, RpcCaller caller) {
     rpc_node_.get_loop().spawn_task(send_result((this->*method)(std::move(request)), caller));
   });
 }
 
 template <typename Response>
-Task<> Participant::send_result(Task<Response> task, RpcCaller caller) {
+Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
   try {
     rpc_node_.send_response(caller, co_await task);
   } catch (const SqlError& error) {
@@ -50,12 +50,13 @@ Task<> Participant::send_result(Task<Response> task, RpcCaller caller) {
   }
 }
 
-void Participant::fill_report(LoopReport& report) {
+void ParticipantService::fill_report(LoopReport& report) {
   report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
   report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
 }
 
-std::shared_ptr<ShardPrimary> Participant::get_primary(ShardId shard_id, SqlState sqlstate) {
+std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id,
+                                                                  SqlState sqlstate) {
   auto primary = shards_.find_primary(shard_id);
   if (primary) return primary;
   SqlError error = make_unavailable_error(shard_id);
@@ -65,12 +66,12 @@ std::shared_ptr<ShardPrimary> Participant::get_primary(ShardId shard_id, SqlStat
 
 // An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
 // is still prepared there. So the clock covers it once the prepared transactions have ended.
-Task<proto::SnapshotResponse> Participant::take_snapshot(proto::SnapshotRequest request) {
+Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotRequest request) {
   ShardEnvironment& environment = shards_.get_environment();
   environment.clock.observe_timestamp(request.min_timestamp());
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
-  std::vector<std::shared_ptr<ShardPrimary>> primaries;
+  std::vector<std::shared_ptr<ShardParticipant>> primaries;
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   for (const ShardId shard_id : request.shard_ids()) {
     primaries.push_back(get_primary(shard_id, SqlState::kNotPrimary));
@@ -97,7 +98,7 @@ Task<proto::SnapshotResponse> Participant::take_snapshot(proto::SnapshotRequest 
   co_return response;
 }
 
-Task<proto::PrepareResponse> Participant::prepare_shards(proto::PrepareRequest request) {
+Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRequest request) {
   proto::PrepareResponse response;
   TimeSlice time_slice(rpc_node_.get_loop());
   TaskGroup votes(rpc_node_.get_loop());
@@ -109,14 +110,14 @@ Task<proto::PrepareResponse> Participant::prepare_shards(proto::PrepareRequest r
   co_return response;
 }
 
-Task<> Participant::prepare_shard(TransactionId id, ShardId shard_id,
-                                  proto::PrepareResponse& response) {
+Task<> ParticipantService::prepare_shard(TransactionId id, ShardId shard_id,
+                                         proto::PrepareResponse& response) {
   const Timestamp timestamp =
       co_await get_primary(shard_id, SqlState::kSerializationFailure)->prepare_transaction(id);
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
 }
 
-Task<proto::CommitResponse> Participant::commit_on_home(proto::CommitRequest request) {
+Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequest request) {
   const TransactionId id = request.transaction_id();
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   const auto primary = get_primary(get_home_shard(id), SqlState::kSerializationFailure);
@@ -126,7 +127,7 @@ Task<proto::CommitResponse> Participant::commit_on_home(proto::CommitRequest req
   co_return response;
 }
 
-Task<> Participant::finish_shards(proto::FinishRequest request) {
+Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
   TimeSlice time_slice(rpc_node_.get_loop());
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
@@ -138,7 +139,7 @@ Task<> Participant::finish_shards(proto::FinishRequest request) {
   }
 }
 
-void Participant::handle_disconnect(ConnectionId connection_id) {
+void ParticipantService::handle_disconnect(ConnectionId connection_id) {
   executions_.cancel_connection(connection_id);
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {
     std::vector<ShardTransactionPointer> orphans;
@@ -150,7 +151,7 @@ void Participant::handle_disconnect(ConnectionId connection_id) {
   recovery_.request_pass();
 }
 
-proto::ActivityResponse Participant::list_activity() {
+proto::ActivityResponse ParticipantService::list_activity() {
   const TimePoint now = rpc_node_.get_loop().get_time();
   proto::ActivityResponse response;
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {

@@ -21,7 +21,7 @@ struct ParticipantShard {
 };
 
 // The coordinator's record of one transaction.
-struct TransactionState {
+struct TransactionRecord {
   // 0 until the transaction takes a lock or a client asks for the id.
   TransactionId id = 0;
   Timestamp start_time = 0;
@@ -39,7 +39,7 @@ struct TransactionState {
   absl::btree_map<ShardId, ParticipantShard> participants;
 };
 
-struct StatementState {
+struct StatementRecord {
   StatementOptions options;
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
@@ -51,10 +51,10 @@ struct StatementState {
 };
 
 // What a session's transaction, streams and commit protocol share.
-struct SessionState {
+struct DriverSession {
   DriverContext& context;
-  TransactionState transaction;
-  StatementState statement;
+  TransactionRecord transaction;
+  StatementRecord statement;
   // Increase with each transaction and statement.
   uint64_t transaction_number = 0;
   uint32_t command_id = 0;

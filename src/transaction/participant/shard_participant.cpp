@@ -1,4 +1,4 @@
-#include "transaction/participant/shard_primary.h"
+#include "transaction/participant/shard_participant.h"
 
 #include "common/check.h"
 
@@ -55,8 +55,8 @@ SqlError make_unavailable_error(ShardId shard_id) {
       .with_hint("The transaction did not commit and can be retried.");
 }
 
-ShardPrimary::ShardPrimary(ShardEnvironment& environment, ShardState& state, Replica& replica,
-                           Epoch epoch)
+ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& state,
+                                   Replica& replica, Epoch epoch)
     : environment_(environment),
       state_(state),
       replica_(replica),
@@ -67,8 +67,8 @@ ShardPrimary::ShardPrimary(ShardEnvironment& environment, ShardState& state, Rep
   }
 }
 
-void ShardPrimary::restore_prepared(TransactionId id,
-                                    const ShardState::PreparedTransaction& prepared) {
+void ShardParticipant::restore_prepared(TransactionId id,
+                                        const ShardState::PreparedTransaction& prepared) {
   ShardTransaction& transaction = *locks_.add_transaction(id, /*connection_id=*/0);
   transaction.state = State::kPrepared;
   transaction.timestamp = prepared.prepare_timestamp;
@@ -96,7 +96,7 @@ void ShardPrimary::restore_prepared(TransactionId id,
   }
 }
 
-void ShardPrimary::stop_primary() {
+void ShardParticipant::stop_primary() {
   is_stopped_ = true;
   applied_.notify_all();
   while (!locks_.get_transactions().empty()) {
@@ -104,20 +104,20 @@ void ShardPrimary::stop_primary() {
   }
 }
 
-void ShardPrimary::report_applied(LogIndex index) {
+void ShardParticipant::report_applied(LogIndex index) {
   applied_index_ = index;
   applied_.notify_all();
 }
 
-Task<> ShardPrimary::wait_for_lease(Timestamp timestamp) {
+Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
   while (!has_lease(timestamp)) {
     if (is_stopped_) throw make_unavailable_error(shard_id_);
     co_await environment_.loop.sleep_for(kLeasePollInterval);
   }
 }
 
-LogIndex ShardPrimary::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
-                                    Timestamp timestamp, std::string write_set) {
+LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
+                                        Timestamp timestamp, std::string write_set) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   entry.Clear();
   entry.set_kind(kind);
@@ -127,14 +127,14 @@ LogIndex ShardPrimary::append_entry(proto::ShardEntry::Kind kind, TransactionId 
   return replica_.append_entry(entry.SerializeAsString());
 }
 
-Task<bool> ShardPrimary::wait_until_applied(LogIndex index) {
+Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {
   while (applied_index_ < index && !is_stopped_) {
     co_await applied_.wait_for_notification(environment_.loop);
   }
   co_return applied_index_ >= index;
 }
 
-ShardTransactionPointer ShardPrimary::get_idle_transaction(TransactionId id) {
+ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id) {
   ShardTransactionPointer transaction = locks_.find_transaction(id);
   if (!transaction || transaction->state != State::kActive ||
       transaction->running_request_count > 0) {
@@ -143,7 +143,7 @@ ShardTransactionPointer ShardPrimary::get_idle_transaction(TransactionId id) {
   return transaction;
 }
 
-Task<Timestamp> ShardPrimary::prepare_transaction(TransactionId id) {
+Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
   if (transaction->rows.empty() && !transaction->has_writes) {
@@ -156,7 +156,7 @@ Task<Timestamp> ShardPrimary::prepare_transaction(TransactionId id) {
 
 // A transaction that loses its primary between two PREPARE entries has not voted, so the next
 // primary, which takes it for prepared, learns that it aborted.
-Task<> ShardPrimary::log_prepare(ShardTransaction& transaction) {
+Task<> ShardParticipant::log_prepare(ShardTransaction& transaction) {
   transaction.state = State::kPreparing;
   transaction.timestamp = environment_.clock.generate_timestamp();
   size_t row_index = 0;
@@ -171,7 +171,7 @@ Task<> ShardPrimary::log_prepare(ShardTransaction& transaction) {
   transaction.prepare_time = environment_.loop.get_time();
 }
 
-Task<Timestamp> ShardPrimary::commit_transaction(TransactionId id, bool must_log) {
+Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
   if (!transaction->has_writes && !must_log) {
@@ -210,7 +210,8 @@ Task<Timestamp> ShardPrimary::commit_transaction(TransactionId id, bool must_log
   co_return commit_timestamp;
 }
 
-void ShardPrimary::finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp) {
+void ShardParticipant::finish_transaction(ShardTransaction& transaction,
+                                          Timestamp commit_timestamp) {
   if (commit_timestamp == 0) {
     if (transaction.state > State::kPrepared) return;
     if (transaction.chunk_count > 0) {
@@ -230,7 +231,8 @@ void ShardPrimary::finish_transaction(ShardTransaction& transaction, Timestamp c
 }
 
 // One entry at a time, so that a large transaction neither floods the store nor stalls a loop.
-Task<> ShardPrimary::apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp) {
+Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
+                                      Timestamp commit_timestamp) {
   const auto self = shared_from_this();
   transaction->state = State::kApplying;
   for (uint32_t index = 0; index < transaction->chunk_count; ++index) {
@@ -241,12 +243,12 @@ Task<> ShardPrimary::apply_chunks(ShardTransactionPointer transaction, Timestamp
   end_transaction(*transaction);
 }
 
-void ShardPrimary::disconnect_transaction(ShardTransaction& transaction) {
+void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
   transaction.connection_id = 0;
   if (transaction.state < State::kPrepared) finish_transaction(transaction, 0);
 }
 
-void ShardPrimary::end_transaction(ShardTransaction& transaction) {
+void ShardParticipant::end_transaction(ShardTransaction& transaction) {
   ShardTransactionPointer owner = transaction.shared_from_this();
   locks_.remove_transaction(transaction);
   if (!locks_.release_locks(transaction, kChunkRowCount)) {
@@ -254,14 +256,14 @@ void ShardPrimary::end_transaction(ShardTransaction& transaction) {
   }
 }
 
-Task<> ShardPrimary::release_remaining_locks(ShardTransactionPointer transaction) {
+Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transaction) {
   const auto self = shared_from_this();
   do {
     co_await environment_.loop.yield_thread();
   } while (!locks_.release_locks(*transaction, kChunkRowCount));
 }
 
-Task<proto::Verdict> ShardPrimary::resolve_transaction(TransactionId id, bool force_abort) {
+Task<proto::Verdict> ShardParticipant::resolve_transaction(TransactionId id, bool force_abort) {
   const auto self = shared_from_this();
   // The second pass runs once the fence is applied, and with it any earlier COMMIT entry.
   while (!is_stopped_) {
@@ -293,7 +295,7 @@ Task<proto::Verdict> ShardPrimary::resolve_transaction(TransactionId id, bool fo
   co_return make_verdict(proto::Verdict::UNAVAILABLE);
 }
 
-Task<Timestamp> ShardPrimary::find_settled_timestamp() {
+Task<Timestamp> ShardParticipant::find_settled_timestamp() {
   const auto self = shared_from_this();
   const Timestamp now = environment_.clock.generate_timestamp();
   co_await wait_for_lease(now);
@@ -308,7 +310,7 @@ Task<Timestamp> ShardPrimary::find_settled_timestamp() {
   co_return settled;
 }
 
-Task<> ShardPrimary::expire_decisions(Timestamp cutoff) {
+Task<> ShardParticipant::expire_decisions(Timestamp cutoff) {
   const auto self = shared_from_this();
   const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
   if (batch_ids.empty() || is_stopped_) co_return;
