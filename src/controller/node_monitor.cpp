@@ -17,7 +17,7 @@ constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
 
 void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
                                    ConnectionId connection_id) {
-  maxima_.map_version = std::max(maxima_.map_version, heartbeat.map_version());
+  maxima_.map_version = std::max(maxima_.map_version, heartbeat.max_map_version());
   maxima_.epoch = std::max(maxima_.epoch, heartbeat.max_epoch());
   maxima_.id_block = std::max(maxima_.id_block, heartbeat.max_id_block());
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 
+#include "metadata/counter_file.h"
 #include "metadata/heartbeat.h"
 #include "metadata/id_block_allocator.h"
 
@@ -48,7 +49,9 @@ class HeartbeatClient final : public ClusterClient {
     node_.set_process_token(loop_.generate_random());
     rpc_node_.register_handler<proto::ClusterMapDelta>(
         [this](const proto::ClusterMapDelta& delta, RpcCaller) { receive_delta(delta); });
+    if (role == NodeRole::kWorker) counters_ = load_counters(runtime.get_file_system());
     loop_.spawn_task(send_heartbeats());
+    loop_.spawn_task(install_maps());
   }
 
   ClusterView& get_view(size_t loop_index) override { return loops_[loop_index].view; }
@@ -90,11 +93,13 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_protocol_version(kHeartbeatProtocolVersion);
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
-    request_.set_map_version(map_->version);
+    request_.set_map_version(installed_version_);
+    request_.set_max_map_version(counters_.map_version);
+    request_.set_max_epoch(counters_.epoch);
     request_.set_needs_id_block(needs_id_block());
-    request_.set_max_id_block(node_.id_block());
+    request_.set_max_id_block(counters_.id_block);
     request_.set_oldest_snapshot(kMaxTimestamp);
-    // Callbacks run in FIFO order, so each loop installs `map_` before it reports.
+    // Callbacks run in FIFO order, so each loop has `installed_version_` when it reports.
     missing_report_count_ = loops_.size();
     for (size_t index = 0; index < loops_.size(); ++index) {
       runtime_.get_loop(index).post_callback([this, index] { collect_report(index); });
@@ -171,12 +176,51 @@ class HeartbeatClient final : public ClusterClient {
     auto map = std::make_shared<ClusterMap>(*map_);
     apply_map_delta(delta, *map);
     map_ = std::move(map);
-    const bool lacks_first_id_block = needs_id_block() && node_.id_block() == 0;
-    if (map_->shards.empty() || lacks_first_id_block) return;
-    for (size_t index = 0; index < loops_.size(); ++index) {
-      runtime_.get_loop(index).post_callback(
-          [&view = loops_[index].view, map = map_, node_id = node_.id(),
-           incarnation = node_.incarnation()] { view.install_map(map, node_id, incarnation); });
+    observe_counters(delta);
+    map_received_.notify_all();
+  }
+
+  void observe_counters(const proto::ClusterMapDelta& delta) {
+    counters_.map_version = std::max(counters_.map_version, delta.version());
+    for (const proto::ClusterNodeRecord& node : delta.nodes()) {
+      counters_.id_block = std::max(counters_.id_block, node.id_block());
+    }
+    for (const proto::ClusterShardRecord& shard : delta.shards()) {
+      if (std::ranges::count(shard.replicas(), node_.id()) == 0) continue;
+      counters_.epoch = std::max(counters_.epoch, shard.epoch());
+    }
+  }
+
+  Task<> install_maps() {
+    while (true) {
+      while (installed_version_ == map_->version) {
+        co_await map_received_.wait_for_notification(loop_);
+      }
+      const std::shared_ptr<const ClusterMap> map = map_;
+      const bool lacks_first_id_block = needs_id_block() && node_.id_block() == 0;
+      if (!map->shards.empty() && !lacks_first_id_block) {
+        if (get_node_role(node_) == NodeRole::kWorker && !co_await try_save_counters()) co_return;
+        for (size_t index = 0; index < loops_.size(); ++index) {
+          runtime_.get_loop(index).post_callback(
+              [&view = loops_[index].view, map, node_id = node_.id(),
+               incarnation = node_.incarnation()] { view.install_map(map, node_id, incarnation); });
+        }
+      }
+      installed_version_ = map->version;
+    }
+  }
+
+  Task<bool> try_save_counters() {
+    try {
+      co_await loop_.run_blocking(
+          BlockingPool::kLog, [&file_system = runtime_.get_file_system(), counters = counters_] {
+            save_counters(file_system, counters);
+          });
+      co_return true;
+    } catch (const std::runtime_error& error) {
+      runtime_.terminate_process(
+          fmt::format("could not save the map's counters: {}", error.what()));
+      co_return false;
     }
   }
 
@@ -202,6 +246,9 @@ class HeartbeatClient final : public ClusterClient {
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+  uint64_t installed_version_ = 0;
+  ObservedCounters counters_;
+  WaitQueue map_received_;
 
   std::optional<size_t> leader_index_;
   TimePoint leader_response_time_;

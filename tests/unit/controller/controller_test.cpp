@@ -188,17 +188,20 @@ TEST_F(ControllerTest, RaisesCountersAfterTheMetadataIsRestoredOrLost) {
     cluster_.coordinator->process->restart_process();
     simulator_.run_for(5s);
     const Epoch max_epoch = find_max_epoch(cluster_.get_map());
-    worker_.max_id_block = allocate_id_block(*cluster_.coordinator);
+    const uint64_t id_block = allocate_id_block(*cluster_.coordinator);
     // A worker without data must not change the placement, although its name sorts first.
     cluster_.add_node(fmt::format("added-{}", max_epoch), NodeRole::kWorker);
     simulator_.run_for(1s);
 
     for (SimulatedProcess* controller : cluster_.controllers) controller->restart_process();
     cluster_.metadata.restore_records(backup);
-    cluster_.coordinator->process->restart_process();
+    for (const TestNode& node : cluster_.nodes) {
+      node.process->crash_process({.is_power_loss = true});
+      node.process->restart_process();
+    }
     ASSERT_TRUE(cluster_.wait_until_ready());
     EXPECT_GT(find_min_epoch(cluster_.get_map()), max_epoch);
-    EXPECT_GT(allocate_id_block(*cluster_.coordinator), worker_.max_id_block);
+    EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
   }
 }
 

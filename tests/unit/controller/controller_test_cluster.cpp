@@ -18,15 +18,12 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
         std::ranges::count(shard.replicas, node.get_id()) == 0) {
       continue;
     }
-    node.max_epoch = std::max(node.max_epoch, shard.epoch);
     if (node.is_lagging) report.lagging_shards.push_back(id);
     if (shard.primary == node.get_id() &&
         shard.primary_incarnation == view.get_local_incarnation()) {
       ++report.serving_shard_count;
     }
   }
-  report.max_epoch = node.max_epoch;
-  report.max_id_block = node.max_id_block;
   report.oldest_snapshot = node.role == NodeRole::kWorker
                                ? node.process->get_loop(loop_index).get_wall_time()
                                : node.oldest_snapshot;

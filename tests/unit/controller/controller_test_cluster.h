@@ -23,8 +23,6 @@ struct TestNode {
   ClusterClient* client = nullptr;
   // The values that it reports. They survive restarts.
   bool is_lagging = false;
-  Epoch max_epoch = 0;
-  uint64_t max_id_block = 0;
   Timestamp oldest_snapshot = kMaxTimestamp;
 
   [[nodiscard]] NodeId get_id() const { return derive_node_id(name); }
