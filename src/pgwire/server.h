@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "pgwire/session.h"
@@ -12,7 +14,7 @@ namespace tessera {
 struct PgwireOptions {
   // "host:port".
   std::string listen_address;
-  // The only role that can log in, with SCRAM-SHA-256. `password` must not be empty.
+  // The only role that can log in, with SCRAM-SHA-256. `password` must be non-empty ASCII.
   std::string user;
   std::string password;
   // The only database name that is accepted. If it is empty, the SessionFactory decides.
@@ -23,6 +25,9 @@ struct PgwireOptions {
   Duration authentication_timeout = 60s;
   // A longer message closes the connection with 54000.
   size_t max_message_size = size_t{256} << 20;
+  // Fills salts, nonces and cancel keys, from any loop. Null selects OpenSSL's generator. Set it
+  // only in a simulation, whose trace must not depend on anything but its seed.
+  std::function<void(std::span<char>)> secret_generator;
 };
 
 // Serves PostgreSQL's protocol, version 3.0, and assigns connections to the loops in turn.
@@ -34,7 +39,7 @@ class PgwireServer {
 };
 
 // Sessions are owned by spawned tasks, so they are destroyed when the loops stop. Throws
-// std::runtime_error if `options.listen_address` cannot be bound or `options.password` is empty.
+// std::runtime_error if `options.listen_address` cannot be bound or `options.password` is invalid.
 std::unique_ptr<PgwireServer> create_pgwire_server(Runtime& runtime, const PgwireOptions& options,
                                                    SessionFactory& session_factory);
 

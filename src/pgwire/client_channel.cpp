@@ -1,0 +1,159 @@
+#include "pgwire/client_channel.h"
+
+#include <utility>
+
+#include "pgwire/message_reader.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxReadAheadSize = size_t{128} << 10;
+constexpr size_t kOutputFullSize = size_t{64} << 10;
+// A connection that waits for its client keeps no larger buffer.
+constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
+// PostgreSQL regards a greater length as malformed.
+constexpr size_t kMaxProtocolLength = size_t{1} << 30;
+
+}  // namespace
+
+SqlError make_disconnect_error() {
+  return {SqlState::kConnectionFailure, "connection to client lost"};
+}
+
+ClientChannel::ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream)
+    : group_(group), stream_(std::move(stream)) {
+  stream_->attach_to_loop(group.loop, *this);
+}
+
+std::optional<std::string_view> ClientChannel::take_startup_packet() {
+  return take_payload(0, kMaxSmallMessageSize);
+}
+
+std::optional<FrontendMessage> ClientChannel::take_message(size_t max_size) {
+  if (input_.is_empty()) return std::nullopt;
+  const char type = input_.get_bytes().front();
+  const std::optional<std::string_view> payload = take_payload(1, max_size);
+  if (!payload) return std::nullopt;
+  return FrontendMessage{type, *payload};
+}
+
+std::optional<std::string_view> ClientChannel::take_payload(size_t length_offset, size_t max_size) {
+  const std::string_view bytes = input_.get_bytes();
+  if (bytes.size() < length_offset + sizeof(uint32_t)) return std::nullopt;
+  const size_t length = MessageReader(bytes.substr(length_offset)).read_integer<uint32_t>();
+  if (length > max_size && length <= kMaxProtocolLength && max_size > kMaxSmallMessageSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "message of {} bytes exceeds the limit of {} bytes", length, max_size);
+  }
+  if (length < sizeof(uint32_t) || length > max_size) {
+    throw SqlError(SqlState::kProtocolViolation, "invalid message length {}", length);
+  }
+  if (bytes.size() < length_offset + length) return std::nullopt;
+  input_.consume_bytes(length_offset + length);
+  return bytes.substr(length_offset + sizeof(uint32_t), length - sizeof(uint32_t));
+}
+
+Task<bool> ClientChannel::wait_for_input() {
+  while (read_ahead_.is_empty()) {
+    if (has_input_ended_) co_return false;
+    input_.release_memory(kMaxIdleBufferCapacity);
+    read_ahead_.release_memory(kMaxIdleBufferCapacity);
+    co_await progress_.wait_for_notification(group_.loop);
+  }
+  if (input_.is_empty()) {
+    std::swap(input_, read_ahead_);
+  } else {
+    input_.append_bytes(read_ahead_.get_bytes());
+    read_ahead_.consume_bytes(read_ahead_.get_size());
+  }
+  if (is_read_paused_) {
+    // A client that sends without a pause must not monopolize the loop.
+    co_await group_.loop.yield_thread();
+    handle_readable();
+  }
+  co_return true;
+}
+
+Task<FrontendMessage> ClientChannel::read_message(size_t max_size) {
+  while (true) {
+    if (const std::optional<FrontendMessage> message = take_message(max_size)) co_return *message;
+    if (!co_await wait_for_input()) throw make_disconnect_error();
+  }
+}
+
+bool ClientChannel::is_output_full() const {
+  return output_.get_size() >= kOutputFullSize || is_broken_;
+}
+
+void ClientChannel::request_flush() {
+  if (is_linked()) return;
+  if (group_.flush_queue.empty()) {
+    group_.loop.defer_callback([&queue = group_.flush_queue] {
+      while (!queue.empty()) {
+        ClientChannel& channel = queue.front();
+        queue.pop_front();
+        channel.write_output();
+        channel.output_.release_memory(kMaxIdleBufferCapacity);
+      }
+    });
+  }
+  group_.flush_queue.push_back(*this);
+}
+
+Task<bool> ClientChannel::flush_output(TimePoint deadline) {
+  write_output();
+  // A client that reads without a pause must not monopolize the loop.
+  if (!is_write_blocked_) co_await group_.loop.yield_thread();
+  while (is_write_blocked_) {
+    if (!co_await progress_.wait_for_notification(group_.loop, deadline)) co_return false;
+  }
+  co_return !is_broken_;
+}
+
+void ClientChannel::set_disconnect_handler(Callback handler) {
+  disconnect_handler_ = std::move(handler);
+  if (has_input_ended_) end_input();
+}
+
+void ClientChannel::stop_input() {
+  input_.consume_bytes(input_.get_size());
+  read_ahead_ = {};
+  end_input();
+}
+
+void ClientChannel::handle_readable() {
+  while (!has_input_ended_) {
+    is_read_paused_ = read_ahead_.get_size() >= kMaxReadAheadSize;
+    if (is_read_paused_) return;
+    const IoResult result = stream_->read_bytes(group_.read_buffer);
+    if (result.is_closed) return end_input();
+    if (result.byte_count == 0) return;
+    read_ahead_.append_bytes({group_.read_buffer.data(), result.byte_count});
+    progress_.notify_all();
+  }
+}
+
+void ClientChannel::handle_writable() {
+  if (!std::exchange(is_write_blocked_, false)) return;
+  write_output();
+  output_.release_memory(kMaxIdleBufferCapacity);
+  progress_.notify_all();
+}
+
+void ClientChannel::write_output() {
+  if (is_write_blocked_) return;
+  if (is_broken_ || !output_.write_to_stream(*stream_)) {
+    is_broken_ = true;
+    output_ = {};
+    stop_input();
+  }
+  is_write_blocked_ = !output_.is_empty();
+}
+
+void ClientChannel::end_input() {
+  has_input_ended_ = true;
+  progress_.notify_all();
+  if (disconnect_handler_) std::exchange(disconnect_handler_, nullptr)();
+}
+
+}  // namespace tessera

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/sql_error.h"
+#include "runtime/byte_queue.h"
+#include "runtime/network.h"
+#include "runtime/wait_queue.h"
+
+namespace tessera {
+
+// The size limit of a message that carries no statement, parameters or COPY data.
+inline constexpr size_t kMaxSmallMessageSize = 10000;
+
+struct FrontendMessage {
+  char type = 0;
+  std::string_view payload;
+};
+
+struct ChannelGroup;
+
+// The buffered stream of one client. It splits the input into messages, whose views stay valid
+// until the next wait_for_input. Meanwhile it reads ahead, to notice a disconnect.
+class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnlink>,
+                      private StreamObserver {
+ public:
+  ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream);
+
+  // These two return nothing if the message is incomplete. They throw SqlError, without consuming
+  // input, if its length is invalid. A startup packet has no type byte.
+  std::optional<std::string_view> take_startup_packet();
+  std::optional<FrontendMessage> take_message(size_t max_size);
+  // Returns the received bytes that follow the last message taken.
+  [[nodiscard]] std::string_view peek_input() const { return input_.get_bytes(); }
+  // Waits for more bytes. Returns false if none will come.
+  Task<bool> wait_for_input();
+  // Throws SqlError 08006 if the input ends first.
+  Task<FrontendMessage> read_message(size_t max_size);
+
+  ByteQueue& get_output() { return output_; }
+  [[nodiscard]] bool is_output_full() const;
+  // Starts writing the output at the end of this loop iteration.
+  void request_flush();
+  // Waits until the stream has accepted all output. Returns false if the channel is broken or
+  // `deadline` passes.
+  Task<bool> flush_output(TimePoint deadline = TimePoint::max());
+
+  // `handler` is called once, when the client stops sending or the channel breaks.
+  void set_disconnect_handler(Callback handler);
+  // Ends all waits for input, and discards the input that has not been taken.
+  void stop_input();
+  // True after a failed write. Further output is discarded.
+  [[nodiscard]] bool is_broken() const { return is_broken_; }
+
+ private:
+  void handle_readable() override;
+  void handle_writable() override;
+  std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
+  void write_output();
+  void end_input();
+
+  ChannelGroup& group_;
+  std::unique_ptr<Stream> stream_;
+  ByteQueue input_;
+  // Separate from `input_`, because appending there would invalidate the current message.
+  ByteQueue read_ahead_;
+  ByteQueue output_;
+  WaitQueue progress_;
+  Callback disconnect_handler_;
+  // Reading has stopped because `read_ahead_` is full, so no further event will come.
+  bool is_read_paused_ = false;
+  bool has_input_ended_ = false;
+  bool is_write_blocked_ = false;
+  bool is_broken_ = false;
+};
+
+// What the channels of one event loop share.
+struct ChannelGroup {
+  explicit ChannelGroup(EventLoop& loop) : loop(loop), read_buffer(size_t{64} << 10) {}
+
+  EventLoop& loop;
+  std::vector<char> read_buffer;
+  boost::intrusive::list<ClientChannel, boost::intrusive::constant_time_size<false>> flush_queue;
+};
+
+SqlError make_disconnect_error();
+
+}  // namespace tessera

@@ -1,0 +1,226 @@
+#include "pgwire/message_dispatcher.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "pgwire/message_writer.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+enum FrontendType : char {
+  kBind = 'B',
+  kClose = 'C',
+  kCopyData = 'd',
+  kCopyDone = 'c',
+  kCopyFail = 'f',
+  kDescribe = 'D',
+  kExecute = 'E',
+  kFlush = 'H',
+  kFunctionCall = 'F',
+  kParse = 'P',
+  kQuery = 'Q',
+  kSync = 'S',
+  kTerminate = 'X',
+};
+
+constexpr std::string_view kSyncMessage("S\0\0\0\4", 5);
+
+using FormatList = absl::InlinedVector<WireFormat, 16>;
+
+std::string_view read_name(MessageReader& reader) {
+  const std::string_view name = reader.read_string();
+  if (!name.empty()) validate_utf8(name);
+  return name;
+}
+
+FormatList read_formats(MessageReader& reader) {
+  FormatList formats;
+  for (auto count = reader.read_integer<uint16_t>(); count > 0; --count) {
+    const auto code = reader.read_integer<int16_t>();
+    if (code != 0 && code != 1) {
+      throw SqlError(SqlState::kInvalidParameterValue, "unsupported format code: {}", code);
+    }
+    formats.push_back(static_cast<WireFormat>(code));
+  }
+  return formats;
+}
+
+// The subject of a Describe or Close message.
+struct NamedObject {
+  bool is_statement;
+  std::string_view name;
+};
+
+NamedObject read_named_object(MessageReader reader, std::string_view message_name) {
+  const auto kind = reader.read_integer<uint8_t>();
+  const std::string_view name = read_name(reader);
+  reader.require_end();
+  if (kind != 'S' && kind != 'P') {
+    throw SqlError(SqlState::kProtocolViolation, "invalid {} message subtype {}", message_name,
+                   kind);
+  }
+  return {kind == 'S', name};
+}
+
+}  // namespace
+
+Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
+  send_ready_for_query(status);
+  bool is_skipping_until_sync = false;
+  while (true) {
+    if (channel_.is_output_full() && !co_await channel_.flush_output()) co_return;
+    const std::optional<FrontendMessage> message = take_message();
+    if (!message) {
+      if (!co_await channel_.wait_for_input()) co_return;
+      continue;
+    }
+    if (message->type == kTerminate) co_return;
+    if (is_skipping_until_sync && message->type != kSync) continue;
+    const bool ends_cycle =
+        message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
+    is_skipping_until_sync = false;
+    try {
+      co_await handle_message(*message);
+    } catch (const SqlError& error) {
+      session_.fail_transaction();
+      write_error_message(output_, 'E', "ERROR", error);
+      // A Flush that the client is waiting for would be skipped.
+      channel_.request_flush();
+      is_skipping_until_sync = !ends_cycle;
+    }
+    if (ends_cycle) send_ready_for_query(session_.enter_idle_state());
+  }
+}
+
+std::optional<FrontendMessage> MessageDispatcher::take_message() {
+  const std::string_view input = channel_.peek_input();
+  if (input.empty()) return std::nullopt;
+  switch (input.front()) {
+    case kBind:
+    case kCopyData:
+    case kFunctionCall:
+    case kParse:
+    case kQuery:
+      return channel_.take_message(max_message_size_);
+    case kClose:
+    case kCopyDone:
+    case kCopyFail:
+    case kDescribe:
+    case kExecute:
+    case kFlush:
+    case kSync:
+    case kTerminate:
+      return channel_.take_message(kMaxSmallMessageSize);
+    default:
+      throw SqlError(SqlState::kProtocolViolation, "invalid frontend message type {}",
+                     static_cast<uint8_t>(input.front()));
+  }
+}
+
+Task<> MessageDispatcher::handle_message(FrontendMessage message) {
+  MessageReader reader(message.payload);
+  switch (message.type) {
+    case kQuery: {
+      const std::string_view text = reader.read_string();
+      reader.require_end();
+      co_await session_.execute_query(text);
+      break;
+    }
+    case kParse:
+      co_await handle_parse(reader);
+      break;
+    case kBind:
+      handle_bind(reader);
+      break;
+    case kDescribe:
+      handle_describe(reader);
+      break;
+    case kExecute:
+      co_await handle_execute(reader);
+      break;
+    case kClose:
+      handle_close(reader);
+      break;
+    case kFlush:
+      reader.require_end();
+      channel_.request_flush();
+      break;
+    case kSync:
+      reader.require_end();
+      co_await session_.synchronize_pipeline();
+      break;
+    case kFunctionCall:
+      throw SqlError(SqlState::kFeatureNotSupported, "the FunctionCall message is not supported");
+    default:
+      // The remaining messages of a failed COPY are discarded.
+      break;
+  }
+}
+
+Task<> MessageDispatcher::handle_parse(MessageReader reader) {
+  const std::string_view name = read_name(reader);
+  const std::string_view text = reader.read_string();
+  std::vector<uint32_t> type_oids;
+  for (auto count = reader.read_integer<uint16_t>(); count > 0; --count) {
+    type_oids.push_back(reader.read_integer<uint32_t>());
+  }
+  reader.require_end();
+  co_await session_.parse_statement(name, text, type_oids);
+  write_empty_message(output_, '1');
+}
+
+void MessageDispatcher::handle_bind(MessageReader reader) {
+  const std::string_view portal_name = read_name(reader);
+  const std::string_view statement_name = read_name(reader);
+  const FormatList parameter_formats = read_formats(reader);
+  absl::InlinedVector<WireValue, 16> parameters;
+  for (auto count = reader.read_integer<uint16_t>(); count > 0; --count) {
+    const auto length = reader.read_integer<int32_t>();
+    parameters.push_back(length == -1 ? WireValue()
+                                      : reader.read_bytes(static_cast<uint32_t>(length)));
+  }
+  const FormatList result_formats = read_formats(reader);
+  reader.require_end();
+  session_.bind_portal(
+      {portal_name, statement_name, parameter_formats, parameters, result_formats});
+  write_empty_message(output_, '2');
+}
+
+void MessageDispatcher::handle_describe(MessageReader reader) {
+  const NamedObject object = read_named_object(reader, "DESCRIBE");
+  if (object.is_statement) {
+    session_.describe_statement(object.name);
+  } else {
+    session_.describe_portal(object.name);
+  }
+}
+
+Task<> MessageDispatcher::handle_execute(MessageReader reader) {
+  const std::string_view name = read_name(reader);
+  const int32_t max_row_count = std::max(reader.read_integer<int32_t>(), 0);
+  reader.require_end();
+  return session_.execute_portal(name, max_row_count,
+                                 channel_.peek_input().starts_with(kSyncMessage));
+}
+
+void MessageDispatcher::handle_close(MessageReader reader) {
+  const NamedObject object = read_named_object(reader, "CLOSE");
+  if (object.is_statement) {
+    session_.close_statement(object.name);
+  } else {
+    session_.close_portal(object.name);
+  }
+  write_empty_message(output_, '3');
+}
+
+void MessageDispatcher::send_ready_for_query(BlockStatus status) {
+  MessageWriter(output_, 'Z').write_byte(static_cast<char>(status));
+  channel_.request_flush();
+}
+
+}  // namespace tessera

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "pgwire/client_channel.h"
+#include "pgwire/message_reader.h"
+#include "pgwire/session.h"
+
+namespace tessera {
+
+// Runs the simple and extended query protocols of a client that has logged in.
+class MessageDispatcher {
+ public:
+  MessageDispatcher(ClientChannel& channel, Session& session, size_t max_message_size)
+      : channel_(channel),
+        output_(channel.get_output()),
+        session_(session),
+        max_message_size_(max_message_size) {}
+
+  // Sends the first ReadyForQuery, with `status`, and handles messages until Terminate or the end
+  // of the input. Throws SqlError, to be sent as FATAL, if a message has an invalid type or length.
+  Task<> dispatch_messages(BlockStatus status);
+
+ private:
+  std::optional<FrontendMessage> take_message();
+  Task<> handle_message(FrontendMessage message);
+  Task<> handle_parse(MessageReader reader);
+  void handle_bind(MessageReader reader);
+  void handle_describe(MessageReader reader);
+  Task<> handle_execute(MessageReader reader);
+  void handle_close(MessageReader reader);
+  void send_ready_for_query(BlockStatus status);
+
+  ClientChannel& channel_;
+  ByteQueue& output_;
+  Session& session_;
+  const size_t max_message_size_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tessera {
+
+inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+
+// What a server stores instead of a password (RFC 5802). The fields are raw bytes.
+struct ScramVerifier {
+  std::string salt;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// `password` must be ASCII, which SASLprep leaves unchanged.
+ScramVerifier derive_scram_verifier(std::string_view password, std::string salt);
+
+// Returns `size` bytes from OpenSSL's cryptographic generator.
+std::string generate_secure_bytes(size_t size);
+
+// The server side of one SCRAM-SHA-256 exchange, without channel binding. The methods throw
+// SqlError: 08P01 for a malformed message, 0A000 for an unsupported extension.
+class ScramExchange {
+ public:
+  // `verifier` must outlive this object.
+  explicit ScramExchange(const ScramVerifier& verifier) : verifier_(verifier) {}
+
+  // Returns server-first-message. `server_nonce` must be printable and must not contain a comma.
+  std::string answer_first_message(std::string_view message, std::string_view server_nonce);
+  // Returns server-final-message, or an empty string if the client's proof is wrong.
+  std::string answer_final_message(std::string_view message);
+
+ private:
+  const ScramVerifier& verifier_;
+  std::string gs2_header_;
+  std::string nonce_;
+  // The first two of the three parts of AuthMessage.
+  std::string authentication_prefix_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,201 @@
+#include "pgwire/server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <stdexcept>
+#include <utility>
+
+#include "pgwire/channel_session_client.h"
+#include "pgwire/message_dispatcher.h"
+#include "pgwire/message_writer.h"
+#include "pgwire/startup.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kSaltSize = 16;
+constexpr size_t kNonceSize = 18;
+// The time that a closing connection's last messages may take to be written.
+constexpr Duration kCloseTimeout = 5s;
+// Messages that arrived before a disconnect still run, as in PostgreSQL, but whatever statement is
+// running is canceled at this interval, so that none keeps waiting for a client that is gone.
+constexpr Duration kDisconnectCancelInterval = 50ms;
+
+struct RegisteredSession {
+  uint32_t secret;
+  Session* session;
+  TimerId cancel_timer_id = 0;
+};
+
+// Used only on its own event loop.
+struct LoopState {
+  LoopState(EventLoop& loop, size_t index) : loop(loop), index(index), channels(loop) {}
+
+  void schedule_cancellation(int32_t process_id) {
+    sessions.at(process_id).cancel_timer_id =
+        loop.start_timer(loop.get_time() + kDisconnectCancelInterval, [this, process_id] {
+          schedule_cancellation(process_id);
+          sessions.at(process_id).session->cancel_statement();
+        });
+  }
+
+  EventLoop& loop;
+  const size_t index;
+  ChannelGroup channels;
+  // By process id, which modulo the loop count is `index`.
+  absl::flat_hash_map<int32_t, RegisteredSession> sessions;
+  size_t process_id_counter = 0;
+};
+
+// Cancels a statement on loop `target`, and resumes on `source` when that has happened. Clients
+// wait for the cancel connection to close before they send their next statement.
+struct CancelAwaiter : std::suspend_always {
+  void await_suspend(std::coroutine_handle<> handle) {
+    target.loop.post_callback([this, handle] {
+      const auto entry = target.sessions.find(key.process_id);
+      if (entry != target.sessions.end() && entry->second.secret == key.secret) {
+        entry->second.session->cancel_statement();
+      }
+      source.post_callback([&loop = source, handle] { loop.schedule_coroutine(handle); });
+    });
+  }
+
+  EventLoop& source;
+  LoopState& target;
+  CancelKey key;
+};
+
+class StreamPgwireServer : public PgwireServer {
+ public:
+  StreamPgwireServer(Runtime& runtime, PgwireOptions options, SessionFactory& session_factory)
+      : options_(std::move(options)),
+        session_factory_(session_factory),
+        verifier_(derive_scram_verifier(options_.password, generate_secret(kSaltSize))) {
+    for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
+      loop_states_.emplace_back(runtime.get_loop(index), index);
+    }
+    listener_ = runtime.get_loop(0).get_network().create_listener(
+        options_.listen_address, [this](std::unique_ptr<Stream> stream) {
+          LoopState& state = loop_states_[accepted_count_++ % loop_states_.size()];
+          state.loop.post_callback([this, &state, stream = std::move(stream)]() mutable {
+            state.loop.spawn_task(serve_connection(state, std::move(stream)));
+          });
+        });
+  }
+
+  [[nodiscard]] size_t get_connection_count() const override { return connection_count_; }
+
+ private:
+  Task<> serve_connection(LoopState& state, std::unique_ptr<Stream> stream) {
+    ClientChannel channel(state.channels, std::move(stream));
+    try {
+      std::optional<SessionStartup> startup = co_await run_login(state, channel);
+      if (startup) co_await run_session(state, channel, *std::move(startup));
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kConnectionFailure) {
+        write_error_message(channel.get_output(), 'E', "FATAL", error);
+      }
+    } catch (const std::exception& error) {
+      // The transaction's outcome is unknown, which only a closed connection expresses.
+      spdlog::error("closing a client connection after an exception: {}", error.what());
+      write_error_message(channel.get_output(), 'E', "FATAL",
+                          SqlError(SqlState::kInternalError, "{}", error.what()));
+    }
+    co_await channel.flush_output(state.loop.get_time() + kCloseTimeout);
+  }
+
+  // Returns nothing after a CancelRequest.
+  Task<std::optional<SessionStartup>> run_login(LoopState& state, ClientChannel& channel) {
+    const TimerId timer_id = state.loop.start_timer(
+        add_saturating(state.loop.get_time(), options_.authentication_timeout),
+        [&channel] { channel.stop_input(); });
+    const absl::Cleanup cancel_timeout = [&] { state.loop.cancel_timer(timer_id); };
+
+    auto request = co_await read_startup_request(channel);
+    if (const CancelKey* key = std::get_if<CancelKey>(&request)) {
+      const size_t loop_index = static_cast<uint32_t>(key->process_id) % loop_states_.size();
+      co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
+      co_return std::nullopt;
+    }
+    auto& startup = std::get<SessionStartup>(request);
+    const std::string_view user = find_startup_parameter(startup, "user");
+    co_await authenticate_client(channel, user, user == options_.user, verifier_,
+                                 absl::Base64Escape(generate_secret(kNonceSize)));
+    std::string_view database = find_startup_parameter(startup, "database");
+    if (database.empty()) database = user;
+    if (!options_.database.empty() && database != options_.database) {
+      throw SqlError(SqlState::kInvalidCatalogName, "database \"{}\" does not exist", database);
+    }
+    co_return std::move(startup);
+  }
+
+  Task<> run_session(LoopState& state, ClientChannel& channel, SessionStartup startup) {
+    const absl::Cleanup release_count = [this] { --connection_count_; };
+    if (++connection_count_ > options_.max_connection_count) {
+      throw SqlError(SqlState::kTooManyConnections, "sorry, too many clients already")
+          .with_detail(fmt::format("The limit is {} connections.", options_.max_connection_count));
+    }
+    const CancelKey key{allocate_process_id(state),
+                        MessageReader(generate_secret(sizeof(uint32_t))).read_integer<uint32_t>()};
+    startup.process_id = key.process_id;
+    ChannelSessionClient client(channel, options_.max_message_size);
+    const std::unique_ptr<Session> session =
+        session_factory_.create_session(state.index, startup, client);
+
+    state.sessions.emplace(key.process_id, RegisteredSession{key.secret, session.get()});
+    channel.set_disconnect_handler([&state, key] { state.schedule_cancellation(key.process_id); });
+    const absl::Cleanup unregister_session = [&] {
+      channel.set_disconnect_handler(nullptr);
+      state.loop.cancel_timer(state.sessions.extract(key.process_id).mapped().cancel_timer_id);
+    };
+
+    const BlockStatus status = session->enter_idle_state();
+    MessageWriter(channel.get_output(), 'K').write_int32(key.process_id).write_int32(key.secret);
+    MessageDispatcher dispatcher(channel, *session, options_.max_message_size);
+    co_await dispatcher.dispatch_messages(status);
+  }
+
+  int32_t allocate_process_id(LoopState& state) const {
+    const size_t loop_count = loop_states_.size();
+    while (true) {
+      state.process_id_counter = state.process_id_counter % (INT32_MAX / loop_count - 1) + 1;
+      const auto id = static_cast<int32_t>(state.process_id_counter * loop_count + state.index);
+      if (!state.sessions.contains(id)) return id;
+    }
+  }
+
+  [[nodiscard]] std::string generate_secret(size_t size) const {
+    if (!options_.secret_generator) return generate_secure_bytes(size);
+    std::string secret(size, '\0');
+    options_.secret_generator(secret);
+    return secret;
+  }
+
+  const PgwireOptions options_;
+  SessionFactory& session_factory_;
+  const ScramVerifier verifier_;
+  std::deque<LoopState> loop_states_;
+  std::atomic<size_t> connection_count_ = 0;
+  // Used only on loop 0.
+  size_t accepted_count_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+std::unique_ptr<PgwireServer> create_pgwire_server(Runtime& runtime, const PgwireOptions& options,
+                                                   SessionFactory& session_factory) {
+  if (options.password.empty() || !std::ranges::all_of(options.password, absl::ascii_isascii)) {
+    throw std::runtime_error("password must consist of one or more ASCII characters");
+  }
+  return std::make_unique<StreamPgwireServer>(runtime, options, session_factory);
+}
+
+}  // namespace tessera

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "pgwire/client_channel.h"
+#include "pgwire/scram.h"
+#include "pgwire/session.h"
+
+namespace tessera {
+
+// The contents of BackendKeyData and CancelRequest.
+struct CancelKey {
+  int32_t process_id = 0;
+  uint32_t secret = 0;
+};
+
+// Declines SSLRequest and GSSENCRequest, negotiates the protocol version, and returns the
+// StartupMessage, which has a user name, or the CancelRequest. Throws SqlError, to be sent as
+// FATAL.
+Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel& channel);
+
+// Returns the last value of parameter `name`, or an empty string.
+std::string_view find_startup_parameter(const SessionStartup& startup, std::string_view name);
+
+// Runs a SCRAM exchange up to AuthenticationOk. Throws SqlError, to be sent as FATAL. The exchange
+// does not reveal whether `user` or the password was wrong.
+Task<> authenticate_client(ClientChannel& channel, std::string_view user, bool is_known_user,
+                           const ScramVerifier& verifier, std::string server_nonce);
+
+}  // namespace tessera
