@@ -12,18 +12,24 @@ add_tessera_test(catalog unit/catalog tessera_catalog)
 add_tessera_test(metadata unit/metadata tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(parser unit/parser tessera_sql_parser)
 add_tessera_test(functions unit/functions tessera_sql_functions)
-add_tessera_test(executor unit/executor tessera_sql_executor tessera_simulated_runtime)
+add_tessera_test(executor unit/executor tessera_sql_planner)
 add_tessera_test(planner unit/planner tessera_sql_planner tessera_simulated_runtime)
 add_tessera_test(storage unit/storage tessera_simulated_runtime tessera_simulated_storage)
 add_tessera_test(replication unit/replication tessera_replication ${simulated_node})
 add_tessera_test(transaction unit/transaction tessera_transaction ${simulated_node})
-add_tessera_test(pgwire unit/pgwire tessera_pgwire tessera_simulated_runtime)
+add_tessera_test(pgwire unit/pgwire tessera_pgwire tessera_simulated_runtime pq)
 add_tessera_test(coordinator unit/coordinator tessera_coordinator)
 add_tessera_test(controller unit/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
 add_tessera_test(simulation simulation/cluster
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+add_tessera_test(session simulation/session
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
+
+add_executable(executor_benchmark EXCLUDE_FROM_ALL benchmark/executor_benchmark.cpp)
+target_link_libraries(executor_benchmark PRIVATE tessera_sql_planner jemalloc)
 
 # Without the fuzzer instrumentation, the fuzz targets are only compiled.
 add_custom_target(fuzzers)
@@ -43,3 +49,9 @@ endforeach()
 
 add_executable(storage_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/storage_benchmark.cpp)
 target_link_libraries(storage_benchmark PRIVATE tessera_storage jemalloc)
+
+add_executable(planner_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/planner_benchmark.cpp)
+target_link_libraries(planner_benchmark PRIVATE tessera_sql_planner jemalloc)
+
+add_executable(rpc_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/rpc_benchmark.cpp)
+target_link_libraries(rpc_benchmark PRIVATE tessera_rpc jemalloc)
