@@ -27,6 +27,9 @@ ShardPrimary::ShardPrimary(ReplicationLoop& loop, ShardReplica& replica,
 }
 
 void ShardPrimary::append_membership(const std::vector<NodeId>& members) {
+  must_repeat_membership_ =
+      !std::ranges::all_of(log_.get_members(replica_.get_commit_index()),
+                           [&](NodeId node_id) { return contains_node(members, node_id); });
   proto::LogEntry entry;
   entry.mutable_members()->Add(members.begin(), members.end());
   replica_.append_local_entry(std::move(entry));
@@ -245,9 +248,11 @@ void ShardPrimary::handle_tick(TimePoint now) {
 void ShardPrimary::change_membership() {
   const MemberList current_members = log_.get_latest_members();
   const std::vector<NodeId>& replicas = replica_.get_placement().replicas;
+  if (log_.get_membership_index() > replica_.get_commit_index()) return;
+  if (must_repeat_membership_)
+    return append_membership({current_members.begin(), current_members.end()});
   // A placement of another epoch was not made for this primary.
-  if (log_.get_membership_index() > replica_.get_commit_index() ||
-      replica_.get_placement().epoch != replica_.get_epoch() ||
+  if (replica_.get_placement().epoch != replica_.get_epoch() ||
       std::ranges::is_permutation(current_members, replicas)) {
     return;
   }

@@ -97,6 +97,9 @@ class ShardPrimary {
   absl::InlinedVector<Follower, 2> followers_;
   size_t majority_size_ = 0;
   bool is_local_member_ = false;
+  // The last membership entry removes a member. Once it has committed it is repeated, which logs
+  // the commit index on every replica: a takeover after a restart then ignores the removed member.
+  bool must_repeat_membership_ = false;
   LogIndex replicated_index_ = 0;
   bool is_serving_ = false;
   bool has_served_ = false;

@@ -143,6 +143,7 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_last_index(log_.get_last_index());
   vote.set_last_epoch(log_.get_last_epoch());
   for (const NodeId member : log_.get_latest_members()) vote.add_members(member);
+  for (const NodeId member : log_.get_members(commit_index_)) vote.add_committed_members(member);
   vote.set_is_current(is_current_);
   vote.set_is_data_missing(is_data_missing_);
   *vote.mutable_lease() = lease_history_.create_report(epoch_, loop_.get_time());

@@ -35,9 +35,12 @@ std::optional<std::vector<NodeId>> ShardTakeover::advance_takeover() {
   // Only a new shard has an empty log.
   std::vector<NodeId> members(best_vote->members().begin(), best_vote->members().end());
   if (members.empty()) members = replica_.get_placement().replicas;
-  request_votes(members);
-  request_votes(replica_.get_placement().replicas);
-  if (!has_quorum(members, local_vote) || replica_.is_copying()) return std::nullopt;
+  std::vector<NodeId> all_nodes = replica_.get_placement().replicas;
+  all_nodes.insert(all_nodes.end(), members.begin(), members.end());
+  all_nodes.insert(all_nodes.end(), best_vote->committed_members().begin(),
+                   best_vote->committed_members().end());
+  request_votes(all_nodes);
+  if (!has_quorum(members, all_nodes, local_vote) || replica_.is_copying()) return std::nullopt;
 
   // A replica whose data is missing lacks a committed entry, so it is never the best of a quorum.
   if (best_voter == nullptr) {
@@ -75,7 +78,8 @@ void ShardTakeover::send_fence(Voter& voter, bool is_fetch) {
   voter.link->enqueue_fence(replica_, fence);
 }
 
-bool ShardTakeover::has_quorum(MemberList members, const proto::ShardVote& local_vote) const {
+bool ShardTakeover::has_quorum(MemberList members, MemberList all_nodes,
+                               const proto::ShardVote& local_vote) const {
   const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
     if (node_id == loop_.get_local_node_id()) return &local_vote;
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
@@ -85,9 +89,7 @@ bool ShardTakeover::has_quorum(MemberList members, const proto::ShardVote& local
     const proto::ShardVote* vote = find_vote(node_id);
     return vote != nullptr && vote->is_current();
   });
-  return current_count > members.size() / 2 ||
-         (std::ranges::all_of(members, find_vote) &&
-          std::ranges::all_of(replica_.get_placement().replicas, find_vote));
+  return current_count > members.size() / 2 || std::ranges::all_of(all_nodes, find_vote);
 }
 
 void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {

@@ -16,8 +16,9 @@ namespace tessera {
 // The adopted log has every committed entry if the voters include one of:
 // - A majority of that log's membership, counting only current replicas. One of them has
 //   acknowledged the entry and still has it, as in a Raft election.
-// - All members, and all replicas of the placement, since an old disk can name an old membership.
-//   A committed entry was on a majority of disks, one of which is assumed to have survived.
+// - All members. A committed entry was on a majority of disks, one of which is assumed to have
+//   survived. This includes the replicas of the placement, since an old disk can name an old
+//   membership, and the last committed membership, under which later epochs can have committed.
 class ShardTakeover {
  public:
   ShardTakeover(ReplicationLoop& loop, ShardReplica& replica);
@@ -44,7 +45,8 @@ class ShardTakeover {
 
   void request_votes(MemberList nodes);
   void send_fence(Voter& voter, bool is_fetch);
-  [[nodiscard]] bool has_quorum(MemberList members, const proto::ShardVote& local_vote) const;
+  [[nodiscard]] bool has_quorum(MemberList members, MemberList all_nodes,
+                                const proto::ShardVote& local_vote) const;
 
   ReplicationLoop& loop_;
   ShardReplica& replica_;

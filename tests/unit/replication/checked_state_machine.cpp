@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 namespace tessera {
 namespace {
@@ -31,7 +32,9 @@ void CheckedStateMachine::apply_entry(LogIndex index, Epoch epoch, std::string_v
       EXPECT_GT(index, history_.entries.back().index);
       EXPECT_GE(epoch, history_.entries.back().epoch);
     }
-    EXPECT_GE(epoch, history_.started_epoch) << "an entry committed after a later primary started";
+    EXPECT_GE(epoch, history_.started_epoch)
+        << fmt::format("node {} shard {} applied index {}, which a later primary lacks", node_id_,
+                       shard_id_, index);
     history_.entries.push_back({index, epoch, std::string(payload)});
   }
   const ShardHistory::Entry& expected = history_.entries[applied_count_];
@@ -71,6 +74,8 @@ void CheckedStateMachine::start_primary(Epoch epoch) {
     EXPECT_FALSE(other != this && other->replica_.has_lease(0))
         << "node " << other->node_id_ << " still has a lease";
   }
+  spdlog::debug("node {} starts epoch {} of shard {} with {} entries", node_id_, epoch, shard_id_,
+                applied_count_);
   history_.started_epoch = primary_epoch_ = epoch;
 }
 

@@ -53,6 +53,7 @@ class RandomFaultRun {
     for (int round = 0; round < kRoundCount && !::testing::Test::HasFailure(); ++round) {
       lost_disk_nodes_.clear();
       if (round > 0) change_placement();
+      spdlog::debug("round {}\n{}", round, describe_state());
       const Duration fault_interval = simulator_.generate_duration(50ms, 1500ms);
       simulator_.get_options().connection_reset_probability = generate_index(3) == 0 ? 0.003 : 0;
       for (int count = 0; count < 12 && !::testing::Test::HasFailure(); ++count) {
