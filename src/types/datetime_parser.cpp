@@ -158,6 +158,7 @@ class DatetimeParser {
       if (starts_with_digit(part)) add_date_number(part);
     }
     if (!has_date() || input_.starts_with(separator)) throw_syntax_error();
+    if (has_month_name_ && !consume_letters(input_).empty()) throw_syntax_error();
   }
 
   void set_time(int64_t hour, int64_t minute, int64_t second, double fraction) {
@@ -245,13 +246,15 @@ class DatetimeParser {
 
   void parse_time_zone_name(size_t letter_count) {
     const std::string_view name = consume_while(input_, std::not_fn(is_field_separator));
+    const bool is_word = name.size() == letter_count;
+    if (!is_word && !(month_ && day_)) throw_syntax_error();
     if (const std::optional<int> offset = find_time_zone_abbreviation(name)) {
       return set_once(time_zone_, absl::FixedTimeZone(*offset));
     }
     if (const std::optional<TimeZoneSetting> setting = find_time_zone(name)) {
       return set_once(time_zone_, setting->time_zone);
     }
-    if (name.size() == letter_count || !has_date()) throw_syntax_error();
+    if (is_word) throw_syntax_error();
     throw SqlError(SqlState::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
   }
 

@@ -1,3 +1,4 @@
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -19,12 +20,11 @@ class IntervalParser {
     if (text_.size() > kMaxInputSize) throw_syntax_error();
     const std::string lowercase_text = convert_to_ascii_lowercase(text_);
     input_ = lowercase_text;
-    if (text_.starts_with('P')) {
+    if (text_.starts_with('P') && text_.size() > 1) {
       parse_iso_fields();
     } else {
       parse_fields();
     }
-    if (used_units_ == 0) throw_syntax_error();
     const Int128 months = years_ * 12 + months_;
     return make_interval(months * sign_, days_ * sign_, microseconds_ * sign_);
   }
@@ -178,28 +178,42 @@ class IntervalParser {
         add_quantity(quantity, unit);
       }
     }
+    if (used_units_ == 0) throw_syntax_error();
   }
 
-  // Parses the format with designators, such as P1Y2M3DT4H5M6S.
-  void parse_iso_fields() {
-    input_.remove_prefix(1);
-    bool is_time = false;
-    while (!input_.empty()) {
-      used_units_ = 1;
-      if (consume_character(input_, 't')) {
-        is_time = true;
-        continue;
+  // Parses the date or time part of P1Y2M3DT4H5M6S, or of its alternative P0001-02-03T04:05:06.
+  void parse_iso_part(std::string_view designators, std::span<const TimeUnit> units,
+                      char separator) {
+    const auto is_at_end = [&] { return input_.empty() || input_[0] == 't'; };
+    const auto consume_signed_quantity = [&] {
+      return consume_quantity(consume_character(input_, '-') ? -1 : 1);
+    };
+    for (bool is_first = true; !is_at_end(); is_first = false) {
+      const std::string_view digits = input_.substr(0, input_.find_first_not_of("0123456789"));
+      const Quantity quantity = consume_signed_quantity();
+      if (is_first && (is_at_end() || input_[0] == separator)) {
+        // The alternative format without separators, P00010203T040506, is not accepted.
+        if (digits.size() >= 6) throw_syntax_error();
+        add_quantity(quantity, units[0]);
+        for (size_t index = 1; index < 3 && consume_character(input_, separator); ++index) {
+          add_quantity(consume_signed_quantity(), units[index]);
+        }
+        return;
       }
-      const Quantity quantity = consume_quantity(consume_character(input_, '-') ? -1 : 1);
-      const std::string_view designator = input_.substr(0, 1);
-      const std::string_view designators = is_time ? "hms" : "ymwd";
-      if (designator.empty() || designators.find(designator) == std::string_view::npos) {
-        throw_syntax_error();
-      }
+      const size_t index = input_.empty() ? std::string_view::npos : designators.find(input_[0]);
+      if (index == std::string_view::npos) throw_syntax_error();
       input_.remove_prefix(1);
-      add_quantity(quantity,
-                   designator == "m" && !is_time ? TimeUnit::kMonth : *find_time_unit(designator));
+      add_quantity(quantity, units[index]);
     }
+  }
+
+  void parse_iso_fields() {
+    using enum TimeUnit;
+    input_.remove_prefix(1);
+    parse_iso_part("ymdw", std::array{kYear, kMonth, kDay, kWeek}, '-');
+    if (consume_character(input_, 't'))
+      parse_iso_part("hms", std::array{kHour, kMinute, kSecond}, ':');
+    if (!input_.empty()) throw_syntax_error();
   }
 
   const std::string_view text_;

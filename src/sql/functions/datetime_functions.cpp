@@ -139,6 +139,11 @@ void register_datetime_functions(RegistryBuilder& builder) {
   add_time_zone_functions<kTimestamptz, kTimestamp>(builder);
   builder.add_function("to_timestamp", {kFloat8}, kTimestamptz, kFunction<convert_unix_seconds>);
   builder.add_function("make_date", {kInt4, kInt4, kInt4}, kDate, kFunction<make_date>);
+  builder.add_function("date", {kDate}, kDate, [](int64_t date) { return date; });
+  builder.add_stable_function("date", {kText}, kDate,
+                              [](std::string_view text, FunctionContext& context) {
+                                return parse_datetime_text(text, kDate, context);
+                              });
   builder.add_function("date", {kTimestamp}, kDate, [](int64_t timestamp) {
     return convert_datetime(timestamp, kTimestamp, kDate, {});
   });

@@ -31,7 +31,7 @@ bool is_unsupported_function(std::string_view name, std::span<const TypeId> argu
   const auto has_argument = [&](TypeId type) {
     return std::ranges::count(argument_types, type) != 0;
   };
-  if (name == "to_timestamp") return argument_types.size() == 2;
+  if (name == "to_timestamp" || name == "length") return argument_types.size() == 2;
   if (name == "gcd" || name == "lcm") return has_argument(TypeId::kNumeric);
   if (name == "btrim" || name == "ltrim" || name == "rtrim" || name == "overlay" ||
       name == "like_escape") {

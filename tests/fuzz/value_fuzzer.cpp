@@ -1,0 +1,51 @@
+// The first byte selects a type and a parser, and the other bytes are its input. Every value that
+// a parser accepts must be unchanged by a round trip through its binary format and the row codec.
+#include "common/check.h"
+#include "common/sql_error.h"
+#include "types/comparison.h"
+#include "types/row_codec.h"
+#include "types/time_zone.h"
+#include "types/value_io.h"
+
+namespace tessera {
+namespace {
+
+// Returns nullopt if the input is rejected, or is not a value of `type`.
+std::optional<Value> run_parser(size_t parser_index, std::string_view input, TypeId type,
+                                const FormatContext& context) {
+  try {
+    if (parser_index == 0) return parse_text_value(input, type, context);
+    if (parser_index == 1) return parse_binary_value(input, type);
+    if (parser_index == 2) {
+      hash_row(decode_row(input));
+    } else {
+      parse_time_zone_setting(input);
+    }
+  } catch (const SqlError&) {
+  }
+  return std::nullopt;
+}
+
+void check_input(uint8_t selector, std::string_view input) {
+  static const FormatContext context{parse_time_zone_setting("America/Chicago").time_zone};
+  const std::span<const TypeInfo> types = get_all_types();
+  const TypeId type = types[selector / 4 % types.size()].id;
+  const std::optional<Value> value = run_parser(selector % 4, input, type, context);
+  if (!value) return;
+  const std::string text = format_value(*value, type, context);
+  std::string bytes;
+  append_binary_value(*value, type, bytes);
+  TESSERA_CHECK(are_values_equal(parse_binary_value(bytes, type), *value),
+                "binary format changes {}", text);
+  std::string encoded_row;
+  encode_row({&*value, 1}, encoded_row);
+  TESSERA_CHECK(decode_row(encoded_row) == Row{*value}, "row codec changes {}", text);
+}
+
+}  // namespace
+}  // namespace tessera
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (size > 0) tessera::check_input(data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
+  return 0;
+}
