@@ -28,7 +28,7 @@ add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
 
-add_executable(executor_benchmark EXCLUDE_FROM_ALL benchmark/executor_benchmark.cpp)
+add_executable(executor_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/executor_benchmark.cpp)
 target_link_libraries(executor_benchmark PRIVATE tessera_sql_planner jemalloc)
 
 # Without the fuzzer instrumentation, the fuzz targets are only compiled.
@@ -55,3 +55,10 @@ target_link_libraries(planner_benchmark PRIVATE tessera_sql_planner jemalloc)
 
 add_executable(rpc_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/rpc_benchmark.cpp)
 target_link_libraries(rpc_benchmark PRIVATE tessera_rpc jemalloc)
+
+add_executable(replication_benchmark EXCLUDE_FROM_ALL
+  ${PROJECT_SOURCE_DIR}/bench/replication_benchmark.cpp)
+target_link_libraries(replication_benchmark PRIVATE tessera_replication jemalloc)
+
+add_executable(types_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/types_benchmark.cpp)
+target_link_libraries(types_benchmark PRIVATE tessera_sql_functions jemalloc)

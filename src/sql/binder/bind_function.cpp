@@ -202,7 +202,8 @@ GenerateSeriesNode ExpressionBinder::bind_series(const ast::Expression& call) {
 }
 
 ExpressionPtr ExpressionBinder::bind_series_column(const ast::Expression& call) {
-  if (rules_.series == nullptr || rules_.series->has_value() || builder_.is_conditional()) {
+  if (rules_.series == nullptr || rules_.series->has_value() ||
+      builder_.get_conditional_depth() != clause_conditional_depth_) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "set-returning functions are not supported in this context")
         .with_hint("Call generate_series in FROM, or once in a SELECT without FROM.");

@@ -52,6 +52,8 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
   if (left.is_row != right.is_row) throw_row_with_scalar();
   validate_row_sizes(left.fields.size(), right.fields.size());
   const auto compare_fields = [&](std::string_view field_symbol, size_t index) {
+    builder_.count_repeated_operand(*left.fields[index]);
+    builder_.count_repeated_operand(*right.fields[index]);
     return builder_.build_operator(field_symbol, {left.fields[index], right.fields[index]});
   };
   if (symbol == "=" || symbol == "<>") {

@@ -21,6 +21,8 @@ struct SessionFunctionDefinition : SessionFunction {
   Row default_arguments;
 };
 
+class StoredExpressionCache;
+
 // Everything that the meaning of a statement depends on.
 struct BindingContext {
   // Those of ast::Statement::referenced_tables that exist in schema public, in any order. Null
@@ -32,6 +34,8 @@ struct BindingContext {
   std::span<const SessionFunctionDefinition> session_functions;
   // The session's settings, for date and time literals.
   FormatContext format_context;
+  // Optional; see stored_expressions.h. Saves parsing and binding defaults and checks again.
+  StoredExpressionCache* stored_expression_cache = nullptr;
 };
 
 }  // namespace tessera

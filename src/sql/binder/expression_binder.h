@@ -26,7 +26,11 @@ struct ClauseRules {
 class ExpressionBinder {
  public:
   ExpressionBinder(StatementState& state, const Scope& scope, ClauseRules rules)
-      : state_(state), builder_(state.builder), scope_(scope), rules_(rules) {}
+      : state_(state),
+        builder_(state.builder),
+        scope_(scope),
+        rules_(rules),
+        clause_conditional_depth_(state.builder.get_conditional_depth()) {}
 
   // The type of the result is kUnknown for a string literal, NULL or an untyped parameter.
   ExpressionPtr bind_expression(const ast::Expression& expression);
@@ -78,6 +82,8 @@ class ExpressionBinder {
   ExpressionBuilder& builder_;
   const Scope& scope_;
   ClauseRules rules_;
+  // Not 0 in a subquery of a CASE branch, for example.
+  int clause_conditional_depth_;
 };
 
 inline bool is_series_call(const ast::Expression& expression) {

@@ -7,6 +7,9 @@ namespace {
 
 // Larger results are computed during execution, so that plans stay proportional to their text.
 constexpr size_t kMaxFoldedValueSize = 1024;
+// Repeating an operand of at most this many nodes keeps a plan proportional to its text.
+constexpr size_t kMaxSmallOperandNodeCount = 16;
+constexpr size_t kMaxRepeatedNodeCount = size_t{1} << 18;
 
 std::string_view get_display_name(DataType type) { return get_type_info(type.id).display_name; }
 
@@ -19,6 +22,16 @@ ExpressionBuilder::ExpressionBuilder(const FormatContext& format_context,
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
   for (const DataType type : parameter_types) parameter_types_.emplace_back(type.id);
+}
+
+void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
+  if (operand.node_count <= kMaxSmallOperandNodeCount) return;
+  repeated_node_count_ += operand.node_count;
+  if (repeated_node_count_ <= kMaxRepeatedNodeCount) return;
+  throw SqlError(SqlState::kStatementTooComplex, "statement is too complex")
+      .with_detail(fmt::format(
+          "Expanding its BETWEEN, IN and row comparisons repeats more than {} expression nodes.",
+          kMaxRepeatedNodeCount));
 }
 
 ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position) {

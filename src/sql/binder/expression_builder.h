@@ -39,7 +39,12 @@ class ExpressionBuilder {
   ExpressionBuilder(const FormatContext& format_context, std::span<const DataType> parameter_types,
                     bool allows_undeclared_parameters);
 
-  [[nodiscard]] bool is_conditional() const { return conditional_depth_ > 0; }
+  // Returns the number of ConditionalRegions that exist.
+  [[nodiscard]] int get_conditional_depth() const { return conditional_depth_; }
+
+  // Records that a predicate is expanded into comparisons, one of which uses `operand`. Throws
+  // 54001 beyond a limit for the statement, because nested expansions grow exponentially.
+  void count_repeated_operand(const Expression& operand);
 
   // Return a leaf, of type kUnknown unless the parameter has a type by now.
   ExpressionPtr build_string_literal(std::string_view text, int position);
@@ -80,6 +85,7 @@ class ExpressionBuilder {
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
   absl::btree_map<int, std::string> datetime_literals_;
   int conditional_depth_ = 0;
+  size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
   std::optional<SqlError> folding_error_;
 };

@@ -66,13 +66,23 @@ ExpressionPtr bind_assigned_value(ExpressionBinder& binder, const ast::Expressio
   return value.kind == ast::ExpressionKind::kDefault ? nullptr : binder.bind_expression(value);
 }
 
+ExpressionPtr get_default(const RelationDescriptor& relation, const StoredExpressions& stored,
+                          size_t column_index) {
+  const ExpressionPtr& value = stored.defaults[column_index];
+  return value != nullptr ? value : make_constant({}, relation.columns[column_index].type);
+}
+
 // Builds the rows that are inserted into one table.
 class RowBuilder {
  public:
   // `targets` has the column index of each supplied value.
   RowBuilder(StatementState& state, const RelationDescriptor& relation,
-             std::span<const uint32_t> targets)
-      : state_(state), relation_(relation), targets_(targets), defaults_(relation.columns.size()) {}
+             const StoredExpressions& stored, std::span<const uint32_t> targets)
+      : state_(state),
+        relation_(relation),
+        stored_(stored),
+        targets_(targets),
+        defaults_(relation.columns.size()) {}
 
   // Returns all columns. A null or missing element of `values` gives the default. `syntax` is
   // empty or parallel to `values`, and provides the positions of errors.
@@ -87,9 +97,7 @@ class RowBuilder {
     }
     for (size_t index = 0; index < row.size(); ++index) {
       if (row[index] != nullptr) continue;
-      if (defaults_[index] == nullptr) {
-        defaults_[index] = bind_stored_default(state_.context, relation_.columns[index]);
-      }
+      if (defaults_[index] == nullptr) defaults_[index] = get_default(relation_, stored_, index);
       row[index] = defaults_[index];
     }
     return row;
@@ -98,8 +106,9 @@ class RowBuilder {
  private:
   StatementState& state_;
   const RelationDescriptor& relation_;
+  const StoredExpressions& stored_;
   std::span<const uint32_t> targets_;
-  // Bound on first use.
+  // Set on first use, and shared by all rows.
   ExpressionList defaults_;
 };
 
@@ -133,9 +142,10 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
 }
 
 BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement& insert,
-                               const RelationDescriptor& relation) {
+                               const RelationDescriptor& relation,
+                               const StoredExpressions& stored) {
   const std::vector<uint32_t> targets = resolve_target_columns(relation, insert.columns);
-  RowBuilder row_builder(state, relation, targets);
+  RowBuilder row_builder(state, relation, stored, targets);
   if (insert.source == nullptr) {
     return project_source(ValuesNode{.rows = {{}}}, row_builder.build_row({}));
   }
@@ -172,6 +182,7 @@ SelectList bind_returning(StatementState& state, const Scope& scope,
 
 std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
                                          const RelationDescriptor& relation,
+                                         const StoredExpressions& stored,
                                          std::span<const ast::Assignment> syntax) {
   ExpressionBinder binder(state, scope, {.name = "UPDATE"});
   std::vector<Assignment> assignments;
@@ -190,7 +201,7 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
     }
     is_assigned[column_index] = true;
     value = run_at_position(syntax[index].value.position, [&] {
-      return value == nullptr ? bind_stored_default(state.context, column)
+      return value == nullptr ? get_default(relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);
     });
   }
@@ -201,27 +212,28 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
   const auto relation = resolve_target_table(state.context, insert.table);
-  BoundSelect rows = bind_inserted_rows(state, insert, *relation);
+  const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  BoundSelect rows = bind_inserted_rows(state, insert, *relation, *stored);
   Scope scope;
   scope.add_table(*relation, insert.alias);
   SelectList returning = bind_returning(state, scope, insert.returning);
   return {
-      .node = BoundInsert{relation, std::move(rows), bind_stored_checks(state.context, *relation),
-                          std::move(returning.outputs)},
+      .node = BoundInsert{relation, std::move(rows), stored->checks, std::move(returning.outputs)},
       .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
   const auto relation = resolve_target_table(state.context, update.table);
+  const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   Scope scope;
   scope.add_table(*relation, update.alias);
   ExpressionPtr where = bind_where(state, scope, update.where);
   SelectList returning = bind_returning(state, scope, update.returning);
-  return {.node = BoundUpdate{relation, std::move(where),
-                              bind_assignments(state, scope, *relation, update.assignments),
-                              bind_stored_checks(state.context, *relation),
-                              std::move(returning.outputs)},
-          .result_columns = std::move(returning.columns)};
+  return {
+      .node = BoundUpdate{relation, std::move(where),
+                          bind_assignments(state, scope, *relation, *stored, update.assignments),
+                          stored->checks, std::move(returning.outputs)},
+      .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {
@@ -242,10 +254,11 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
     values.push_back(make_column(values.size(), relation->columns[target].type));
   }
   StatementState state(context);
-  BoundSelect rows = project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
-                                    RowBuilder(state, *relation, targets).build_row(values));
-  return {BoundInsert{relation, std::move(rows), bind_stored_checks(context, *relation), {}},
-          std::move(targets)};
+  const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  BoundSelect rows =
+      project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
+                     RowBuilder(state, *relation, *stored, targets).build_row(values));
+  return {BoundInsert{relation, std::move(rows), stored->checks, {}}, std::move(targets)};
 }
 
 }  // namespace tessera

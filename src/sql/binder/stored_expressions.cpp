@@ -4,6 +4,30 @@
 #include "sql/parser/parser.h"
 
 namespace tessera {
+namespace {
+
+// A full cache is emptied, which also drops the descriptors that DDL has replaced.
+constexpr size_t kMaxCachedRelationCount = 1024;
+
+std::shared_ptr<const StoredExpressions> bind_stored_expressions(
+    const BindingContext& context, const RelationDescriptor& relation) {
+  // Separate from the statement's: there are no parameters or subqueries, and date and time
+  // literals do not depend on the session.
+  StatementState state(context);
+  auto expressions = std::make_shared<StoredExpressions>();
+  expressions->defaults.reserve(relation.columns.size());
+  for (const ColumnDescriptor& column : relation.columns) {
+    const std::string& text = column.default_expression;
+    expressions->defaults.push_back(
+        text.empty() ? nullptr : bind_default(state, column, parse_expression(text)));
+  }
+  for (const CheckConstraint& check : relation.check_constraints) {
+    expressions->checks.push_back(bind_check(state, relation, parse_expression(check.expression)));
+  }
+  return expressions;
+}
+
+}  // namespace
 
 ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column,
                            const ast::Expression& expression) {
@@ -23,22 +47,14 @@ ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relati
       .bind_condition(condition, "CHECK");
 }
 
-// Stored expressions have their own state: they use no parameters or subqueries, and their date and
-// time literals do not depend on the session.
-ExpressionPtr bind_stored_default(const BindingContext& context, const ColumnDescriptor& column) {
-  if (column.default_expression.empty()) return make_constant({}, column.type);
-  StatementState state(context);
-  return bind_default(state, column, parse_expression(column.default_expression));
-}
-
-ExpressionList bind_stored_checks(const BindingContext& context,
-                                  const RelationDescriptor& relation) {
-  ExpressionList conditions;
-  for (const CheckConstraint& constraint : relation.check_constraints) {
-    StatementState state(context);
-    conditions.push_back(bind_check(state, relation, parse_expression(constraint.expression)));
-  }
-  return conditions;
+std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions(
+    const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation) {
+  if (context.stored_expression_cache == nullptr)
+    return bind_stored_expressions(context, *relation);
+  auto& entries = context.stored_expression_cache->entries_;
+  if (const auto entry = entries.find(relation); entry != entries.end()) return entry->second;
+  if (entries.size() == kMaxCachedRelationCount) entries.clear();
+  return entries.emplace(relation, bind_stored_expressions(context, *relation)).first->second;
 }
 
 }  // namespace tessera

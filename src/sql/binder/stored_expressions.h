@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
 #include "sql/binder/statement_state.h"
 
 // The DEFAULT and CHECK expressions of a table. All functions throw SqlError.
@@ -12,10 +16,27 @@ ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column
 ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relation,
                          const ast::Expression& condition);
 
-// Returns the column's default, which is a NULL constant if it has none.
-ExpressionPtr bind_stored_default(const BindingContext& context, const ColumnDescriptor& column);
-// The result is parallel to `relation.check_constraints`.
-ExpressionList bind_stored_checks(const BindingContext& context,
-                                  const RelationDescriptor& relation);
+// A table's expressions, bound. They depend only on its descriptor and on the session functions.
+struct StoredExpressions {
+  // One for each column: null without a default.
+  ExpressionList defaults;
+  // Parallel to RelationDescriptor::check_constraints.
+  ExpressionList checks;
+};
+
+// The StoredExpressions of recently modified tables. Not thread-safe: use one for each event loop,
+// always with the same session functions.
+class StoredExpressionCache {
+ public:
+  // Uses the cache of `context`, if it has one.
+  static std::shared_ptr<const StoredExpressions> load_expressions(
+      const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation);
+
+ private:
+  // Descriptors are immutable, and a key keeps its address from being reused.
+  absl::flat_hash_map<std::shared_ptr<const RelationDescriptor>,
+                      std::shared_ptr<const StoredExpressions>>
+      entries_;
+};
 
 }  // namespace tessera

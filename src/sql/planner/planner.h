@@ -4,11 +4,12 @@
 #include <span>
 
 #include "sql/binder/binding_context.h"
+#include "sql/binder/stored_expressions.h"
 #include "sql/executor/plan.h"
 #include "sql/parser/ast.h"
 
-// The entry points from syntax trees to plans. All functions are synchronous and thread-safe, and
-// throw SqlError. Results keep no reference to the syntax tree.
+// The entry points from syntax trees to plans. All functions are synchronous and throw SqlError.
+// Results keep no reference to the syntax tree.
 namespace tessera {
 
 struct PlannedStatement {
