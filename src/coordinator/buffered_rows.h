@@ -7,12 +7,11 @@
 
 namespace tessera {
 
-// Rows that have been computed in advance, as the input of a plan or as a statement's result.
-class BufferedRows final : public RowSource, public StatementExecution {
+// A result that has been computed in advance.
+class BufferedRows final : public StatementExecution {
  public:
   explicit BufferedRows(std::vector<Row> rows) : rows_(std::move(rows)) {}
 
-  Task<bool> read_rows(RowBatch& batch) override { return read_rows(batch, kNoRowLimit); }
   Task<bool> read_rows(RowBatch& batch, size_t max_row_count) override {
     batch.reset_rows(rows_.empty() ? batch.get_column_count() : rows_.front().size());
     while (next_index_ < rows_.size() &&

@@ -120,10 +120,13 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
     if (starts_plan) {
-      if (session.catalog.needs_snapshot_check()) {
-        co_await session.catalog.check_snapshot(plan->relations);
-      }
+      const bool fixes_snapshot = session.transaction.is_repeatable_read() &&
+                                  !session.transaction.has_started() && !is_last_statement;
       start_execution(session, portal, is_last_statement);
+      // The first query fixes the transaction's snapshot even if it reads no shard.
+      if (fixes_snapshot) {
+        co_await session.transaction.get_distributed_transaction().acquire_snapshot({}, {});
+      }
     }
     try {
       bool has_more = true;

@@ -34,7 +34,7 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
 }
 
 std::unique_ptr<RowSource> SessionContext::open_virtual_table(const RelationDescriptor& relation) {
-  return read_virtual_table(relation, loop.cluster_view.get_map());
+  return read_virtual_table(relation, loop);
 }
 
 }  // namespace tessera

@@ -74,11 +74,8 @@ void SessionTransaction::check_writable(std::string_view command) const {
 
 void SessionTransaction::begin_statement(bool is_last_statement) {
   throw_if_canceled();
-  if (!has_started_) {
-    has_started_ = true;
-    initial_load_count_ = loop_.descriptor_cache.get_load_count();
-    settings_.mark_query_started();
-  }
+  has_started_ = true;
+  settings_.mark_query_started();
   transaction_->begin_statement({.isolation_level = is_repeatable_read()
                                                         ? IsolationLevel::kRepeatableRead
                                                         : IsolationLevel::kReadCommitted,

@@ -38,8 +38,6 @@ class SessionTransaction {
     return settings_.get_transaction_modes().isolation_level ==
            ast::IsolationLevel::kRepeatableRead;
   }
-  // DescriptorCache::get_load_count when the transaction started its first plan.
-  [[nodiscard]] uint64_t get_initial_load_count() const { return initial_load_count_; }
   // Throws 25006, naming `command`, in a read-only transaction.
   void check_writable(std::string_view command) const;
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
@@ -74,7 +72,6 @@ class SessionTransaction {
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
-  uint64_t initial_load_count_ = 0;
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;

@@ -9,27 +9,34 @@
 namespace tessera {
 namespace {
 
-constexpr RelationId kNodesRelationId = 100;
-constexpr RelationId kShardsRelationId = 101;
+constexpr RelationId kFirstVirtualRelationId = 1000;
+
+using RowLister = Task<std::vector<Row>> (*)(LoopContext& loop);
+
+Value make_bigint(uint64_t value) { return Value::from_integer(static_cast<int64_t>(value)); }
+
+Value make_age(uint64_t microseconds) {
+  return Value::from_interval({.microseconds = static_cast<int64_t>(microseconds)});
+}
 
 std::string_view format_role(NodeRole role) {
   if (role == NodeRole::kWorker) return "worker";
   return role == NodeRole::kCoordinator ? "coordinator" : "controller";
 }
 
-std::vector<Row> list_node_rows(const ClusterMap& cluster_map) {
+Task<std::vector<Row>> list_nodes(LoopContext& loop) {
   std::vector<Row> rows;
-  rows.reserve(cluster_map.nodes.size());
-  for (const auto& [node_id, node] : cluster_map.nodes) {
-    rows.push_back({Value::from_integer(node_id), Value::from_string(node.name),
+  for (const auto& [node_id, node] : loop.cluster_view.get_map().nodes) {
+    rows.push_back({make_bigint(node_id), Value::from_string(node.name),
                     Value::from_string(format_role(node.role)),
                     Value::from_string(node.rpc_address), Value::from_string(node.zone),
                     Value::from_integer(node.loop_count), Value::from_bool(node.is_alive)});
   }
-  return rows;
+  co_return rows;
 }
 
-std::vector<Row> list_shard_rows(const ClusterMap& cluster_map) {
+Task<std::vector<Row>> list_shards(LoopContext& loop) {
+  const ClusterMap& cluster_map = loop.cluster_view.get_map();
   const auto get_node_name = [&](NodeId node_id) {
     const auto node = cluster_map.nodes.find(node_id);
     return node == cluster_map.nodes.end() ? Value() : Value::from_string(node->second.name);
@@ -41,42 +48,103 @@ std::vector<Row> list_shard_rows(const ClusterMap& cluster_map) {
         absl::StrJoin(shard.replicas, ",", [&](std::string* output, NodeId node_id) {
           *output += format_value(get_node_name(node_id), TypeId::kText);
         });
-    rows.push_back({Value::from_integer(std::ssize(rows)), get_node_name(shard.primary),
-                    Value::from_string('{' + replica_names + '}'),
-                    Value::from_integer(static_cast<int64_t>(shard.epoch))});
+    rows.push_back({make_bigint(rows.size()), get_node_name(shard.primary),
+                    Value::from_string('{' + replica_names + '}'), make_bigint(shard.epoch)});
   }
-  return rows;
+  co_return rows;
 }
+
+Task<std::vector<Row>> list_prepared_transactions(LoopContext& loop) {
+  const proto::ActivityResponse activity = co_await loop.transaction_driver->fetch_activity();
+  std::vector<Row> rows;
+  for (const auto& prepared : activity.prepared_transactions()) {
+    rows.push_back({make_bigint(prepared.transaction_id()), make_bigint(prepared.shard_id()),
+                    make_bigint(get_home_shard(prepared.transaction_id())),
+                    make_age(prepared.age_microseconds()),
+                    Value::from_bool(prepared.has_coordinator())});
+  }
+  co_return rows;
+}
+
+Task<std::vector<Row>> list_lock_waits(LoopContext& loop) {
+  const proto::ActivityResponse activity = co_await loop.transaction_driver->fetch_activity();
+  std::vector<Row> rows;
+  for (const auto& wait : activity.lock_waits()) {
+    rows.push_back({make_bigint(wait.transaction_id()), make_bigint(wait.blocking_transaction_id()),
+                    make_bigint(wait.shard_id()), make_age(wait.age_microseconds())});
+  }
+  co_return rows;
+}
+
+// A descriptor's id is kFirstVirtualRelationId plus its index in both vectors.
+class VirtualSchema {
+ public:
+  VirtualSchema() {
+    using enum TypeId;
+    add_table("tessera_nodes", list_nodes,
+              {{"node_id", kInt8},
+               {"name", kText},
+               {"role", kText},
+               {"address", kText},
+               {"zone", kText},
+               {"thread_count", kInt4},
+               {"is_alive", kBool}});
+    add_table("tessera_shards", list_shards,
+              {{"shard_id", kInt8},
+               {"primary_worker", kText},
+               {"replica_workers", kText},
+               {"epoch", kInt8}});
+    add_table("tessera_prepared_xacts", list_prepared_transactions,
+              {{"xact_id", kInt8},
+               {"shard_id", kInt8},
+               {"home_shard_id", kInt8},
+               {"age", kInterval},
+               {"has_coordinator", kBool}});
+    add_table(
+        "tessera_lock_waits", list_lock_waits,
+        {{"xact_id", kInt8}, {"blocking_xact_id", kInt8}, {"shard_id", kInt8}, {"age", kInterval}});
+  }
+
+  std::vector<std::shared_ptr<const RelationDescriptor>> descriptors;
+  std::vector<RowLister> listers;
+
+ private:
+  void add_table(std::string name, RowLister lister,
+                 std::initializer_list<std::pair<std::string, TypeId>> columns) {
+    RelationDescriptor table{.id = kFirstVirtualRelationId + listers.size(),
+                             .name = std::move(name)};
+    for (const auto& [column_name, type] : columns) {
+      table.columns.push_back({.name = column_name, .type = type});
+    }
+    descriptors.push_back(std::make_shared<RelationDescriptor>(std::move(table)));
+    listers.push_back(lister);
+  }
+};
+
+const VirtualSchema& get_schema() {
+  static const VirtualSchema kSchema;
+  return kSchema;
+}
+
+class VirtualTableSource final : public RowSource {
+ public:
+  VirtualTableSource(RowLister lister, LoopContext& loop) : lister_(lister), loop_(loop) {}
+
+  Task<bool> read_rows(RowBatch& batch) override {
+    if (!rows_) rows_ = std::make_unique<BufferedRows>(co_await lister_(loop_));
+    co_return co_await rows_->read_rows(batch, kNoRowLimit);
+  }
+
+ private:
+  const RowLister lister_;
+  LoopContext& loop_;
+  std::unique_ptr<BufferedRows> rows_;
+};
 
 }  // namespace
 
 std::span<const std::shared_ptr<const RelationDescriptor>> get_virtual_tables() {
-  using enum TypeId;
-  const auto define_table = [](RelationId id, std::string name,
-                               std::initializer_list<std::pair<std::string, TypeId>> columns) {
-    auto table = std::make_shared<RelationDescriptor>();
-    table->id = id;
-    table->name = std::move(name);
-    for (const auto& [column_name, type] : columns) {
-      table->columns.push_back({.name = column_name, .type = type});
-    }
-    return table;
-  };
-  static const std::shared_ptr<const RelationDescriptor> kTables[] = {
-      define_table(kNodesRelationId, "tessera_nodes",
-                   {{"node_id", kInt8},
-                    {"name", kText},
-                    {"role", kText},
-                    {"address", kText},
-                    {"zone", kText},
-                    {"thread_count", kInt4},
-                    {"is_alive", kBool}}),
-      define_table(kShardsRelationId, "tessera_shards",
-                   {{"shard_id", kInt8},
-                    {"primary_worker", kText},
-                    {"replica_workers", kText},
-                    {"epoch", kInt8}})};
-  return kTables;
+  return get_schema().descriptors;
 }
 
 bool is_virtual_table(const ast::TableName& table) {
@@ -86,9 +154,9 @@ bool is_virtual_table(const ast::TableName& table) {
 }
 
 std::unique_ptr<RowSource> read_virtual_table(const RelationDescriptor& relation,
-                                              const ClusterMap& cluster_map) {
-  return std::make_unique<BufferedRows>(
-      relation.id == kNodesRelationId ? list_node_rows(cluster_map) : list_shard_rows(cluster_map));
+                                              LoopContext& loop) {
+  return std::make_unique<VirtualTableSource>(
+      get_schema().listers[relation.id - kFirstVirtualRelationId], loop);
 }
 
 }  // namespace tessera

@@ -4,24 +4,17 @@ namespace tessera {
 
 DescriptorPtr DescriptorCache::find_descriptor(const std::string& name) const {
   const auto entry = entries_.find(name);
-  return entry == entries_.end() ? nullptr : entry->second.descriptor;
-}
-
-bool DescriptorCache::was_cached_at(const DescriptorPtr& descriptor, uint64_t load_count) const {
-  const auto entry = entries_.find(descriptor->name);
-  return entry != entries_.end() && entry->second.load_number <= load_count &&
-         is_same_version(entry->second.descriptor, descriptor);
+  return entry == entries_.end() ? nullptr : entry->second;
 }
 
 void DescriptorCache::store_descriptor(const std::string& name, DescriptorPtr descriptor,
                                        uint64_t generation) {
-  ++load_count_;
   const bool is_recent = generation == generation_;
   if (const DescriptorPtr cached = find_descriptor(name)) {
     if (is_same_version(cached, descriptor)) return;
     invalidate_name(name);
   }
-  if (descriptor && is_recent) entries_[name] = {std::move(descriptor), load_count_};
+  if (descriptor && is_recent) entries_[name] = std::move(descriptor);
 }
 
 void DescriptorCache::invalidate_name(const std::string& name) {

@@ -24,13 +24,9 @@ class DescriptorCache {
  public:
   // Changes whenever an entry is removed or replaced. Never 0.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
-  // Counts the calls of store_descriptor.
-  [[nodiscard]] uint64_t get_load_count() const { return load_count_; }
 
   // Returns null if `name` is not cached.
   [[nodiscard]] DescriptorPtr find_descriptor(const std::string& name) const;
-  // Whether `descriptor` was already cached when get_load_count returned `load_count`.
-  [[nodiscard]] bool was_cached_at(const DescriptorPtr& descriptor, uint64_t load_count) const;
 
   // Records the result, possibly null, of a catalog read that started in `generation`. It is not
   // kept if an invalidation has happened since, because the read may have preceded that change.
@@ -40,13 +36,8 @@ class DescriptorCache {
   void invalidate_descriptor(const DescriptorPtr& descriptor);
 
  private:
-  struct Entry {
-    DescriptorPtr descriptor;
-    uint64_t load_number = 0;
-  };
-  absl::flat_hash_map<std::string, Entry> entries_;
+  absl::flat_hash_map<std::string, DescriptorPtr> entries_;
   uint64_t generation_ = 1;
-  uint64_t load_count_ = 0;
 };
 
 }  // namespace tessera

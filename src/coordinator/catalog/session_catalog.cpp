@@ -72,22 +72,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   co_return descriptors;
 }
 
-Task<> SessionCatalog::check_snapshot(std::span<const DescriptorPtr> relations) {
-  for (const DescriptorPtr& relation : relations) {
-    // A descriptor that was read before the snapshot began was committed before it.
-    if (changes_.contains(relation->name) ||
-        loop_.descriptor_cache.was_cached_at(relation, transaction_.get_initial_load_count())) {
-      continue;
-    }
-    const DescriptorPtr visible = decode_catalog_row(co_await transaction_.run_plan(
-        loop_.catalog_plans.select_row, make_name_parameters(relation->name)));
-    if (visible && visible->id != relation->id) {
-      loop_.descriptor_cache.invalidate_descriptor(relation);
-      throw make_concurrent_ddl_error(relation->name);
-    }
-  }
-}
-
 Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& table) {
   if (is_virtual_table(table)) {
     throw SqlError(SqlState::kInsufficientPrivilege,

@@ -36,15 +36,6 @@ class SessionCatalog {
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> tables,
                                                Source source = Source::kCache);
 
-  // Whether check_snapshot has anything to do.
-  [[nodiscard]] bool needs_snapshot_check() const {
-    return transaction_.is_repeatable_read() && transaction_.has_started() &&
-           transaction_.get_initial_load_count() != loop_.descriptor_cache.get_load_count();
-  }
-  // Throws 40001 if one of `relations` has replaced a table that the transaction's snapshot sees.
-  // Reading it at that snapshot would return no rows.
-  Task<> check_snapshot(std::span<const DescriptorPtr> relations);
-
   // Locks the table's catalog row until the transaction ends, and returns its newest descriptor, or
   // null if `table` is not a user table.
   Task<DescriptorPtr> lock_table(const ast::TableName& table);
