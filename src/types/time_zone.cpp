@@ -14,7 +14,7 @@ namespace {
 // Abseil's limit for fixed offsets.
 constexpr int kMaxOffsetSeconds = 24 * 3600;
 
-// Minutes east of UTC.
+// Minutes east of UTC. Abbreviations whose offset has changed, such as MSK, are omitted.
 constexpr std::pair<std::string_view, int> kAbbreviations[] = {
     {"z", 0},       {"utc", 0},    {"gmt", 0},    {"ut", 0},      {"uct", 0},    {"zulu", 0},
     {"acdt", 630},  {"acst", 570}, {"adt", -180}, {"aedt", 660},  {"aest", 600}, {"akdt", -480},
@@ -22,9 +22,9 @@ constexpr std::pair<std::string_view, int> kAbbreviations[] = {
     {"cdt", -300},  {"cest", 120}, {"cet", 60},   {"cst", -360},  {"eat", 180},  {"edt", -240},
     {"eest", 180},  {"eet", 120},  {"est", -300}, {"hkt", 480},   {"hst", -600}, {"ict", 420},
     {"idt", 180},   {"ist", 120},  {"jst", 540},  {"kst", 540},   {"mdt", -360}, {"mest", 120},
-    {"mesz", 120},  {"met", 60},   {"mez", 60},   {"msk", 180},   {"mst", -420}, {"myt", 480},
-    {"ndt", -150},  {"nst", -210}, {"nzdt", 780}, {"nzst", 720},  {"pdt", -420}, {"pht", 480},
-    {"pkt", 300},   {"pst", -480}, {"sast", 120}, {"sgt", 480},   {"wat", 60},   {"wet", 0}};
+    {"mesz", 120},  {"met", 60},   {"mez", 60},   {"mst", -420},  {"myt", 480},  {"ndt", -150},
+    {"nst", -210},  {"nzdt", 780}, {"nzst", 720}, {"pdt", -420},  {"pht", 480},  {"pkt", 300},
+    {"pst", -480},  {"sast", 120}, {"wat", 60},   {"wet", 0}};
 
 // Maps the lowercase names in the time zone database to their spelling. Client input reaches
 // absl::LoadTimeZone only through it, because that function opens any path and caches every name.

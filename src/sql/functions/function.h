@@ -28,6 +28,7 @@ struct FunctionContext : FormatContext {
   // A cache, so that a regular expression is compiled once instead of once for each row.
   struct CompiledPattern {
     Value pattern;
+    bool is_for_ascii_text = false;
     std::shared_ptr<const re2::RE2> expression;
   };
   std::vector<CompiledPattern> compiled_patterns = {};

@@ -3,6 +3,7 @@
 
 #include "common/sql_error.h"
 #include "sql/functions/letter_case.h"
+#include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
@@ -68,6 +69,7 @@ std::string replace_like_escape(string_view pattern, string_view escape) {
     if (!is_escape) result += pattern[0];
     pattern.remove_prefix(is_escape ? escape.size() : 1);
     is_escaped = is_escape;
+    check_value_size(result.size());
   }
   return result;
 }
@@ -119,7 +121,8 @@ string_view consume_escape(string_view& pattern) {
 }
 
 // Converts PostgreSQL's syntax to RE2's. Throws 0A000 for constructs that RE2 does not have.
-std::string translate_pattern(string_view pattern) {
+// For ASCII text it keeps RE2's character classes, which compile much faster than Unicode's.
+std::string translate_pattern(string_view pattern, bool is_ascii_text) {
   std::string result;
   if (pattern.starts_with("***")) throw_unsupported_syntax("***");
   if (pattern.starts_with("(?i)")) {
@@ -135,7 +138,9 @@ std::string translate_pattern(string_view pattern) {
       return pattern.starts_with(entry.source) && !get_target(entry).empty();
     });
     if (translation != std::end(kTranslations)) {
-      result += get_target(*translation);
+      const string_view target = get_target(*translation);
+      const bool is_unicode_class = target.find("\\p") != string_view::npos;
+      result += is_ascii_text && is_unicode_class ? translation->source : target;
       pattern.remove_prefix(translation->source.size());
       continue;
     }
@@ -167,10 +172,11 @@ std::string translate_pattern(string_view pattern) {
   return result;
 }
 
-const RE2& compile_pattern(const Value& pattern, bool is_case_sensitive, FunctionContext& context) {
+const RE2& compile_pattern(const Value& pattern, bool is_case_sensitive, bool is_ascii_text,
+                           FunctionContext& context) {
   auto& cache = context.compiled_patterns;
   for (const auto& entry : cache) {
-    if (entry.pattern == pattern &&
+    if (entry.pattern == pattern && entry.is_for_ascii_text == is_ascii_text &&
         entry.expression->options().case_sensitive() == is_case_sensitive) {
       return *entry.expression;
     }
@@ -180,20 +186,23 @@ const RE2& compile_pattern(const Value& pattern, bool is_case_sensitive, Functio
   options.set_dot_nl(true);
   options.set_never_capture(true);
   options.set_case_sensitive(is_case_sensitive);
-  auto expression = std::make_shared<const RE2>(translate_pattern(pattern.get_string()), options);
+  auto expression =
+      std::make_shared<const RE2>(translate_pattern(pattern.get_string(), is_ascii_text), options);
   if (!expression->ok()) {
     // RE2's message continues with a fragment of the translated pattern.
     throw_invalid_pattern(expression->error().substr(0, expression->error().find(": ")));
   }
   if (cache.size() == kMaxCompiledPatternCount) cache.erase(cache.begin());
-  cache.push_back({pattern, std::move(expression)});
+  cache.push_back({pattern, is_ascii_text, std::move(expression)});
   return *cache.back().expression;
 }
 
 template <bool kIsCaseSensitive, bool kExpected>
 bool test_regular_expression(string_view text, const Value& pattern, FunctionContext& context) {
+  const bool is_ascii_text = count_characters(text) == text.size();
   return RE2::PartialMatch({text.data(), text.size()},
-                           compile_pattern(pattern, kIsCaseSensitive, context)) == kExpected;
+                           compile_pattern(pattern, kIsCaseSensitive, is_ascii_text, context)) ==
+         kExpected;
 }
 
 template <auto kMatch>
