@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kRenewalInterval = 400ms;
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kStandbyPollInterval = 400ms;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ Task<bool> LeaderElection::acquire_leadership() {
   std::optional<int64_t> observed_revision;
   TimePoint observation_time;
   bool is_continuous = true;
-  for (;; co_await loop_.sleep_for(kPollInterval)) {
+  for (;; co_await loop_.sleep_for(kRetryInterval)) {
     const TimePoint read_time = loop_.get_time();
     std::optional<MetadataRecords> records = co_await store_.read_records(key_);
     if (!records.has_value()) continue;
@@ -47,6 +48,8 @@ Task<bool> LeaderElection::acquire_leadership() {
     if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration) {
       revision_ = record.revision;
       if (co_await write_as_leader({})) co_return is_continuous;
+    } else {
+      co_await loop_.sleep_for(kStandbyPollInterval - kRetryInterval);
     }
   }
 }
