@@ -66,7 +66,9 @@ class FragmentExecution final : public ProgramExecution {
     while (has_more_rows() && batch.size() < kBatchByteCount &&
            context_.affected_row_count < kMaxAffectedRowCount) {
       if (next_index_ < rows_.get_row_count()) {
-        encode_row(rows_.get_row(next_index_++), batch);
+        const std::span<const Value> row = rows_.get_row(next_index_++);
+        if (next_index_ == 1) batch.reserve(batch.size() + 2 * get_row_memory_size(row));
+        encode_row(row, batch);
       } else {
         next_index_ = 0;
         has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);

@@ -17,8 +17,10 @@ class GatherOperator final : public Operator {
       : node_(node), context_(context), column_count_(count_output_columns(node)) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
     if (stream_) {
-      if (++batch_count_ > 1) co_await context_.yield_if_needed();
+      // A request that takes locks can have committed, and a cancellation would hide that.
+      if (decoder_.has_rows() && !fragment.takes_locks) co_await context_.yield_if_needed();
     } else {
       const ShardList shard_ids = select_shards(*find_scan(node_), context_);
       // With several cursors, the statement has acquired its snapshot before this operator.
@@ -29,8 +31,8 @@ class GatherOperator final : public Operator {
       for (size_t index = 0; index < shards.size(); ++index) {
         shards[index].shard_id = shard_ids[index];
       }
-      stream_ = send_fragment(node_, std::get<GatherNode>(node_.operation).fragment,
-                              std::move(shards), /*is_last_request=*/true, context_);
+      stream_ =
+          send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
     }
     batch.reset_rows(column_count_);
     while (!decoder_.has_rows()) {
@@ -46,7 +48,6 @@ class GatherOperator final : public Operator {
   ExecutionContext& context_;
   size_t column_count_;
   std::unique_ptr<ShardStream> stream_;
-  size_t batch_count_ = 0;
   ResultDecoder decoder_;
 };
 

@@ -29,6 +29,7 @@ class ChunkBuilder {
   void add_row(std::span<const Value> row) {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
+    if (old_size == 0) data.reserve(get_row_memory_size(row));
     encode_value(Value::from_integer(row_count_++), data);
     const size_t row_offset = data.size();
     encode_row(row, data);
@@ -118,7 +119,8 @@ class RoutedInsertOperator final : public Operator {
     MemoryReservation memory(context_);
     returned_rows_.reset_rows(insert_.returning.size() + 1);
     while (co_await streams_.front()->read_batch(decoder_.get_buffer())) {
-      memory.reserve_bytes(decoder_.get_buffer().size());
+      // The first batch is exempt: it can come from a request that has committed.
+      if (returned_rows_.get_row_count() > 0) memory.reserve_bytes(decoder_.get_buffer().size());
       decoder_.start_batch(context_);
       decoder_.decode_rows(returned_rows_, std::numeric_limits<size_t>::max());
     }

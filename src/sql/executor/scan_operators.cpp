@@ -99,7 +99,7 @@ class ScanOperator final : public Operator {
   size_t next_index_ = 0;
 };
 
-// Implements READ COMMITTED: after waiting for a lock, the row's newest version takes its place
+// Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
 // if it still passes the filter.
 class LockOperator final : public Operator {
  public:

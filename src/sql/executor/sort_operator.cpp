@@ -130,6 +130,7 @@ class SortOperator final : public Operator {
 
   void merge_runs(RowBatch& batch, size_t max_row_count) {
     batch.reset_rows(column_count_);
+    batch.reserve_rows(std::min(max_row_count, order_.size()));
     while (!runs_.empty() && batch.get_row_count() < max_row_count) {
       std::ranges::pop_heap(runs_, get_run_comparator());
       Run& run = runs_.back();

@@ -55,6 +55,7 @@ class ProjectOperator final : public Operator {
       co_await context_.yield_if_needed();
     }
     batch.reset_rows(expressions_.size());
+    batch.reserve_rows(input_rows_.get_row_count());
     size_t byte_count = 0;
     while (next_index_ < input_rows_.get_row_count() && batch.get_row_count() < max_row_count &&
            byte_count < kBatchByteCount) {

@@ -90,6 +90,7 @@ class UpdateOperator final : public Operator {
       check_row_constraints(relation_, node_.check_constraints, row, context_);
       check_row_shard(row, shard_id);
       std::string stored_row;
+      stored_row.reserve(get_row_memory_size(row));
       encode_row(row, stored_row);
       if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
       const std::string_view key = assigns_primary_key_ ? new_key_ : old_key;

@@ -100,6 +100,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
     trace = {};
     writes_.clear();
     has_unfinished_locking_request_ = false;
+    has_committed_ = false;
     function_context.generate_random_bits();
     const std::unique_ptr<StatementExecution> execution = start_statement(
         std::move(plan), std::move(parameters), function_context, *this, *this, options);
@@ -143,6 +144,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
 
   Task<> yield_if_needed() override {
     ++trace.yield_count;
+    check_contract(!has_committed_, "a cancellation could hide the commit of a whole statement");
     co_return;
   }
 
@@ -322,6 +324,8 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
         if (!co_await access.execution->produce_batch(batch)) loops_.erase(loops_.begin());
       }
       has_ended_ = batch.empty();
+      cluster_.has_committed_ |=
+          request_.is_whole_statement && request_.takes_locks && loops_.empty();
       co_return !has_ended_;
     }
 
@@ -354,6 +358,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
   uint64_t row_key_count_ = 0;
   size_t open_stream_count_ = 0;
   bool has_unfinished_locking_request_ = false;
+  bool has_committed_ = false;
 };
 
 }  // namespace tessera

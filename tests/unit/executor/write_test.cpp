@@ -56,6 +56,15 @@ TEST_F(WriteTest, PipelinesLargeInsertsAndReturnsRowsInInputOrder) {
   EXPECT_EQ(run_sql("SELECT count(*), sum(length(body)) FROM documents"), "20000,20000000");
 }
 
+TEST_F(WriteTest, CannotBeCanceledAfterAWholeStatementHasCommitted) {
+  catalog_.create_table("CREATE TABLE numbers (n int)", std::nullopt);
+  run_sql("INSERT INTO numbers SELECT i FROM generate_series(1, 5000) AS i RETURNING n");
+  EXPECT_TRUE(trace_.requests.at(0).is_whole_statement);
+  run_sql("DELETE FROM numbers RETURNING n");
+  EXPECT_TRUE(trace_.requests.at(0).is_whole_statement);
+  EXPECT_EQ(affected_row_count_, 5000);
+}
+
 TEST_F(WriteTest, CopiesRowsFromTheSession) {
   for (int64_t id = 21; id <= 3000; ++id) {
     cluster_.source_rows.push_back({Value::from_integer(1), Value::from_integer(id)});
@@ -142,9 +151,9 @@ TEST_F(WriteTest, LocksOnlyTheReturnedRowsOnOneShard) {
 }
 
 TEST_F(WriteTest, CompletesAWriteBeforeReturningLimitedRows) {
+  run_sql("SELECT 1");
   const std::unique_ptr<StatementExecution> execution = start_statement(
       catalog_.plan_sql("DELETE FROM items RETURNING id"), {}, {}, cluster_, cluster_);
-  cluster_.trace = {};
   RowBatch batch;
   EXPECT_TRUE(run_synchronous_task(execution->read_rows(batch, 1)));
   EXPECT_EQ(batch.get_row_count(), 1);

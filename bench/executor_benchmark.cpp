@@ -182,6 +182,10 @@ void run_benchmarks() {
        "INSERT INTO orders SELECT 1 + id / 5, 1 + id % 5, 1 + id % 1000000, 1, 0, 'expired', "
        "now(), repeat(md5(id::text), 4) FROM generate_series(0, 4999999::bigint) AS id",
        0, 1, 5'000'000},
+      {"load without md5",
+       "INSERT INTO orders SELECT 1 + id / 5, 1 + id % 5, 1 + id % 1000000, 1, 0, 'expired', "
+       "now(), repeat('x', 128) FROM generate_series(0, 4999999::bigint) AS id",
+       0, 1, 5'000'000},
       {"audit, per row", "SELECT sum(amount_cents) FROM orders WHERE status = 'paid'", 2500, 1,
        2500 * 2048},
   };
