@@ -20,6 +20,8 @@ add_tessera_library(worker worker tessera_transaction tessera_sql_executor)
 add_tessera_library(coordinator coordinator tessera_transaction tessera_sql_planner tessera_pgwire)
 add_tessera_library(controller controller tessera_metadata)
 add_tessera_library(bench cli/bench tessera_common pq)
+include(${PROJECT_SOURCE_DIR}/cmake/embed_workload.cmake)
+embed_workload(tessera_bench)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp cli/cluster/*.cpp)
 if(cli_sources)

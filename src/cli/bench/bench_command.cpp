@@ -1,0 +1,135 @@
+#include "cli/bench/bench_command.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/bench/benchmark_run.h"
+#include "cli/bench/control_session.h"
+
+namespace tessera {
+namespace bench {
+namespace {
+
+constexpr double kMaxSeconds = 1e7;
+
+struct LoadOptions {
+  std::vector<std::string> endpoints{""};
+  DataSize size{.buyer_count = 1'000'000, .listing_count = 1'000'000, .seller_count = 100'000};
+  bool should_skip_distribution = false;
+  bool should_drop_tables = false;
+};
+
+void load_database(const LoadOptions& options) {
+  ControlSession session(options.endpoints);
+  if (options.should_drop_tables) {
+    session.execute_statement("DROP TABLE IF EXISTS orders, inventory, seller_balances");
+  }
+  for (const std::string_view file_name : {"schema.sql", "distribute.sql", "load.sql"}) {
+    if (file_name == "distribute.sql" && options.should_skip_distribution) continue;
+    for (const Statement& statement : read_statements(file_name)) {
+      const std::string text = statement.format_text(make_variables(options.size));
+      const Clock::time_point start_time = Clock::now();
+      const ResultHandle result = session.execute_statement(text);
+      const std::string_view summary = std::string_view(text).substr(0, text.find(" ("));
+      fmt::print(
+          "{:7.2f} s  {}{}\n", Seconds(Clock::now() - start_time).count(), summary,
+          file_name == "load.sql" ? fmt::format(": {} rows", PQcmdTuples(result.get())) : "");
+      std::fflush(stdout);
+    }
+  }
+}
+
+// Unlike CLI::Range, it rejects NaN.
+CLI::Validator require_range(double minimum, double maximum) {
+  return {[=](const std::string& text) {
+            double value = 0;
+            return CLI::detail::lexical_cast(text, value) && value >= minimum && value <= maximum
+                       ? ""
+                       : fmt::format("value {} is not between {} and {}", text, minimum, maximum);
+          },
+          ""};
+}
+
+void add_database_options(CLI::App& command, std::vector<std::string>& endpoints, DataSize& size) {
+  command
+      .add_option("-d,--connection", endpoints,
+                  "libpq connection string or URI; repeat it for several endpoints "
+                  "(default: the PG* variables)")
+      ->default_str("");
+  const CLI::Validator is_row_count = require_range(1, 1e12);
+  command.add_option("--buyers", size.buyer_count, "Number of buyers")->check(is_row_count);
+  command.add_option("--listings", size.listing_count, "Number of listings")->check(is_row_count);
+  command.add_option("--sellers", size.seller_count, "Number of sellers")->check(is_row_count);
+}
+
+void add_load_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("load", "Create, distribute and fill the tables");
+  command.option_defaults()->always_capture_default();
+  const auto options = std::make_shared<LoadOptions>();
+  add_database_options(command, options->endpoints, options->size);
+  command.add_flag("--no-distribute", options->should_skip_distribution,
+                   "Skip create_distributed_table, for plain PostgreSQL");
+  command.add_flag("--drop", options->should_drop_tables,
+                   "First drop the tables orders, inventory and seller_balances");
+  command.callback([options] { load_database(*options); });
+}
+
+void add_run_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "run", "Run the mix and check the result; sizes default to those of the loaded data");
+  const auto options = std::make_shared<RunOptions>();
+  add_database_options(command, options->endpoints, options->mix.size);
+  command.option_defaults()->always_capture_default();
+  const auto add_number = [&](const char* name, auto& value, double minimum, double maximum,
+                              const char* description) {
+    command.add_option(name, value, description)->check(require_range(minimum, maximum));
+  };
+  add_number("-c,--clients", options->client_count, 1, 1e6, "Number of connections");
+  add_number("-j,--threads", options->thread_count, 1, 1024, "Number of threads");
+  add_number("-T,--duration", options->duration, 0.001, kMaxSeconds, "Measured seconds");
+  add_number("--warmup", options->warmup_duration, 0, kMaxSeconds,
+             "Unmeasured seconds before them");
+  add_number("-R,--rate", options->offered_rate, 0, 1e8,
+             "Offered transactions per second; 0: closed loop");
+  add_number("-P,--progress", options->progress_interval, 0, kMaxSeconds,
+             "Seconds between progress lines; 0: none");
+  add_number("--audit-interval", options->audit_interval, 0, kMaxSeconds,
+             "Seconds between audits during the run; 0: none");
+  add_number("--max-tries", options->max_try_count, 1, 1e9, "Tries per transaction");
+  add_number("--timeout", options->timeout, 0.001, kMaxSeconds,
+             "Seconds until a silent connection is replaced");
+  command.add_option("-M,--protocol", options->protocol, "Query protocol")
+      ->check(CLI::IsMember({"simple", "extended", "prepared"}));
+  command
+      .add_option_function<std::string>(
+          "--mix",
+          [options](const std::string& mix) {
+            options->mix.has_only_transfers = mix == "transfer";
+          },
+          "Transaction mix")
+      ->check(CLI::IsMember({"marketplace", "transfer"}))
+      ->default_str("marketplace");
+  command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
+  command.add_flag("--json", options->should_print_json, "Print the result as JSON");
+  command.callback([options] {
+    const RunReport report = run_benchmark(*options);
+    fmt::print("{}\n", options->should_print_json ? format_json_report(report)
+                                                  : format_text_report(report));
+    if (!report.has_passed()) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace
+}  // namespace bench
+
+void add_bench_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "bench", "Run the marketplace workload on any PostgreSQL-protocol server");
+  command.require_subcommand(1);
+  bench::add_load_command(command);
+  bench::add_run_command(command);
+}
+
+}  // namespace tessera

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/bench/report.h"
+#include "cli/bench/run_options.h"
+
+namespace tessera::bench {
+
+// Runs the mix, printing progress to stderr, and then checks the database. Throws
+// std::runtime_error if the run cannot start.
+RunReport run_benchmark(RunOptions options);
+
+}  // namespace tessera::bench

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "cli/bench/libpq_support.h"
+
+namespace tessera::bench {
+
+// A blocking connection for loading and checking. Methods throw std::runtime_error.
+class ControlSession {
+ public:
+  // Connects to the first endpoint, starting at `endpoint_index`, that accepts the connection.
+  explicit ControlSession(std::vector<std::string> endpoints, size_t endpoint_index = 0);
+
+  ResultHandle execute_statement(const std::string& text);
+  // Like execute_statement, but reconnects and retries transient errors until `retry_timeout`.
+  ResultHandle query_with_retries(const std::string& text,
+                                  std::chrono::duration<double> retry_timeout);
+
+ private:
+  // Returns false if no endpoint accepts the connection.
+  bool connect_to_any_endpoint();
+
+  std::vector<std::string> endpoints_;
+  size_t endpoint_index_;
+  ConnectionHandle connection_;
+};
+
+}  // namespace tessera::bench
