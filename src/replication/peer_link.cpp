@@ -37,7 +37,8 @@ void PeerLink::enqueue_removal_query(ShardReplica& replica) {
 }
 
 bool PeerLink::can_send_appends() const {
-  return !append_queue_.empty() && !is_congested_ && in_flight_byte_count_ < kMaxInFlightBytes;
+  return !append_queue_.empty() && !is_congested_ && in_flight_byte_count_ < kMaxInFlightBytes &&
+         in_flight_partial_count_ < kMaxInFlightPartialRequests;
 }
 
 void PeerLink::send_requests() {
@@ -90,11 +91,13 @@ void PeerLink::handle_tick(TimePoint now) {
 void PeerLink::send_request(SentRequest sent) {
   sent.send_time = loop_.get_time();
   in_flight_byte_count_ += sent.entry_byte_count;
+  if (sent.is_partial()) ++in_flight_partial_count_;
   request_.set_timestamp_ceiling(sent.ceiling);
   rpc_peer_.start_call<proto::ReplicationResponse>(
       request_, kNoTimeout,
       [this, sent = std::move(sent)](RpcResult<proto::ReplicationResponse> result) {
         in_flight_byte_count_ -= sent.entry_byte_count;
+        if (sent.is_partial()) --in_flight_partial_count_;
         if (sent.is_heartbeat) is_heartbeat_in_flight_ = false;
         is_reachable_ = result.status == RpcStatus::kOk &&
                         result.response.votes_size() == std::ssize(sent.fences) &&

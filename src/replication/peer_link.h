@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/cluster_map.h"
+#include "replication/protocol_constants.h"
 #include "replication/replication.pb.h"
 #include "rpc/rpc_node.h"
 
@@ -56,6 +57,10 @@ class PeerLink {
     uint64_t request_count = 0;
   };
   struct SentRequest {
+    [[nodiscard]] bool is_partial() const {
+      return !appends.empty() && entry_byte_count < kMaxMessageEntryBytes;
+    }
+
     TimePoint send_time;
     Timestamp ceiling = 0;
     size_t entry_byte_count = 0;
@@ -79,6 +84,7 @@ class PeerLink {
   std::vector<Fence> fence_queue_;
   std::vector<RemovalQuery> removal_query_queue_;
   size_t in_flight_byte_count_ = 0;
+  size_t in_flight_partial_count_ = 0;
   // After a failure only heartbeats are sent, until one succeeds.
   bool is_reachable_ = true;
   bool is_congested_ = false;

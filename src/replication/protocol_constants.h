@@ -33,5 +33,8 @@ inline constexpr Duration kCeilingIdleTimeout = 10s;
 // when the limit has not been reached yet.
 inline constexpr size_t kMaxMessageEntryBytes = size_t{1} << 20;
 inline constexpr size_t kMaxInFlightBytes = size_t{8} << 20;
+// Unanswered requests of one link that carry appends but are not full. The follower syncs one frame
+// at a time, so more of them cost system calls and wake-ups without committing much sooner.
+inline constexpr size_t kMaxInFlightPartialRequests = 2;
 
 }  // namespace tessera

@@ -15,6 +15,9 @@ constexpr uint64_t kTicksPerRemovalCheck = 10;
 // The work between two polls for I/O.
 constexpr size_t kApplySliceBytes = size_t{256} << 10;
 constexpr Duration kCheckpointSliceDuration = 1ms;
+// A checkpoint copies the unapplied entries, so it first lets a burst drain, for a bounded time.
+constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
+constexpr Duration kCheckpointBacklogTimeout = 5s;
 // While the store is overloaded, a loop with this many unapplied bytes asks for no more entries.
 constexpr size_t kMaxUnappliedBytes = size_t{64} << 20;
 // Leaves room above every timestamp for the ceilings of later primaries.
@@ -133,6 +136,11 @@ void ReplicationLoop::start_checkpoint() { event_loop_.spawn_task(write_checkpoi
 
 Task<> ReplicationLoop::write_checkpoints() {
   while (!is_recovered_) co_await event_loop_.sleep_for(kReplicationTickInterval);
+  const TimePoint backlog_deadline = get_time() + kCheckpointBacklogTimeout;
+  while (memory_usage_.unapplied_byte_count > kMaxCheckpointBacklogBytes &&
+         get_time() < backlog_deadline) {
+    co_await event_loop_.sleep_for(kReplicationTickInterval);
+  }
   TimePoint slice_end = get_time() + kCheckpointSliceDuration;
   // NOLINTNEXTLINE(modernize-loop-convert): `replicas_` can grow during the suspension.
   for (size_t index = 0; index < replicas_.size(); ++index) {
