@@ -164,6 +164,7 @@ void SimulatedNetwork::connect_stream(SimulatedLoop& loop, std::string address, 
 std::unique_ptr<Stream> SimulatedNetwork::establish_connection(
     SimulatedLoop& loop, const std::shared_ptr<ListenerState>& listener) {
   const auto connection = std::make_shared<Connection>();
+  if (connections_.size() == connections_.capacity()) remove_expired_connections();
   connections_.push_back(connection);
   auto& [client, server] = connection->endpoints;
   client.peer = &server;
@@ -231,8 +232,12 @@ Duration SimulatedNetwork::generate_latency() {
                                       simulator_.options_.max_network_latency);
 }
 
-std::vector<SimulatedNetwork::EndpointPointer> SimulatedNetwork::get_endpoints() {
+void SimulatedNetwork::remove_expired_connections() {
   std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+}
+
+std::vector<SimulatedNetwork::EndpointPointer> SimulatedNetwork::get_endpoints() {
+  remove_expired_connections();
   std::vector<EndpointPointer> endpoints;
   for (const std::weak_ptr<Connection>& weak_connection : connections_) {
     const std::shared_ptr<Connection> connection = weak_connection.lock();

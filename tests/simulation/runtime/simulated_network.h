@@ -47,6 +47,7 @@ class SimulatedNetwork {
   Duration generate_latency();
   std::unique_ptr<Stream> establish_connection(SimulatedLoop& loop,
                                                const std::shared_ptr<ListenerState>& listener);
+  void remove_expired_connections();
   // Returns both endpoints of every connection, in the order of creation.
   std::vector<EndpointPointer> get_endpoints();
   void send_segment(const EndpointPointer& target, SegmentType type, std::string_view data = {});
