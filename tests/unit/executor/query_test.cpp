@@ -123,7 +123,7 @@ TEST_F(QueryTest, ReadsAllSubqueriesAtOneSnapshot) {
   EXPECT_EQ(run_sql("SELECT (SELECT sum(quantity) FROM items) - (SELECT total FROM totals)"), "0");
   EXPECT_EQ(trace_.snapshot_shards.value().size(), 8);
   EXPECT_EQ(trace_.snapshot_relations.size(), 2);
-  EXPECT_EQ(run_sql("SELECT (SELECT total FROM totals) + (SELECT total FROM totals)"), "4200");
+  EXPECT_EQ(run_sql("SELECT (SELECT total FROM totals) + (SELECT count(*) FROM totals)"), "2101");
   EXPECT_THAT(trace_.snapshot_shards.value(),
               testing::ElementsAre(TestCatalog::kUndistributedShard));
 }
