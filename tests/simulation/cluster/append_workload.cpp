@@ -1,0 +1,255 @@
+#include "simulation/cluster/append_workload.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+using Outcome = AppendRecord::Outcome;
+
+// More than one log entry holds, so that a shard applies them in several steps.
+constexpr int kAttachmentCount = 3;
+constexpr int kAttachmentSize = 150000;
+constexpr int kScratchRowCount = 10;
+
+void add_lists(const TextRows& rows, Lists& lists) {
+  for (const auto& row : rows) {
+    std::vector<int>& elements = lists[std::stoi(row[0])];
+    for (const auto text : absl::StrSplit(row[1], ' ', absl::SkipEmpty())) {
+      elements.push_back(std::stoi(std::string(text)));
+    }
+  }
+}
+
+std::string extract_transaction_id(const std::string& message) {
+  const size_t start = message.find_first_of("0123456789");
+  return message.substr(start, message.find(' ', start) - start);
+}
+
+}  // namespace
+
+Task<> AppendWorkload::create_tables(SqlClient& client) const {
+  co_await client.execute_with_retries(fmt::format(
+      "DROP TABLE IF EXISTS lists, attachments;"
+      "CREATE TABLE lists (key int PRIMARY KEY, elements text NOT NULL);"
+      "SELECT create_distributed_table('lists', 'key');"
+      "INSERT INTO lists SELECT key, '' FROM generate_series(0, {}) AS key;"
+      "CREATE TABLE attachments (element int, part int, data text, PRIMARY KEY (element, part));"
+      "SELECT create_distributed_table('attachments', 'element')",
+      key_count_ - 1));
+}
+
+void AppendWorkload::start_clients(int clients_per_coordinator) {
+  cluster_.on_coordinator_restart = [this, clients_per_coordinator](auto& node) {
+    for (int index = 0; index < clients_per_coordinator; ++index) {
+      const size_t loop_index = index % node.process.get_loop_count();
+      node.process.get_loop(loop_index).spawn_task(run_client(node, loop_index));
+    }
+  };
+  for (auto& node : cluster_.coordinators) cluster_.on_coordinator_restart(node);
+}
+
+std::vector<int> AppendWorkload::draw_keys(int max_key_count) {
+  std::vector<int> keys;
+  for (int count = 1 + draw_below(max_key_count); count > 0; --count) {
+    const int key = draw_below(key_count_);
+    if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+  }
+  return keys;
+}
+
+Task<> AppendWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size_t loop_index) {
+  ++running_client_count_;
+  const absl::Cleanup count_exit = [this] { --running_client_count_; };
+  SqlClient client(node, loop_index);
+  while (!is_stopping_) {
+    // Bursts make transactions overlap; pauses keep a run short.
+    co_await client.get_loop().sleep_for(draw_below(6) == 0 ? 500ms - (get_time() % 500ms)
+                                                            : Duration(draw_below(500'000)));
+    try {
+      // A timeout cancels statements at arbitrary steps.
+      co_await client.execute_query(
+          fmt::format("SET statement_timeout = {}", draw_below(8) == 0 ? 1 + draw_below(5) : 0));
+      co_await run_operation(client);
+      continue;
+    } catch (const SqlError& error) {
+      check_error(error);
+    }
+    co_await client.execute_query("ROLLBACK");
+  }
+}
+
+void AppendWorkload::check_error(const SqlError& error) {
+  static constexpr std::array kExpected = {
+      SqlState::kSerializationFailure, SqlState::kDeadlockDetected, SqlState::kQueryCanceled,
+      SqlState::kTransactionResolutionUnknown, SqlState::kSnapshotTooOld};
+  if (std::ranges::count(kExpected, error.sqlstate) > 0) return;
+  history_.violations.push_back(
+      fmt::format("unexpected error {}: {}", format_sqlstate(error.sqlstate), error.message));
+}
+
+Task<> AppendWorkload::run_operation(SqlClient& client) {
+  const int choice = draw_below(100);
+  if (choice < 45) return run_append(client);
+  if (choice < 85) return run_read(client);
+  if (choice < 96) return run_lookup(client);
+  return run_schema_change(client);
+}
+
+Task<> AppendWorkload::run_append(SqlClient& client) {
+  const int element = static_cast<int>(history_.appends.size());
+  AppendRecord& append = history_.appends.emplace_back(draw_keys(3));
+  try {
+    co_await (draw_below(2) == 0 ? append_in_one_statement(client, element)
+                                 : append_in_block(client, element));
+    append.outcome = Outcome::kCommitted;
+    append.end_time = get_time();
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) {
+      append.outcome = Outcome::kAborted;
+      throw;
+    }
+    const std::string id = extract_transaction_id(error.message);
+    if (!append.transaction_id.empty() && append.transaction_id != id) {
+      history_.violations.push_back(
+          fmt::format("08007 names transaction {}, expected {}", id, append.transaction_id));
+    }
+    append.transaction_id = id;
+    throw;
+  }
+}
+
+Task<> AppendWorkload::append_in_one_statement(SqlClient& client, int element) {
+  AppendRecord& append = history_.appends[element];
+  if (draw_below(2) == 0) {
+    append.transaction_id = co_await client.query_value(
+        draw_below(2) == 0
+            ? "SELECT tessera_next_xact_id()"
+            : fmt::format("SELECT tessera_next_xact_id('lists', {})", append.keys[0]));
+  }
+  co_await client.execute_query(
+      fmt::format("UPDATE lists SET elements = elements || ' {}' WHERE key IN ({})", element,
+                  fmt::join(append.keys, ", ")));
+}
+
+Task<> AppendWorkload::append_in_block(SqlClient& client, int element) {
+  AppendRecord& append = history_.appends[element];
+  const bool is_repeatable_read = draw_below(4) == 0;
+  co_await client.execute_query(is_repeatable_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ"
+                                                   : "BEGIN");
+  if (draw_below(4) == 0) {
+    append.transaction_id = co_await client.query_value("SELECT pg_current_xact_id()");
+  }
+  if (draw_below(100) == 0) {
+    append.attachment_count = kAttachmentCount;
+    co_await client.execute_query(fmt::format(
+        "INSERT INTO attachments SELECT {}, part, repeat('x', {}) FROM generate_series(1, {}) part",
+        element, kAttachmentSize, kAttachmentCount));
+  }
+  for (const int key : append.keys) {
+    std::string old_value = "elements";
+    if (draw_below(3) == 0) {
+      // Writing back what was read loses an update unless the lock or the snapshot protects it.
+      old_value = fmt::format("'{}'", co_await client.query_value(fmt::format(
+                                          "SELECT elements FROM lists WHERE key = {} {}", key,
+                                          is_repeatable_read ? "" : "FOR UPDATE")));
+    }
+    co_await client.execute_query(fmt::format(
+        "UPDATE lists SET elements = {} || ' {}' WHERE key = {}", old_value, element, key));
+    if (draw_below(40) == 0) co_await client.get_loop().sleep_for(draw_below(3000) * 1ms);
+  }
+  if (draw_below(2) == 0) {
+    append.transaction_id = co_await client.query_value("SELECT pg_current_xact_id()");
+  }
+  co_await client.execute_query("COMMIT");
+}
+
+Task<> AppendWorkload::run_read(SqlClient& client) {
+  ReadRecord read{.start_time = get_time()};
+  const std::string query = "SELECT key, elements FROM lists";
+  const int choice = draw_below(6);
+  const std::vector<int> keys = draw_keys(choice < 3 ? 1 : 4);
+  if (choice == 5) {
+    add_lists(co_await client.execute_query(query), read.lists);
+  } else if (choice == 4) {
+    co_await client.execute_query("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    for (const int key : keys) {
+      add_lists(co_await client.execute_query(fmt::format("{} WHERE key = {}", query, key)),
+                read.lists);
+      if (draw_below(20) == 0) co_await client.get_loop().sleep_for(draw_below(4000) * 1ms);
+    }
+    co_await client.execute_query("COMMIT");
+  } else {
+    add_lists(co_await client.execute_query(
+                  fmt::format("{} WHERE key IN ({})", query, fmt::join(keys, ", "))),
+              read.lists);
+  }
+  if (read.lists.size() != (choice == 5 ? key_count_ : keys.size())) {
+    history_.violations.push_back(fmt::format("a read returned only {} lists", read.lists.size()));
+  }
+  history_.reads.push_back(std::move(read));
+}
+
+Task<> AppendWorkload::run_lookup(SqlClient& client) {
+  const int append_count = static_cast<int>(history_.appends.size());
+  if (append_count == 0) co_return;
+  const int element = append_count - 1 - draw_below(std::min(append_count, 10));
+  const std::string id = history_.appends[element].transaction_id;
+  if (id.empty()) co_return;
+  const bool force_abort = draw_below(3) == 0;
+  VerdictRecord verdict{.element = element, .start_time = get_time()};
+  verdict.status = co_await client.query_value(
+      fmt::format("SELECT {}('{}')", force_abort ? "tessera_resolve_xact" : "pg_xact_status", id));
+  if (force_abort && verdict.status == "in progress") {
+    history_.violations.push_back(fmt::format("transaction {} was not resolved", id));
+  }
+  history_.verdicts.push_back(std::move(verdict));
+}
+
+// The table `scratch` either does not exist or has all of its rows.
+Task<> AppendWorkload::run_schema_change(SqlClient& client) {
+  const std::string insert =
+      fmt::format("INSERT INTO scratch SELECT n FROM generate_series(1, {}) n", kScratchRowCount);
+  const std::array<std::string, 5> statements = {
+      "CREATE TABLE scratch (id int PRIMARY KEY); " + insert,
+      "SELECT create_distributed_table('scratch', 'id')", "TRUNCATE scratch; " + insert,
+      "UPDATE scratch SET id = id", "DROP TABLE scratch"};
+  try {
+    if (draw_below(2) == 0)
+      co_await client.execute_query(statements[draw_below(statements.size())]);
+    const std::string row_count = co_await client.query_value("SELECT count(*) FROM scratch");
+    if (std::stoi(row_count) != kScratchRowCount) {
+      history_.violations.push_back(fmt::format("table scratch has {} rows", row_count));
+    }
+  } catch (const SqlError& error) {
+    if (!format_sqlstate(error.sqlstate).starts_with("42P")) throw;
+  }
+}
+
+Task<std::vector<std::string>> AppendWorkload::check_final_state(SqlClient& client) {
+  for (int element = 0; std::cmp_less(element, history_.appends.size()); ++element) {
+    const std::string& id = history_.appends[element].transaction_id;
+    if (id.empty()) continue;
+    const TextRows rows =
+        co_await client.execute_with_retries(fmt::format("SELECT pg_xact_status('{}')", id));
+    if (rows[0][0] == "in progress") {
+      history_.violations.push_back(fmt::format("transaction {} has no final verdict", id));
+    }
+    history_.verdicts.push_back({element, get_time(), rows[0][0]});
+  }
+  co_await client.execute_with_retries("UPDATE lists SET elements = elements");
+  Lists lists;
+  add_lists(co_await client.execute_with_retries("SELECT key, elements FROM lists"), lists);
+  std::map<int, int> attachment_counts;
+  for (const auto& row : co_await client.execute_with_retries(
+           "SELECT element, count(*) FROM attachments GROUP BY element")) {
+    attachment_counts[std::stoi(row[0])] = std::stoi(row[1]);
+  }
+  co_return check_history(history_, lists, attachment_counts);
+}
+
+}  // namespace tessera

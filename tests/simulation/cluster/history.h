@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+// The rows of the table `lists`: each key's appended elements, in order.
+using Lists = std::map<int, std::vector<int>>;
+
+// A transaction that appends its index in History::appends to some lists.
+struct AppendRecord {
+  enum class Outcome : uint8_t { kUnknown, kCommitted, kAborted };
+
+  std::vector<int> keys;
+  // The rows that it also inserts into the table `attachments`.
+  int attachment_count = 0;
+  // Empty unless the client learned it.
+  std::string transaction_id;
+  Outcome outcome = Outcome::kUnknown;
+  // When the client learned the outcome.
+  Duration end_time{};
+};
+
+// Lists that were read at one snapshot.
+struct ReadRecord {
+  Duration start_time{};
+  Lists lists;
+};
+
+struct VerdictRecord {
+  int element = 0;
+  Duration start_time{};
+  std::string status;
+};
+
+// What the clients of a simulation sent and received.
+struct History {
+  // A lookup may return NULL, which is recorded as an empty status.
+  bool can_verdicts_expire = false;
+  std::deque<AppendRecord> appends;
+  std::vector<ReadRecord> reads;
+  std::vector<VerdictRecord> verdicts;
+  // Replies that no promise allows.
+  std::vector<std::string> violations;
+};
+
+// Returns the violations of atomicity, durability, snapshot consistency, real-time order and
+// verdicts. `attachment_counts` maps an element to its rows in the table `attachments`.
+std::vector<std::string> check_history(const History& history, const Lists& final_lists,
+                                       const std::map<int, int>& attachment_counts);
+
+}  // namespace tessera
