@@ -90,6 +90,9 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
 
 void TransactionBlock::fail_transaction() {
   const bool is_in_block = status_ != BlockStatus::kIdle;
+  if (status_ != BlockStatus::kFailed) {
+    session_.transaction.get_distributed_transaction().consume_reserved_id();
+  }
   abort_transaction(is_in_block);
   if (is_in_block) reset_state(BlockStatus::kFailed);
 }

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kRecoveryTaskCount = 32;
 constexpr uint64_t kTicksPerRemovalCheck = 10;
 // The work between two polls for I/O.
-constexpr size_t kApplySliceBytes = size_t{256} << 10;
+constexpr Duration kApplySliceDuration = 500us;
 constexpr Duration kCheckpointSliceDuration = 1ms;
 // A checkpoint copies the unapplied entries, so it first lets a burst drain, for a bounded time.
 constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
@@ -211,14 +211,14 @@ void ReplicationLoop::schedule_apply() {
 void ReplicationLoop::apply_entries() {
   is_apply_scheduled_ = false;
   const bool is_overloaded = get_store().is_overloaded();
-  for (size_t byte_count = 0; byte_count < kApplySliceBytes;) {
+  for (const TimePoint slice_end = get_time() + kApplySliceDuration; get_time() < slice_end;) {
     std::deque<ShardReplica*>& queue = !primary_apply_queue_.empty() || is_overloaded
                                            ? primary_apply_queue_
                                            : follower_apply_queue_;
     if (queue.empty()) return;
     ShardReplica* replica = queue.front();
     queue.pop_front();
-    byte_count += replica->apply_queued_entries(kApplySliceBytes - byte_count);
+    replica->apply_queued_entries(slice_end);
   }
   schedule_apply();
 }

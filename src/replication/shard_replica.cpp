@@ -232,7 +232,7 @@ void ShardReplica::raise_commit_index(LogIndex index) {
   if (index <= commit_index_) return;
   commit_index_ = index;
   if (is_serving()) {
-    apply_entries(kUnlimitedByteCount);
+    apply_entries(TimePoint::max());
   } else {
     enqueue_apply();
   }
@@ -242,28 +242,25 @@ void ShardReplica::enqueue_apply() {
   if (!std::exchange(is_apply_queued_, true)) loop_.enqueue_apply(*this);
 }
 
-size_t ShardReplica::apply_queued_entries(size_t max_byte_count) {
+void ShardReplica::apply_queued_entries(TimePoint deadline) {
   is_apply_queued_ = false;
-  if (is_data_missing_) return 0;
-  const size_t byte_count = apply_entries(max_byte_count);
+  if (is_data_missing_) return;
+  apply_entries(deadline);
   if (log_.get_applied_index() < commit_index_) enqueue_apply();
   if (primary_ != nullptr) primary_->start_serving_if_ready();
-  return byte_count;
 }
 
-size_t ShardReplica::apply_entries(size_t max_byte_count) {
-  size_t byte_count = 0;
-  while (log_.get_applied_index() < commit_index_ && byte_count < max_byte_count) {
+void ShardReplica::apply_entries(TimePoint deadline) {
+  while (log_.get_applied_index() < commit_index_) {
     log_.mark_next_entry_applied();
     needs_checkpoint_ = true;
     const proto::LogEntry& entry = log_.get_entry(log_.get_applied_index());
-    byte_count += get_entry_size(entry);
     if (entry.members().empty()) {
       state_machine_->apply_entry(log_.get_applied_index(), entry.epoch(), entry.payload());
     }
+    if (log_.get_applied_index() < commit_index_ && loop_.get_time() >= deadline) break;
   }
   trim_log();
-  return byte_count;
 }
 
 void ShardReplica::set_replicated_index(LogIndex index) {

@@ -62,9 +62,9 @@ class ShardReplica final : public Replica {
                     size_t& entry_byte_count);
   // `vote` is null if the request failed.
   void handle_vote(PeerLink& link, const proto::ShardFence& fence, proto::ShardVote* vote);
-  // Applies committed entries up to about `max_byte_count`, and returns their size. It queues the
-  // replica again if more remain.
-  size_t apply_queued_entries(size_t max_byte_count);
+  // Applies committed entries until `deadline`, and queues the replica again if more remain. The
+  // size of an entry says nothing about the work that it causes.
+  void apply_queued_entries(TimePoint deadline);
 
   // ---- For ShardTakeover and ShardPrimary ----
 
@@ -101,7 +101,7 @@ class ShardReplica final : public Replica {
   void await_record_sync();
   void advance_takeover();
   void enqueue_apply();
-  size_t apply_entries(size_t max_byte_count);
+  void apply_entries(TimePoint deadline);
   void trim_log();
   Task<> mark_data_missing();
   Task<> copy_shard(PeerLink& source);

@@ -63,8 +63,12 @@ class DistributedTransaction : public ShardDispatcher {
 
   // Returns the id of the current transaction, assigning one if necessary.
   virtual Task<TransactionId> acquire_transaction_id() = 0;
-  // Returns the id that the session's next transaction that needs an id will have.
+  // Returns the id of the session's next transaction that takes a lock or fails. Transactions that
+  // only read are skipped, because drivers run them unasked.
   virtual TransactionId reserve_next_transaction_id(std::optional<ShardId> home_shard) = 0;
+  // Call it before aborting a transaction because of an error. The reserved id then belongs to
+  // that transaction, and no later one can commit under it.
+  virtual void consume_reserved_id() = 0;
   // Asks the home shard of `id`. With `force_abort`, the result is never kInProgress.
   virtual Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) = 0;
 };

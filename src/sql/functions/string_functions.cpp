@@ -256,7 +256,9 @@ void add_text_and_bytea_functions(RegistryBuilder& builder) {
     return check_integer_range(8 * text.size(), kInt4);
   });
   builder.add_function("md5", {kType}, kText, [](string_view bytes) {
-    return encode_hex(compute_digest(bytes, EVP_md5()));
+    // With EVP_md5(), OpenSSL would look the algorithm up on every call.
+    static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
+    return encode_hex(compute_digest(bytes, kAlgorithm));
   });
 }
 

@@ -101,6 +101,10 @@ class SessionTransaction final : public DistributedTransaction {
     return next_id_;
   }
 
+  void consume_reserved_id() override {
+    if (is_next_id_usable_) next_id_ = 0;
+  }
+
   Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) override {
     if (get_home_shard(id) >= get_shard_count() || get_id_block(id) == 0) {
       throw SqlError(SqlState::kInvalidParameterValue, "{} is not a transaction id of this cluster",

@@ -15,7 +15,7 @@ namespace {
 // later probes cover lost messages and transactions that wait on several shards at once.
 constexpr Duration kFirstProbeDelay = 1ms;
 constexpr Duration kMaxProbeInterval = 256ms;
-constexpr Duration kOverloadPollInterval = 5ms;
+
 // A prepared transaction is part of the shard's saved state, which is one protobuf message.
 constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
 

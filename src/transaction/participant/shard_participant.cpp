@@ -10,6 +10,7 @@ using State = ShardTransaction::State;
 // Bound the time for which one step of a large transaction occupies the event loop.
 constexpr size_t kChunkSize = size_t{256} << 10;
 constexpr size_t kChunkRowCount = 2048;
+constexpr size_t kMaxChunksInFlight = 8;
 
 constexpr Duration kLeasePollInterval = 1ms;
 
@@ -230,14 +231,22 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
   }
 }
 
-// One entry at a time, so that a large transaction neither floods the store nor stalls a loop.
+// A few entries at a time, so that a large transaction neither floods the store nor stalls a loop.
 Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
                                       Timestamp commit_timestamp) {
   const auto self = shared_from_this();
   transaction->state = State::kApplying;
   for (uint32_t index = 0; index < transaction->chunk_count; ++index) {
+    while (environment_.chunk_count >= kMaxChunksInFlight || environment_.store.is_overloaded()) {
+      co_await environment_.chunk_finished.wait_for_notification(
+          environment_.loop, environment_.loop.get_time() + kOverloadPollInterval);
+    }
+    if (is_stopped_) co_return;
+    ++environment_.chunk_count;
     co_await wait_until_applied(
         append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction->id, commit_timestamp));
+    --environment_.chunk_count;
+    environment_.chunk_finished.notify_all();
     if (is_stopped_) co_return;
   }
   end_transaction(*transaction);

@@ -11,6 +11,9 @@
 
 namespace tessera {
 
+// How often a writer checks whether the store is still overloaded.
+inline constexpr Duration kOverloadPollInterval = 5ms;
+
 // Returns the 40001 error for a shard that cannot serve a transaction now.
 SqlError make_unavailable_error(ShardId shard_id);
 

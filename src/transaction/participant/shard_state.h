@@ -19,6 +19,9 @@ struct ShardEnvironment {
   // Reused for each entry, so that applying one allocates nothing.
   proto::ShardEntry entry_buffer;
   proto::WriteSet write_set_buffer;
+  // The chunks of large transactions that are in flight, on all shards.
+  size_t chunk_count = 0;
+  WaitQueue chunk_finished;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
