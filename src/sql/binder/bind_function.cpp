@@ -98,7 +98,7 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
   ExpressionList arguments = bind_expressions(call.arguments);
   // A type name can be used as a function, as in date(created_at).
   if (const auto type = find_type_by_name(call.text);
-      type && arguments.size() == 1 && call.call == nullptr) {
+      type && is_column_type(*type) && arguments.size() == 1 && call.call == nullptr) {
     if (auto cast = builder_.try_coerce(arguments[0], *type, CastContext::kExplicit)) return cast;
   }
   const ResolvedFunction function = resolve_function(call.text, list_types(arguments));

@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/select_binder.h"
+#include "sql/parser/parser.h"
 
 namespace tessera {
 namespace {
@@ -62,8 +63,11 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
       return bind_column(expression);
     case Syntax::kOperator:
       return bind_operator(expression);
-    case Syntax::kFunction:
-      return bind_function(expression);
+    case Syntax::kFunction: {
+      ExpressionPtr call = bind_function(expression);
+      if (call->volatility == Volatility::kVolatile) ++state_.volatile_call_count;
+      return call;
+    }
     case Syntax::kValueFunction:
       return bind_value_function(expression);
     case Syntax::kCast:
@@ -198,9 +202,17 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   if (!rules_.allows_subqueries) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
   }
+  const size_t earlier_volatile_call_count = state_.volatile_call_count;
   const auto add_subquery = [&](Subquery::Kind kind, BoundSelect select) {
+    const uint32_t new_index = state_.subqueries.size();
+    if (state_.volatile_call_count == earlier_volatile_call_count) {
+      const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
+      const auto [entry, is_new] = state_.subquery_indexes.try_emplace(
+          {kind, type, format_subquery(*expression.subquery)}, new_index);
+      if (!is_new) return entry->second;
+    }
     state_.subqueries.push_back({kind, std::move(select)});
-    return static_cast<uint32_t>(state_.subqueries.size() - 1);
+    return new_index;
   };
   if (expression.kind == Syntax::kExistsSubquery) {
     // The select list is never evaluated.

@@ -4,6 +4,7 @@
 
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "sql/binder/binding_context.h"
@@ -24,6 +25,10 @@ struct StatementState {
   const BindingContext& context;
   ExpressionBuilder builder;
   std::vector<BoundSubquery> subqueries;
+  // The index of each subquery without volatile calls, by its kind, column type and text. A
+  // repetition shares it, so that an expression with a subquery can match a GROUP BY key.
+  absl::flat_hash_map<std::tuple<Subquery::Kind, TypeId, std::string>, uint32_t> subquery_indexes;
+  size_t volatile_call_count = 0;
   // The column name of each scalar subquery, which the select item around it inherits.
   absl::flat_hash_map<const ast::SelectStatement*, std::string> subquery_column_names;
 };

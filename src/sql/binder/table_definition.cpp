@@ -72,13 +72,9 @@ void add_column(const ast::ColumnDefinition& definition, RelationDescriptor& rel
                    "column name \"{}\" conflicts with a system column name", name);
   }
   const DataType type = bind_type(definition.type);
-  if (type.id == TypeId::kUnknown || get_type_info(type.id).category == TypeCategory::kPseudo) {
+  if (!is_column_type(type.id)) {
     throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
                    format_type_name(type));
-  }
-  if (!is_column_type(type.id)) {
-    throw_at_position(definition.type.position, SqlState::kFeatureNotSupported,
-                      "a column of type {} is not supported", format_type_name(type));
   }
   relation.columns.push_back({.name = name, .type = type, .is_not_null = definition.is_not_null});
 }

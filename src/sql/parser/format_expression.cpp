@@ -1,6 +1,5 @@
 #include <span>
 
-#include "common/check.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
@@ -88,17 +87,48 @@ class ExpressionFormatter {
       case Kind::kLeast:
         return append_list("LEAST(", arguments);
       case Kind::kRow:
-        return append_list("ROW(", arguments);
+        return append_list(expression.integer != 0 ? "ROW(" : "(", arguments);
       case Kind::kScalarSubquery:
+        return append_subquery(*expression.subquery);
       case Kind::kExistsSubquery:
+        return append("EXISTS ", *expression.subquery);
       case Kind::kInSubquery:
-        TESSERA_CHECK(false, "cannot format the subquery at position {}", expression.position);
+        return append("(", arguments[0], expression.is_negated ? " <> ALL " : " IN ",
+                      *expression.subquery, ")");
     }
+  }
+
+  void append_subquery(const ast::SelectStatement& select) {
+    append(!select.values.empty() ? "(VALUES"
+           : select.is_distinct   ? "(SELECT DISTINCT"
+                                  : "(SELECT");
+    append_clause(" ", select.values, [&](const auto& row) { append_list("(", row); });
+    append_clause(" ", select.items, [&](const ast::SelectItem& item) {
+      append(item.expression);
+      append_alias(item.alias);
+    });
+    if (select.from) append_from(*select.from);
+    if (select.where) append(" WHERE ", *select.where);
+    append_clause(" GROUP BY ", select.group_by, [&](const auto& key) { append(key); });
+    if (select.having) append(" HAVING ", *select.having);
+    append_clause(" ORDER BY ", select.order_by, [&](const ast::SortItem& item) {
+      append(item.expression, item.is_descending ? " DESC" : "",
+             item.nulls_first ? " NULLS FIRST" : " NULLS LAST");
+    });
+    if (select.limit) append(" LIMIT ", *select.limit);
+    if (select.offset) append(" OFFSET ", *select.offset);
+    if (select.locking) append_locking(*select.locking);
+    append(")");
   }
 
  private:
   void append_part(std::string_view text) { text_ += text; }
   void append_part(const ast::Expression& expression) { append_expression(expression); }
+  void append_part(const ast::SelectStatement& select) { append_subquery(select); }
+  void append_part(const ast::TableName& table) {
+    if (!table.schema.empty()) append(table.schema, ".");
+    append_quoted(table.name, '"');
+  }
 
   template <typename... Parts>
   void append(const Parts&... parts) {
@@ -123,6 +153,46 @@ class ExpressionFormatter {
       append(&element == elements.data() ? "" : separator, element);
     }
     append(")");
+  }
+
+  // Appends `keyword` and the comma-separated `items`, unless there are none.
+  template <typename Item, typename Appender>
+  void append_clause(std::string_view keyword, const std::vector<Item>& items,
+                     Appender append_item) {
+    for (const Item& item : items) {
+      append(&item == items.data() ? keyword : ", ");
+      append_item(item);
+    }
+  }
+
+  void append_alias(std::string_view alias) {
+    if (alias.empty()) return;
+    append(" AS ");
+    append_quoted(alias, '"');
+  }
+
+  void append_from(const ast::FromItem& item) {
+    append(" FROM ");
+    std::visit(
+        [&](const auto& source) {
+          if constexpr (requires { *source; }) {
+            append(*source);
+          } else {
+            append(source);
+          }
+        },
+        item.source);
+    append_alias(item.alias);
+    append_clause(" (", item.column_aliases, [&](const auto& name) { append_quoted(name, '"'); });
+    if (!item.column_aliases.empty()) append(")");
+  }
+
+  void append_locking(const ast::LockingClause& locking) {
+    using WaitPolicy = ast::LockingClause::WaitPolicy;
+    append(" FOR UPDATE");
+    append_clause(" OF ", locking.tables, [&](const auto& table) { append(table); });
+    if (locking.wait_policy == WaitPolicy::kNoWait) append(" NOWAIT");
+    if (locking.wait_policy == WaitPolicy::kSkipLocked) append(" SKIP LOCKED");
   }
 
   void append_column(const ast::Expression& column) {
@@ -168,6 +238,12 @@ class ExpressionFormatter {
 std::string format_expression(const ast::Expression& expression) {
   ExpressionFormatter formatter;
   formatter.append_expression(expression);
+  return formatter.take_text();
+}
+
+std::string format_subquery(const ast::SelectStatement& select) {
+  ExpressionFormatter formatter;
+  formatter.append_subquery(select);
   return formatter.take_text();
 }
 

@@ -22,7 +22,9 @@ std::vector<ast::Statement> parse_statements(std::string_view text);
 // Parses a result of format_expression. Throws SqlError.
 ast::Expression parse_expression(std::string_view text);
 
-// Returns SQL text that parses to `expression`, which must not contain a subquery.
+// Return SQL text that parses to the same tree. Trees that differ only in their positions have the
+// same text. A subquery's text is in parentheses.
 std::string format_expression(const ast::Expression& expression);
+std::string format_subquery(const ast::SelectStatement& select);
 
 }  // namespace tessera

@@ -227,6 +227,18 @@ SELECT a, c, d, count(*) FROM t WHERE a < 1 GROUP BY (b, a)
 > 0|c0|3.00|1
 > 0|c1|1.50|1
 > 0|null|0.00|1
+SELECT b + (SELECT max(a) FROM t), count(*) FROM t GROUP BY b + (select MAX(a) from t)
+> ?column?:20|count:20
+> 3|4
+> 4|4
+> 5|4
+SELECT DISTINCT b IN (SELECT 1) FROM t ORDER BY b IN (SELECT 1)
+> ?column?:16
+> f
+> t
+SELECT (SELECT random()) = (SELECT random()), 1.0 IN (SELECT 1), 1 IN (SELECT 1), (SELECT 1), EXISTS (SELECT 1)
+> ?column?:16|?column?:16|?column?:16|?column?:23|exists:16
+> f|t|t|1|t
 SELECT DISTINCT count(*) FROM t GROUP BY a
 > count:20
 > 3
