@@ -135,6 +135,11 @@ Task<> SessionTransaction::sleep_for(Duration duration) {
   throw_if_canceled();
 }
 
+Task<> SessionTransaction::yield_thread() {
+  co_await loop_.event_loop.yield_thread();
+  throw_if_canceled();
+}
+
 void SessionTransaction::throw_if_canceled() const {
   if (cancellation_) throw SqlError(*cancellation_);
 }

@@ -60,6 +60,8 @@ class SessionTransaction {
   void cancel_statement(SqlError error);
   // Throws if the client statement is canceled before `duration` has passed.
   Task<> sleep_for(Duration duration);
+  // Lets other sessions run, and throws if the client statement is canceled by then.
+  Task<> yield_thread();
 
  private:
   void throw_if_canceled() const;

@@ -216,6 +216,7 @@ constexpr SettingDefinition kDefinitions[] = {
      "The longest wait for one lock."},
     {"max_identifier_length", "63", nullptr, "The longest name, in bytes."},
     {"max_index_keys", "32", nullptr, "The most columns in a key."},
+    {"role", "none", parse_default_word, "The role that replaces the one that logged in."},
     {"row_security", "on", parse_any_boolean, "No effect: there are no row security policies."},
     {"search_path", R"("$user", public)", parse_search_path, "The schemas for unqualified names.",
      kList | kQuotedList},

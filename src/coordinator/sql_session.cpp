@@ -10,6 +10,9 @@
 namespace tessera {
 namespace {
 
+// A Query can consist of any number of statements that never wait for a shard.
+constexpr size_t kStatementCountPerYield = 64;
+
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
   if (error.sqlstate == SqlState::kStalePlan) {
@@ -124,6 +127,7 @@ class SqlSession final : public Session {
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
+  cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
   const PlanCache::Key key{.text = text};
@@ -132,13 +136,21 @@ Task<> SqlSession::execute_query(std::string_view text) {
   if (cached && !cached->compiled->parameter_types.empty()) cached.reset();
   std::shared_ptr<const ParsedText> source;
   try {
-    source = cached ? cached->compiled->source : parse_text(text);
+    if (cached) {
+      source = cached->compiled->source;
+    } else {
+      source = co_await compiler_.parse_text(text);
+    }
     const std::vector<ast::Statement>& statements = source->statements;
     for (size_t index = 0; index < std::max<size_t>(statements.size(), 1); ++index) {
       const ast::Statement* syntax = statements.empty() ? nullptr : &statements[index];
       admit_statement(syntax);
       if (statements.size() > 1) block_.mark_several_statements();
       const SessionTransaction::StatementScope scope(context_.transaction);
+      if (index % kStatementCountPerYield == kStatementCountPerYield - 1) {
+        co_await context_.transaction.yield_thread();
+        if (context_.client.is_output_full()) co_await context_.client.flush_output();
+      }
       Portal portal{.statement = std::exchange(cached, nullptr), .sends_description = true};
       if (!portal.statement) {
         portal.statement =
@@ -157,6 +169,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
 
 Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
                                    std::span<const uint32_t> parameter_type_oids) {
+  cancel_idle_timer();
   if (name.empty()) compiler_.remove_statement(name);
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
@@ -164,7 +177,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
     admit_statement(statement->compiled->syntax);
   } else {
     try {
-      const std::shared_ptr<const ParsedText> source = parse_text(text);
+      const std::shared_ptr<const ParsedText> source = co_await compiler_.parse_text(text);
       if (source->statements.size() > 1) {
         throw SqlError(SqlState::kSyntaxError,
                        "cannot insert multiple commands into a prepared statement");

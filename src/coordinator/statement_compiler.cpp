@@ -8,6 +8,19 @@
 namespace tessera {
 namespace {
 
+// Compiling this much text takes about a millisecond.
+constexpr size_t kMaxInlineTextSize = size_t{16} << 10;
+
+// Runs `work`, whose duration is proportional to `text_size`, on another thread if it would stall
+// the loop's other sessions.
+Task<> run_compilation(EventLoop& loop, size_t text_size, absl::FunctionRef<void()> work) {
+  if (text_size <= kMaxInlineTextSize) {
+    work();
+  } else {
+    co_await loop.run_blocking(BlockingPool::kBackground, work);
+  }
+}
+
 // Returns the part of `statement` that the planner handles, or null.
 const ast::Statement* find_query(const ast::Statement& statement) {
   const ast::Statement* query = &statement;
@@ -29,14 +42,6 @@ std::vector<ResultColumn> make_text_columns(std::initializer_list<std::string_vi
 
 }  // namespace
 
-std::shared_ptr<const ParsedText> parse_text(std::string_view text) {
-  validate_utf8(text);
-  auto parsed = std::make_shared<ParsedText>();
-  parsed->text = text;
-  parsed->statements = parse_statements(text);
-  return parsed;
-}
-
 SqlError make_undefined_statement_error(std::string_view name) {
   return {SqlState::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name};
 }
@@ -53,6 +58,15 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
   // Drivers prepare the statement again when they see this routine.
   error.routine = "RevalidateCachedQuery";
   throw error;
+}
+
+Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text) {
+  const auto parsed = std::make_shared<ParsedText>(std::string(text));
+  co_await run_compilation(session_.loop.event_loop, text.size(), [&] {
+    validate_utf8(parsed->text);
+    parsed->statements = parse_statements(parsed->text);
+  });
+  co_return parsed;
 }
 
 PreparedStatementPtr StatementCompiler::find_cached_statement(const PlanCache::Key& key) {
@@ -92,20 +106,26 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
                                                      std::span<const DataType> declared_types,
                                                      ParameterPolicy policy) {
   SessionCatalog& catalog = session_.catalog;
-  const std::vector<DescriptorPtr> cached = co_await catalog.find_tables(query.referenced_tables);
-  std::exception_ptr error;
-  try {
-    co_return plan_statement(query, session_.create_binding_context(cached), declared_types,
-                             policy);
-  } catch (const SqlError&) {
-    if (cached.empty()) throw;
-    error = std::current_exception();
+  std::vector<DescriptorPtr> tables = co_await catalog.find_tables(query.referenced_tables);
+  for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
+    std::exception_ptr error;
+    try {
+      const BindingContext context = session_.create_binding_context(tables);
+      PlannedStatement planned;
+      co_await run_compilation(session_.loop.event_loop, query.source_length, [&] {
+        planned = plan_statement(query, context, declared_types, policy);
+      });
+      co_return planned;
+    } catch (const SqlError&) {
+      if (!is_from_cache) throw;
+      error = std::current_exception();
+    }
+    // The error may be due to a stale descriptor, which no shard has had a chance to detect.
+    const std::vector<DescriptorPtr> cached = std::move(tables);
+    tables =
+        co_await catalog.find_tables(query.referenced_tables, SessionCatalog::Source::kCatalog);
+    if (std::ranges::equal(cached, tables, is_same_version)) std::rethrow_exception(error);
   }
-  // The error may be due to a stale descriptor, which no shard has had a chance to detect.
-  const std::vector<DescriptorPtr> current =
-      co_await catalog.find_tables(query.referenced_tables, SessionCatalog::Source::kCatalog);
-  if (std::ranges::equal(cached, current, is_same_version)) std::rethrow_exception(error);
-  co_return plan_statement(query, session_.create_binding_context(current), declared_types, policy);
 }
 
 void StatementCompiler::describe_result(CompiledStatement& compiled) const {

@@ -22,9 +22,6 @@ struct PreparedStatement {
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
-// Validates the encoding of `text` and parses it.
-std::shared_ptr<const ParsedText> parse_text(std::string_view text);
-
 SqlError make_undefined_statement_error(std::string_view name);
 
 // Throws 0A000 unless a client that was told about `described` can read the result of `current`.
@@ -35,6 +32,8 @@ class StatementCompiler {
  public:
   explicit StatementCompiler(SessionContext& session) : session_(session) {}
 
+  // Validates the encoding of `text` and parses it.
+  Task<std::shared_ptr<const ParsedText>> parse_text(std::string_view text);
   // Returns null unless the loop's plan cache has `key`.
   PreparedStatementPtr find_cached_statement(const PlanCache::Key& key);
   // Compiles `syntax`, which is in `source` or null. With a `cache_key`, the result is offered to
