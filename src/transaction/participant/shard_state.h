@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "replication/hybrid_clock.h"
+#include "runtime/wait_queue.h"
 #include "transaction/participant/decision_log.h"
 
 namespace tessera {
