@@ -155,6 +155,7 @@ void run_phase(Runtime& runtime, std::vector<Client>& clients, Phase phase) {
   fmt::print("{:32} {:6.2f} s  loop {:9.2f} us  all threads {:9.2f} us\n", phase.name, wall_seconds,
              scale * std::accumulate(loop_seconds.begin(), loop_seconds.end(), 0.0),
              scale * (read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_seconds));
+  std::fflush(stdout);
 }
 
 void run_benchmark(const std::string& directory, size_t memory_budget) {

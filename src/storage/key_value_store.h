@@ -33,6 +33,8 @@ struct CursorOptions {
   bool is_point_lookup = false;
   // If not empty, entries at or after this key may be omitted.
   std::string_view end_key;
+  // If set, the batches that other writers have created since the store was opened may be ignored.
+  std::optional<size_t> writer_id;
 };
 
 // Changes that become visible and durable together. Every method may block.
@@ -56,7 +58,7 @@ class KeyValueStore {
 
   // Never blocks.
   virtual std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) = 0;
-  virtual std::unique_ptr<KeyValueBatch> create_batch() = 0;
+  virtual std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) = 0;
   // Lets compactions remove what a VersionFilter with `horizon` rejects.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
   // Compacts all entries now. Blocks.

@@ -71,6 +71,7 @@ class BufferedMvccStore final : public MvccStore {
   BufferedMvccStore(EngineContext& context, size_t loop_index)
       : context_(context),
         loop_(context.runtime.get_loop(loop_index)),
+        loop_index_(loop_index),
         pipeline_(context, loop_index, [this] { close_loop_cursors(); }) {}
 
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
@@ -166,7 +167,7 @@ class BufferedMvccStore final : public MvccStore {
     std::unique_ptr<KeyValueCursor>& cursor = is_point_lookup ? point_cursor_ : scan_cursor_;
     if (!cursor) {
       cursor = context_.key_value_store.open_cursor(
-          {.may_block = false, .is_point_lookup = is_point_lookup});
+          {.may_block = false, .is_point_lookup = is_point_lookup, .writer_id = loop_index_});
       if (!std::exchange(has_cursor_timer_, true)) {
         loop_.start_timer(loop_.get_time() + kCursorLifetime, [this] {
           has_cursor_timer_ = false;
@@ -187,6 +188,7 @@ class BufferedMvccStore final : public MvccStore {
   // Calls `read` with a new cursor on a thread that may block.
   template <typename Function>
   Task<> read_on_pool(CursorOptions options, Function read) {
+    options.writer_id = loop_index_;
     return loop_.run_blocking(BlockingPool::kRead, [&context = context_, options, read] {
       context.access_store([&] { read(*context.key_value_store.open_cursor(options)); });
     });
@@ -262,6 +264,7 @@ class BufferedMvccStore final : public MvccStore {
 
   EngineContext& context_;
   EventLoop& loop_;
+  const size_t loop_index_;
   WritePipeline pipeline_;
   std::unique_ptr<KeyValueCursor> point_cursor_;
   std::unique_ptr<KeyValueCursor> scan_cursor_;

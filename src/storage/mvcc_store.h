@@ -43,7 +43,8 @@ class ShardExporter {
   virtual Task<std::optional<std::string>> read_chunk() = 0;
 };
 
-// One event loop's access to the worker's multi-version rows. Not thread-safe.
+// One event loop's access to the worker's multi-version rows. Not thread-safe. While the process
+// runs, all reads and writes of one shard must go through the same MvccStore.
 //
 // Writes never block or fail, are idempotent, and are visible to this object's later reads. They
 // are durable after flush_writes; a crash keeps a prefix of them. Reads that miss the cache, and

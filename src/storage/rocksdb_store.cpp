@@ -20,6 +20,7 @@
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
 #include "storage/version_filter.h"
+#include "storage/writer_tag.h"
 
 namespace tessera {
 namespace {
@@ -48,7 +49,7 @@ class RowPrefixExtractor final : public rocksdb::SliceTransform {
 
 class RocksDbCursor final : public KeyValueCursor {
  public:
-  RocksDbCursor(rocksdb::DB& database, const CursorOptions& options)
+  RocksDbCursor(rocksdb::DB& database, std::string_view session_id, const CursorOptions& options)
       : may_block_(options.may_block), end_key_(options.end_key), upper_bound_(end_key_) {
     rocksdb::ReadOptions read_options;
     read_options.total_order_seek = !options.is_point_lookup;
@@ -57,6 +58,12 @@ class RocksDbCursor final : public KeyValueCursor {
     read_options.fill_cache = options.is_point_lookup || !may_block_;
     read_options.max_skippable_internal_keys = may_block_ ? 0 : kMaxSkippedEntryCount;
     if (!end_key_.empty()) read_options.iterate_upper_bound = &upper_bound_;
+    if (options.writer_id) {
+      read_options.table_filter = [tag = make_writer_tag(session_id, *options.writer_id)](
+                                      const rocksdb::TableProperties& properties) {
+        return !is_from_other_writer(properties, tag);
+      };
+    }
     iterator_.reset(database.NewIterator(read_options));
   }
 
@@ -136,10 +143,10 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
-  options.compression = rocksdb::kNoCompression;
+  options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  // A base level smaller than level 0 would only add one more rewrite of every entry.
-  options.max_bytes_for_level_base = std::max<uint64_t>(4 * write_buffer_budget, 64 << 20);
+  // Any four batches, however small, cause a rewrite of the base level, so it must not be large.
+  options.max_bytes_for_level_base = std::max<uint64_t>(write_buffer_budget / 2, 64 << 20);
   options.max_background_compactions = store_options.background_thread_count;
   options.max_background_flushes = 1;
   options.bytes_per_sync = 1 << 20;
@@ -173,6 +180,7 @@ class RocksDbStore final : public KeyValueStore {
     check_status(rocksdb::DB::Open(options_, directory, &database),
                  fmt::format("open RocksDB in \"{}\"", directory));
     database_.reset(database);
+    check_status(database_->GetDbSessionId(session_id_), "read RocksDB's session id");
     // The directory lock is held now, so these files belong to a process that has ended.
     std::filesystem::remove_all(staging_directory_);
     std::filesystem::create_directory(staging_directory_);
@@ -183,9 +191,14 @@ class RocksDbStore final : public KeyValueStore {
   ~RocksDbStore() override { rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true); }
 
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override {
-    return std::make_unique<RocksDbCursor>(*database_, options);
+    return std::make_unique<RocksDbCursor>(*database_, session_id_, options);
   }
-  std::unique_ptr<KeyValueBatch> create_batch() override { return std::make_unique<Batch>(*this); }
+  std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override {
+    rocksdb::Options options = options_;
+    options.table_properties_collector_factories = {
+        create_writer_tagger(make_writer_tag(session_id_, writer_id))};
+    return std::make_unique<Batch>(*this, options);
+  }
   void raise_garbage_collection_horizon(Timestamp horizon) override {
     raise_atomic(horizon_, horizon);
   }
@@ -200,10 +213,10 @@ class RocksDbStore final : public KeyValueStore {
  private:
   class Batch final : public KeyValueBatch {
    public:
-    explicit Batch(RocksDbStore& store)
+    Batch(RocksDbStore& store, const rocksdb::Options& options)
         : store_(store),
           path_(store.staging_directory_ / fmt::format("{}.sst", store.batch_count_++)),
-          writer_(rocksdb::EnvOptions(store.options_), store.options_, /*column_family=*/nullptr,
+          writer_(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
                   /*invalidate_page_cache=*/false) {
       check_status(writer_.Open(path_), "create a table file");
     }
@@ -276,6 +289,7 @@ class RocksDbStore final : public KeyValueStore {
 
   const std::filesystem::path staging_directory_;
   const size_t write_buffer_budget_;
+  std::string session_id_;
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<uint64_t> batch_count_ = 0;
   // Keeps an older measurement from overwriting a newer one.

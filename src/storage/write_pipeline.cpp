@@ -18,7 +18,7 @@ WritePipeline::WritePipeline(EngineContext& context, size_t loop_index,
                              std::function<void()> on_commit)
     : context_(context),
       loop_(context.runtime.get_loop(loop_index)),
-      engine_record_key_(make_engine_record_key(loop_index)),
+      loop_index_(loop_index),
       max_buffer_size_(std::min(kMaxBufferSize, context.key_value_store.get_write_buffer_budget() /
                                                     (2 * context.runtime.get_loop_count()))),
       on_commit_(std::move(on_commit)),
@@ -59,8 +59,8 @@ void WritePipeline::commit_buffer(const WriteBuffer& buffer, Timestamp horizon) 
   proto::StorageEngineRecord record;
   record.set_format_version(kStorageFormatVersion);
   record.set_garbage_collection_horizon(horizon);
-  const std::unique_ptr<KeyValueBatch> batch = context_.key_value_store.create_batch();
-  batch->write_entry(engine_record_key_, record.SerializeAsString());
+  const std::unique_ptr<KeyValueBatch> batch = context_.key_value_store.create_batch(loop_index_);
+  batch->write_entry(make_engine_record_key(loop_index_), record.SerializeAsString());
   buffer.fill_batch(*batch, horizon);
   batch->commit_batch();
   context_.key_value_store.raise_garbage_collection_horizon(horizon);

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string>
 
 #include "runtime/wait_queue.h"
 #include "storage/engine_context.h"
@@ -40,7 +39,7 @@ class WritePipeline {
 
   EngineContext& context_;
   EventLoop& loop_;
-  const std::string engine_record_key_;
+  const size_t loop_index_;
   const size_t max_buffer_size_;
   std::function<void()> on_commit_;
   std::shared_ptr<WriteBuffer> active_buffer_ = std::make_shared<WriteBuffer>();

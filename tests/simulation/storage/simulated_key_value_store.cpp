@@ -100,7 +100,7 @@ std::unique_ptr<KeyValueCursor> SimulatedKeyValueStore::open_cursor(const Cursor
   return std::make_unique<SimulatedCursor>(entries_, options, cache_miss_percent_, random_());
 }
 
-std::unique_ptr<KeyValueBatch> SimulatedKeyValueStore::create_batch() {
+std::unique_ptr<KeyValueBatch> SimulatedKeyValueStore::create_batch(size_t /*writer_id*/) {
   return std::make_unique<Batch>(*this);
 }
 

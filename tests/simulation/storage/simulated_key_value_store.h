@@ -25,7 +25,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   explicit SimulatedKeyValueStore(uint64_t seed);
 
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override;
-  std::unique_ptr<KeyValueBatch> create_batch() override;
+  std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override;
   void raise_garbage_collection_horizon(Timestamp horizon) override;
   void compact_entries() override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }

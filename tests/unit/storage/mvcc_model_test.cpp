@@ -14,7 +14,7 @@ constexpr ShardId kShardCount = 2;
 // Applies operations to a store and to maps that keep every version, and compares reads.
 class ModelChecker {
  public:
-  ModelChecker(StoreKind kind, uint64_t seed) : fixture_(kind, seed, 8192), random_(seed) {}
+  ModelChecker(StoreKind kind, uint64_t seed) : fixture_(kind, seed, 16384), random_(seed) {}
 
   void apply_operation(int selector) {
     const ShardId shard_id = random_() % kShardCount;

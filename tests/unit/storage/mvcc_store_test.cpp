@@ -100,6 +100,20 @@ TEST_P(MvccStoreTest, CrashKeepsPrefixThatIncludesFlushedWrites) {
   EXPECT_EQ(rows, expected);
 }
 
+TEST_P(MvccStoreTest, LoopsReadTheirShardsAmongBatchesOfOtherLoops) {
+  for (size_t index = 0; index < 12; ++index) {
+    fixture_.switch_loop();
+    const TableShard table{16384, static_cast<ShardId>(index % 2)};
+    fixture_.get_store().write_version(table, make_row_key(index), 1, "value");
+    fixture_.flush_writes();
+    EXPECT_EQ(fixture_.scan_rows(table, {}, 1).size(), 1 + index / 2);
+    EXPECT_EQ(fixture_.read_row(table, make_row_key(index % 2), 1).value, "value");
+  }
+  fixture_.restart_process();
+  EXPECT_EQ(fixture_.scan_rows({16384, 0}, {}, 1).size(), 6);
+  EXPECT_EQ(fixture_.scan_rows({16384, 1}, {}, 1).size(), 6);
+}
+
 TEST_P(MvccStoreTest, ScansManyRowsAcrossRunsOfTombstones) {
   RowList expected;
   for (size_t index = 0; index < 30000; ++index) {
@@ -158,7 +172,7 @@ TEST_P(MvccStoreTest, RejectsOtherFormatVersionsAndMalformedChunks) {
 
   proto::StorageEngineRecord record;
   record.set_format_version(99);
-  auto batch = fixture_.get_key_value_store().create_batch();
+  auto batch = fixture_.get_key_value_store().create_batch(/*writer_id=*/0);
   batch->write_entry(make_engine_record_key(0), record.SerializeAsString());
   batch->commit_batch();
   batch.reset();
@@ -240,7 +254,8 @@ TEST(RocksDbStore, TerminatesProcessOnCorruptBlock) {
     fixture.get_store().write_version(kTable, make_row_key(index), 1, std::string(100, 'v'));
   }
   fixture.flush_writes();
-  std::fstream(list_table_files(fixture.get_directory()).at(0)).seekp(50000) << "corrupt";
+  const std::string path = list_table_files(fixture.get_directory()).at(0);
+  std::fstream(path).seekp(static_cast<int64_t>(std::filesystem::file_size(path) / 3)) << "corrupt";
   EXPECT_ANY_THROW(fixture.scan_rows(kTable, {}, 1));
   EXPECT_THAT(fixture.get_process().get_termination_reason(), HasSubstr("checksum mismatch"));
 }

@@ -43,8 +43,9 @@ class StoreFixture {
     if (!directory_.empty()) std::filesystem::remove_all(directory_);
   }
 
-  // Loses the writes that are still buffered.
+  // Loses the writes that are still buffered, and continues on the other event loop.
   void restart_process() {
+    switch_loop();
     process_.restart_process();
     engine_.reset();
     if (kind_ == StoreKind::kRocksDb) {
@@ -55,7 +56,8 @@ class StoreFixture {
     engine_ = create_storage_engine(process_, *key_value_store_);
   }
 
-  MvccStore& get_store() { return engine_->get_store(0); }
+  void switch_loop() { loop_index_ = 1 - loop_index_; }
+  MvccStore& get_store() { return engine_->get_store(loop_index_); }
   KeyValueStore& get_key_value_store() { return *key_value_store_; }
   SimulatedProcess& get_process() { return process_; }
   Simulator& get_simulator() { return simulator_; }
@@ -63,7 +65,7 @@ class StoreFixture {
 
   template <typename T>
   T run_task(Task<T> task) {
-    return simulator_.run_task(process_.get_loop(0), std::move(task));
+    return simulator_.run_task(process_.get_loop(loop_index_), std::move(task));
   }
   void flush_writes() { run_task(get_store().flush_writes()); }
   RowVersion read_row(TableShard table, std::string_view key, Timestamp snapshot) {
@@ -107,7 +109,8 @@ class StoreFixture {
   size_t write_buffer_budget_;
   std::string directory_;
   Simulator simulator_;
-  SimulatedProcess& process_ = simulator_.add_process("worker", 1);
+  SimulatedProcess& process_ = simulator_.add_process("worker", 2);
+  size_t loop_index_ = 0;
   std::unique_ptr<KeyValueStore> key_value_store_;
   std::unique_ptr<StorageEngine> engine_;
 };
