@@ -1,0 +1,79 @@
+# The catalog, and the caches in front of it
+
+## Problem
+
+Every statement needs table descriptors, any coordinator can run DDL, and a statement on the hot
+path cannot afford a catalog round trip. No coordinator may ever return rows for an old definition.
+
+## Design
+
+The catalog is an ordinary table on shard 0 (name, encoded descriptor). DDL changes its row with the
+normal planner and executor, and changes the relation's version on its shards in the same
+transaction. So DDL gets atomicity, locking, replication and deadlock detection with no code of its
+own. Each event loop caches descriptors and plans without leases: a shard rejects a request for
+another version, and the coordinator reloads and plans again.
+
+`TRUNCATE` and `create_distributed_table` allocate a new relation id instead of deleting or moving
+rows in place. Rollback then has nothing to undo.
+
+## What the shard's check does not cover
+
+The first design relied on that check alone. It has three gaps, found by reasoning about drivers:
+
+1. A statement fails in the binder (a column that is new) and never reaches a shard. On any planning
+   error with cached descriptors, they are read again, and planning repeats if they differ. It costs
+   one round trip per erroneous statement.
+2. Describe and parameter type inference reach no shard. After `DROP TABLE t; CREATE TABLE t` on one
+   connection, a new `SELECT * FROM t` on another would be described with the old columns and then
+   fail with "cached plan must not change result type", where PostgreSQL succeeds. The options were:
+   - Read the catalog in every Parse. Most drivers parse per statement, so all their traffic would
+     cross shard 0.
+   - Expire entries after a short time. That leaves a window and adds steady load.
+   - Hold back RowDescription until Execute. That does not help Describe followed by Flush.
+   - Chosen: after commit, DDL tells every coordinator loop to drop the names, and waits up to 1 s.
+     It costs nothing between DDL statements. It is not needed for correct rows;
+     `DdlTest.StalePlansAreMadeAgainWithoutInvalidations` runs with those messages blocked.
+3. A `REPEATABLE READ` snapshot from before `create_distributed_table` would read the new relation as
+   empty. The coordinator first handled this by ordering cache loads against the start of the
+   snapshot and reading the catalog row at the snapshot when in doubt (commit 47c199d). A creation
+   timestamp on each shard does the same in one comparison, so that code was removed. The price is
+   40001 for a table that was merely created after the snapshot, which PostgreSQL shows as empty.
+
+Lookups run in a separate read-only transaction, with the session's own DDL as an overlay. Inside the
+user's transaction they would see an old catalog under `REPEATABLE READ`, and could put uncommitted
+rows into the shared cache.
+
+## Plan cache
+
+The key is the text and the declared parameter types. A statement is admitted the second time that
+its hash is seen, so statements with distinct literals evict nothing. Any invalidation clears the
+loop's plans, because DDL is rare and a hit then needs one integer comparison.
+
+Coordinator user-mode CPU per `get_order` statement, with pgbench, 64 clients, 2 loops and 96,000
+statements a run. The modes alternated, on a machine with a load average near 50 on 32 cores.
+
+| Protocol | Path | Three runs (µs) |
+|---|---|---|
+| simple, distinct literals | parse and plan each time | 24.1, 23.6, 19.2 |
+| extended, unnamed | cache hit | 8.3, 7.1, 4.9 |
+| prepared | no lookup | 6.2, 4.8, 4.9 |
+
+In a profile of the whole mix in the extended protocol, 62% of the coordinator's samples were in the
+kernel, and no function of ours had more than 1.3%. Replacing literals by parameters before the
+lookup could save the simple protocol up to about 15 µs; it has not been tried.
+
+## Long statements
+
+Parsing and planning ran on the event loop, and a Query of many statements never yielded. Now texts
+above 16 KiB are compiled on a pool thread, and a Query yields every 64 statements. The worst latency
+of `SELECT 1` in two other sessions, three runs each (not alternated, on the same busy machine):
+
+| Statement | Before (ms) | After (ms) |
+|---|---|---|
+| `INSERT` of 500,000 rows, 11 MB | 1004, 548, 1056 | 199, 258, 288 |
+| 300,000 times `SELECT 1;` | 584, 555, 701 | 100, 113, 103 |
+
+The `INSERT` itself went from about 3 s to between 3 and 9 s over later runs, which looked like a cost
+of the change. A profile put 64% of the samples on the workers' loops, led by key comparisons and
+RocksDB's range tombstone iterators: each run had dropped the previous run's table. Syntax trees and
+plans are still freed on the loop, which may be the remaining stall; that was not measured.
