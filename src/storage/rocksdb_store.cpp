@@ -50,14 +50,17 @@ class RowPrefixExtractor final : public rocksdb::SliceTransform {
 class RocksDbCursor final : public KeyValueCursor {
  public:
   RocksDbCursor(rocksdb::DB& database, std::string_view session_id, const CursorOptions& options)
-      : may_block_(options.may_block), end_key_(options.end_key), upper_bound_(end_key_) {
+      : may_block_(options.may_block),
+        is_point_lookup_(options.is_point_lookup),
+        end_key_(options.end_key),
+        upper_bound_(end_key_) {
     rocksdb::ReadOptions read_options;
     read_options.total_order_seek = !options.is_point_lookup;
     read_options.prefix_same_as_start = options.is_point_lookup;
     // Long scans must not evict the working set.
     read_options.fill_cache = options.is_point_lookup || !may_block_;
     read_options.max_skippable_internal_keys = may_block_ ? 0 : kMaxSkippedEntryCount;
-    if (!end_key_.empty()) read_options.iterate_upper_bound = &upper_bound_;
+    if (is_point_lookup_ || !end_key_.empty()) read_options.iterate_upper_bound = &upper_bound_;
     if (options.writer_id) {
       read_options.table_filter = [tag = make_writer_tag(session_id, *options.writer_id)](
                                       const rocksdb::TableProperties& properties) {
@@ -69,6 +72,12 @@ class RocksDbCursor final : public KeyValueCursor {
 
   void seek_key(std::string_view key) override {
     const NonBlockingReadScope scope(!may_block_);
+    if (is_point_lookup_) {
+      // Without a bound, a seek for a missing row visits every range tombstone up to the next
+      // entry, and a dropped table leaves one for each shard.
+      end_key_ = get_prefix_end(remove_timestamp(key));
+      upper_bound_ = end_key_;
+    }
     iterator_->Seek(key);
     load_entry();
   }
@@ -97,8 +106,9 @@ class RocksDbCursor final : public KeyValueCursor {
   }
 
   const bool may_block_;
-  const std::string end_key_;
-  const rocksdb::Slice upper_bound_;
+  const bool is_point_lookup_;
+  std::string end_key_;
+  rocksdb::Slice upper_bound_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
   std::string_view key_;
   bool is_valid_ = false;
