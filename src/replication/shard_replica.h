@@ -128,7 +128,8 @@ class ShardReplica final : public Replica {
   bool is_current_ = false;
   // The last append showed that committed entries are missing here.
   bool is_behind_ = false;
-  // The store and the state machine are invalid. The log is kept, for votes, until a copy ends.
+  // The store and the state machine are invalid until a copy ends. The log is kept, across restarts
+  // too: its membership can be a takeover's only reference to the replicas that have the data.
   bool is_data_missing_ = false;
   // A copy or a deletion is running, during which no entries are accepted.
   bool is_copying_ = false;

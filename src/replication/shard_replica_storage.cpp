@@ -36,13 +36,11 @@ void ShardReplica::write_checkpoint() {
   checkpoint.set_version(kCheckpointVersion);
   checkpoint.set_sequence(record_sequence_);
   checkpoint.set_epoch(epoch_);
-  checkpoint.set_must_clear_shard(is_data_missing_);
-  if (!is_data_missing_) {
-    *checkpoint.mutable_base() = log_.describe_applied_entry();
-    checkpoint.set_state(state_machine_->save_state());
-    log_.lend_entries(log_.get_applied_index() + 1, std::numeric_limits<size_t>::max(),
-                      *checkpoint.mutable_entries());
-  }
+  checkpoint.set_is_data_missing(is_data_missing_);
+  if (!is_data_missing_) checkpoint.set_state(state_machine_->save_state());
+  *checkpoint.mutable_base() = log_.describe_applied_entry();
+  log_.lend_entries(log_.get_applied_index() + 1, std::numeric_limits<size_t>::max(),
+                    *checkpoint.mutable_entries());
   const std::string encoded = checkpoint.SerializeAsString();
   ShardLog::reclaim_entries(*checkpoint.mutable_entries());
   if (encoded.empty()) {
@@ -63,13 +61,19 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
       throw std::runtime_error(fmt::format("checkpoint version is {}; expected {}",
                                            checkpoint.version(), kCheckpointVersion));
     }
-    if (checkpoint.must_clear_shard()) co_await loop_.get_store().clear_shard(shard_id_);
+    is_data_missing_ = checkpoint.is_data_missing();
     record_sequence_ = checkpoint.sequence();
     epoch_ = checkpoint.epoch();
     log_.install_base(checkpoint.base());
     commit_index_ = log_.get_applied_index();
-    for (proto::LogEntry& entry : *checkpoint.mutable_entries())
+    for (proto::LogEntry& entry : *checkpoint.mutable_entries()) {
       log_.append_entry(std::move(entry));
+    }
+    // An empty store is the valid state of an empty log.
+    if (is_data_missing_ && log_.get_last_index() == 0) {
+      co_await loop_.get_store().clear_shard(shard_id_);
+      is_data_missing_ = false;
+    }
     state_machine_->restore_state(checkpoint.state());
   }
   split_records(records, [this](ShardId, std::string_view encoded_record) {
@@ -170,9 +174,10 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   co_await mark_data_missing();
   co_await loop_.get_store().clear_shard(shard_id_);
   is_data_missing_ = false;
-  is_copying_ = false;
   needs_checkpoint_ = true;
   write_checkpoint();
+  co_await loop_.get_copier().flush_store();
+  is_copying_ = false;
   advance_takeover();
 }
 

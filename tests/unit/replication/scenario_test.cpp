@@ -244,6 +244,29 @@ TEST(Replication, TakeoverConsultsMemberWhoseRemovalIsUncommitted) {
   EXPECT_EQ(cluster.find_machine(3, 0)->get_applied_count(), 6);
 }
 
+// Node 3 is the only replica of the placement that knows of node 2, which has the only copy.
+TEST(Replication, ReplicaRemembersMembershipAfterCrashDuringCopy) {
+  ReplicationCluster cluster(
+      {.worker_count = 4, .shard_count = 1, .replication = {.retained_entry_bytes = 0}});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  cluster.get_process(3).crash_process();
+  ASSERT_TRUE(cluster.commit_entries(5));
+  // An overloaded store pauses the copy after the replica has discarded its state.
+  cluster.get_store(3).set_overloaded(true);
+  cluster.restart_worker(3);
+  cluster.get_simulator().run_for(1s);
+  ASSERT_EQ(cluster.find_machine(3, 0)->get_applied_count(), 0);
+
+  cluster.get_process(1).crash_process();
+  cluster.get_store(3).set_overloaded(false);
+  cluster.set_replicas(0, {1, 3, 4});
+  cluster.restart_worker(3);
+  replace_disk(cluster, 1, {});
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.find_machine(4, 0)->get_applied_count(), 6);
+}
+
 TEST(Replication, SameSeedGivesSameTrace) {
   const auto compute_trace_hash = [] {
     ReplicationCluster cluster({.seed = 5});
