@@ -75,5 +75,7 @@ of `SELECT 1` in two other sessions, three runs each (not alternated, on the sam
 
 The `INSERT` itself went from about 3 s to between 3 and 9 s over later runs, which looked like a cost
 of the change. A profile put 64% of the samples on the workers' loops, led by key comparisons and
-RocksDB's range tombstone iterators: each run had dropped the previous run's table. Syntax trees and
-plans are still freed on the loop, which may be the remaining stall; that was not measured.
+RocksDB's range tombstone iterators: each run had dropped the previous run's table, and the lookup of
+a missing key walked over all tombstones that followed it. With an upper bound on point lookups, the
+`INSERT` took 1.8 and 1.7 s. Syntax trees and plans are still freed on the loop, which may be the
+remaining stall; that was not measured.
