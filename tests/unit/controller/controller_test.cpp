@@ -153,6 +153,49 @@ TEST_F(ControllerTest, MovesNoPrimaryBecauseOfItsOwnFaults) {
   }
 }
 
+TEST_F(ControllerTest, MovesNoPrimaryWhenItLosesAllWorkersAtSlightlyDifferentTimes) {
+  SimulatedProcess& leader = *cluster_.controllers[cluster_.find_leader()];
+  for (const TestNode* worker : cluster_.workers) {
+    simulator_.block_link(*worker->process, leader);
+    simulator_.run_for(150ms);
+  }
+  simulator_.run_for(2s);
+  EXPECT_EQ(find_max_epoch(cluster_.get_map()), 1);
+}
+
+TEST_F(ControllerTest, IgnoresADelayedRegistrationOfADeadProcess) {
+  proto::NodeHeartbeatRequest registration;
+  registration.set_protocol_version(kHeartbeatProtocolVersion);
+  registration.set_replaced_incarnation(worker_.client->get_view(0).get_local_incarnation());
+  registration.mutable_node()->set_id(worker_.get_id());
+  registration.mutable_node()->set_name(worker_.name);
+  registration.mutable_node()->set_process_token(1);
+  worker_.process->restart_process();
+  ASSERT_TRUE(cluster_.wait_until_ready());
+
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    cluster_.inject_heartbeat(registration);
+    simulator_.run_for(130ms);
+  }
+  EXPECT_EQ(worker_.process->get_termination_reason(), "");
+}
+
+TEST_F(ControllerTest, WaitsForTheWorkersBeforeItAllocatesFromRestoredMetadata) {
+  const MetadataRecords backup = cluster_.metadata.get_records();
+  cluster_.coordinator->process->restart_process();
+  ASSERT_TRUE(cluster_.wait_until_ready());
+  const uint64_t id_block = allocate_id_block(*cluster_.coordinator);
+
+  for (const TestNode* worker : cluster_.workers) worker->process->pause_process();
+  for (SimulatedProcess* controller : cluster_.controllers) controller->restart_process();
+  cluster_.metadata.restore_records(backup);
+  cluster_.coordinator->process->restart_process();
+  simulator_.run_for(1s);
+  for (const TestNode* worker : cluster_.workers) worker->process->resume_process();
+  ASSERT_TRUE(cluster_.wait_until_ready());
+  EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
+}
+
 TEST_F(ControllerTest, FailsOverThroughTheStandby) {
   cluster_.controllers[cluster_.find_leader()]->crash_process({.is_silent = true});
   worker_.process->crash_process();

@@ -115,6 +115,13 @@ proto::ClusterStatusResponse ControllerTestCluster::fetch_status() {
   return fetch_controller_status(find_leader());
 }
 
+void ControllerTestCluster::inject_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
+  RpcPeer& leader = observer_->get_node(0).get_peer(controller_addresses_[find_leader()], 0);
+  const auto result = simulator.run_task(
+      leader.get_loop(), leader.call_method<proto::NodeHeartbeatResponse>(heartbeat));
+  EXPECT_TRUE(result.response.is_leader());
+}
+
 size_t ControllerTestCluster::find_leader() {
   return fetch_controller_status(0).is_leader() ? 0 : 1;
 }

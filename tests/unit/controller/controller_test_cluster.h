@@ -36,8 +36,10 @@ class ControllerTestCluster {
 
   // The node listens on `host`, which defaults to `name`.
   TestNode& add_node(const std::string& name, NodeRole role, std::string host = "");
-  // Returns the first leader's answer, or a status that is not from a leader.
+  // Returns the leader's answer, or an empty status if there is no leader.
   proto::ClusterStatusResponse fetch_status();
+  // Sends `heartbeat` to the leader from a process that is not a node.
+  void inject_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);
   // Waits until all shards are serving and all running nodes have the current map.
   [[nodiscard]] bool wait_until_ready(Duration timeout = 10s);
   // Returns the index of the controller that answers as the leader.
