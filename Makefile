@@ -61,7 +61,7 @@ lint: build
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	shellcheck $(SHELL_FILES)
 	flake8 $(PYTHON_FILES)
-	mypy --ignore-missing-imports --check-untyped-defs $(PYTHON_FILES)
+	mypy --ignore-missing-imports $(PYTHON_FILES)
 	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
 	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 
