@@ -3,6 +3,7 @@
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
+#include "types/time_zone.h"
 
 namespace tessera {
 
@@ -16,6 +17,7 @@ struct Coordinator::Components {
 
 Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     : components_(std::make_unique<Components>(options)) {
+  load_time_zone_names();
   auto& rpc_server = components_->rpc_server;
   auto& cluster_client = components_->cluster_client;
   rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);

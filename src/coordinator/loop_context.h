@@ -8,6 +8,7 @@
 #include "coordinator/plan_cache.h"
 #include "coordinator/row_encoder.h"
 #include "coordinator/setting_definitions.h"
+#include "sql/binder/stored_expressions.h"
 #include "transaction/distributed_transaction.h"
 
 namespace tessera {
@@ -24,6 +25,7 @@ struct LoopContext {
   CatalogPlans catalog_plans{};
   DescriptorCache descriptor_cache{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
+  StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};
 };
 

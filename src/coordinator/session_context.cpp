@@ -11,7 +11,7 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       client(session_client),
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
-      transaction(loop, settings, *this),
+      transaction(loop, settings, *this, client),
       catalog(loop, settings, transaction) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
@@ -25,7 +25,8 @@ BindingContext SessionContext::create_binding_context(std::span<const Descriptor
   return {.tables = tables,
           .virtual_tables = get_virtual_tables(),
           .session_functions = get_session_functions(),
-          .format_context = transaction.get_format_context()};
+          .format_context = transaction.get_format_context(),
+          .stored_expression_cache = &loop.stored_expression_cache};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,

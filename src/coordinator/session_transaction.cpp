@@ -36,14 +36,17 @@ SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : 
 SessionTransaction::StatementScope::~StatementScope() {
   if (timer_id_ != 0) owner_.loop_.event_loop.cancel_timer(timer_id_);
   owner_.is_in_statement_ = false;
+  if (!owner_.cancellation_) return;
+  owner_.client_.set_interruption(nullptr);
   owner_.cancellation_.reset();
 }
 
 SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& settings,
-                                       SessionServices& services)
+                                       SessionServices& services, SessionClient& client)
     : loop_(loop),
       settings_(settings),
       services_(services),
+      client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {}
 
 void SessionTransaction::update_timestamps() {
@@ -125,6 +128,7 @@ void SessionTransaction::cancel_statement(SqlError error) {
   cancellation_ = std::make_unique<SqlError>(std::move(error));
   if (has_started_) transaction_->cancel_statement(*cancellation_);
   if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);
+  client_.set_interruption(cancellation_.get());
   canceled_.notify_all();
 }
 

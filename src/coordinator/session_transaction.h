@@ -5,6 +5,7 @@
 
 #include "coordinator/loop_context.h"
 #include "coordinator/settings.h"
+#include "pgwire/session.h"
 #include "runtime/wait_queue.h"
 #include "sql/executor/statement_execution.h"
 
@@ -27,7 +28,8 @@ class SessionTransaction {
     TimerId timer_id_ = 0;
   };
 
-  SessionTransaction(LoopContext& loop, SessionSettings& settings, SessionServices& services);
+  SessionTransaction(LoopContext& loop, SessionSettings& settings, SessionServices& services,
+                     SessionClient& client);
 
   // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
   void update_timestamps();
@@ -70,6 +72,7 @@ class SessionTransaction {
   LoopContext& loop_;
   SessionSettings& settings_;
   SessionServices& services_;
+  SessionClient& client_;
   std::unique_ptr<DistributedTransaction> transaction_;
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;

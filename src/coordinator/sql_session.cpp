@@ -5,6 +5,7 @@
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
+#include "sql/executor/constraints.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -15,6 +16,7 @@ constexpr size_t kStatementCountPerYield = 64;
 
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
+  take_input_row_index(error);
   if (error.sqlstate == SqlState::kStalePlan) {
     error =
         SqlError(SqlState::kSerializationFailure,

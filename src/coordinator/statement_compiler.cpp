@@ -110,7 +110,9 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
   for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
     std::exception_ptr error;
     try {
-      const BindingContext context = session_.create_binding_context(tables);
+      BindingContext context = session_.create_binding_context(tables);
+      // The cache belongs to the loop's thread.
+      if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
       PlannedStatement planned;
       co_await run_compilation(session_.loop.event_loop, query.source_length, [&] {
         planned = plan_statement(query, context, declared_types, policy);

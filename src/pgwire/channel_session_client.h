@@ -30,6 +30,7 @@ class ChannelSessionClient : public SessionClient {
   void send_copy_data(std::string_view data) override;
   void send_copy_done() override;
 
+  void set_interruption(const SqlError* error) override { channel_.set_interruption(error); }
   void terminate_connection(const SqlError& error) override;
 
  private:

@@ -56,6 +56,7 @@ std::optional<std::string_view> ClientChannel::take_payload(size_t length_offset
 Task<bool> ClientChannel::wait_for_input() {
   while (read_ahead_.is_empty()) {
     if (has_input_ended_) co_return false;
+    throw_if_interrupted();
     input_.release_memory(kMaxIdleBufferCapacity);
     read_ahead_.release_memory(kMaxIdleBufferCapacity);
     co_await progress_.wait_for_notification(group_.loop);
@@ -105,9 +106,19 @@ Task<bool> ClientChannel::flush_output(TimePoint deadline) {
   // A client that reads without a pause must not monopolize the loop.
   if (!is_write_blocked_) co_await group_.loop.yield_thread();
   while (is_write_blocked_) {
+    throw_if_interrupted();
     if (!co_await progress_.wait_for_notification(group_.loop, deadline)) co_return false;
   }
   co_return !is_broken_;
+}
+
+void ClientChannel::set_interruption(const SqlError* error) {
+  interruption_ = error;
+  progress_.notify_all();
+}
+
+void ClientChannel::throw_if_interrupted() const {
+  if (interruption_ != nullptr) throw SqlError(*interruption_);
 }
 
 void ClientChannel::set_disconnect_handler(Callback handler) {

@@ -51,6 +51,9 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // `deadline` passes.
   Task<bool> flush_output(TimePoint deadline = TimePoint::max());
 
+  // While `error` is not null, the methods above throw it instead of waiting for the client.
+  void set_interruption(const SqlError* error);
+
   // `handler` is called once, when the client stops sending or the channel breaks.
   void set_disconnect_handler(Callback handler);
   // Ends all waits for input, and discards the input that has not been taken.
@@ -62,6 +65,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void handle_readable() override;
   void handle_writable() override;
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
+  void throw_if_interrupted() const;
   void write_output();
   void end_input();
 
@@ -73,6 +77,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   ByteQueue output_;
   WaitQueue progress_;
   Callback disconnect_handler_;
+  const SqlError* interruption_ = nullptr;
   // Reading has stopped because `read_ahead_` is full, so no further event will come.
   bool is_read_paused_ = false;
   bool has_input_ended_ = false;

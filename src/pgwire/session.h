@@ -66,6 +66,10 @@ class SessionClient {
   virtual void send_copy_data(std::string_view data) = 0;
   virtual void send_copy_done() = 0;
 
+  // While `error` is not null, flush_output and read_copy_data throw it instead of waiting for the
+  // client, also if they are waiting already. It must stay valid until the next call.
+  virtual void set_interruption(const SqlError* /*error*/) {}
+
   // Sends `error` as FATAL and closes the connection. Called from a timer while no Session method
   // is running; it must not destroy the session before it returns.
   virtual void terminate_connection(const SqlError& error) = 0;

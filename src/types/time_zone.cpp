@@ -91,6 +91,8 @@ TimeZoneSetting make_offset_setting(int offset) {
 
 }  // namespace
 
+void load_time_zone_names() { get_time_zone_names(); }
+
 std::optional<TimeZoneSetting> find_time_zone(std::string_view text) {
   const auto& names = get_time_zone_names();
   if (const auto entry = names.find(convert_to_ascii_lowercase(text)); entry != names.end()) {

@@ -15,6 +15,9 @@ struct TimeZoneSetting {
   std::string name;
 };
 
+// Scans the time zone database, which the first lookup would otherwise do on its event loop.
+void load_time_zone_names();
+
 // Parses a value of the TimeZone parameter: an IANA name in any letter case, a number of hours
 // east of UTC, or a POSIX offset such as "GMT+3" (west of UTC). Throws 22023 for anything else.
 TimeZoneSetting parse_time_zone_setting(std::string_view text);

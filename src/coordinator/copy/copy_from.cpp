@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "coordinator/copy/copy_parser.h"
+#include "sql/executor/constraints.h"
 #include "sql/planner/planner.h"
 #include "types/utf8.h"
 
@@ -20,11 +23,43 @@ WireFormat get_field_format(const CopyOptions& options) {
   return options.format == CopyFormat::kBinary ? WireFormat::kBinary : WireFormat::kText;
 }
 
+// Maps row indexes to line numbers. Only a row that does not end on the line after its predecessor
+// needs an entry.
+class LineNumberIndex {
+ public:
+  void add_row(uint64_t line_number) {
+    if (entries_.empty() || line_number != last_line_number_ + 1) {
+      entries_.push_back({row_count_, line_number});
+    }
+    last_line_number_ = line_number;
+    ++row_count_;
+  }
+
+  // `row_index` must have been added.
+  [[nodiscard]] uint64_t get_line_number(uint64_t row_index) const {
+    const Entry& entry =
+        *std::prev(std::ranges::upper_bound(entries_, row_index, {}, &Entry::row_index));
+    return entry.line_number + (row_index - entry.row_index);
+  }
+
+ private:
+  struct Entry {
+    uint64_t row_index;
+    uint64_t line_number;
+  };
+
+  std::vector<Entry> entries_;
+  uint64_t row_count_ = 0;
+  uint64_t last_line_number_ = 0;
+};
+
 // Converts the client's CopyData messages to rows.
 class ClientRowSource final : public RowSource {
  public:
-  ClientRowSource(SessionContext& session, const PlannedCopy& copy, const CopyOptions& options)
+  ClientRowSource(SessionContext& session, const PlannedCopy& copy, const CopyOptions& options,
+                  LineNumberIndex& line_numbers)
       : client_(session.client),
+        line_numbers_(line_numbers),
         copy_(copy),
         format_(get_field_format(options)),
         format_context_(session.transaction.get_format_context()),
@@ -52,6 +87,7 @@ class ClientRowSource final : public RowSource {
     std::optional<size_t> field_index;
     try {
       if (!parser_.parse_row()) return false;
+      line_numbers_.add_row(parser_.get_line_number());
       const std::span<Value> row = batch.append_row();
       for (size_t index = 0; index < row.size(); ++index) {
         field_index = index;
@@ -82,6 +118,7 @@ class ClientRowSource final : public RowSource {
   }
 
   SessionClient& client_;
+  LineNumberIndex& line_numbers_;
   const PlannedCopy& copy_;
   const WireFormat format_;
   const FormatContext format_context_;
@@ -104,7 +141,8 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   }
   const CopyOptions options = resolve_copy_options(statement.options, true, column_names);
 
-  session.copy_source = std::make_unique<ClientRowSource>(session, copy, options);
+  LineNumberIndex line_numbers;
+  session.copy_source = std::make_unique<ClientRowSource>(session, copy, options, line_numbers);
   const absl::Cleanup destroy_source = [&session] { session.copy_source.reset(); };
   session.statement_uses_tables = true;
   const auto execution = session.transaction.start_plan(copy.plan, {});
@@ -114,7 +152,12 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     while (co_await execution->read_rows(batch, kNoRowLimit)) {
     }
   } catch (SqlError& error) {
-    if (error.context.empty()) error.context = "COPY " + copy.relation->name;
+    if (const std::optional<uint64_t> row_index = take_input_row_index(error)) {
+      error.context = fmt::format("COPY {}, line {}", copy.relation->name,
+                                  line_numbers.get_line_number(*row_index));
+    } else if (error.context.empty()) {
+      error.context = "COPY " + copy.relation->name;
+    }
     throw;
   }
   co_return execution->get_affected_row_count();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -25,5 +26,10 @@ void encode_primary_key(const RelationDescriptor& relation, std::span<const Valu
 // Returns the 23505 error for a `row` whose primary key exists.
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,
                                   const FormatContext& context);
+
+// An error that a worker raises for an inserted row carries the row's index in the statement's
+// input as its context, which lets COPY report the line. Taking the index clears the context.
+void attach_input_row_index(SqlError& error, uint64_t row_index);
+std::optional<uint64_t> take_input_row_index(SqlError& error);
 
 }  // namespace tessera

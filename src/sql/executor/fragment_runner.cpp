@@ -9,6 +9,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_access.h"
 #include "types/row_codec.h"
+#include "types/time_zone.h"
 
 namespace tessera {
 
@@ -113,6 +114,7 @@ class FragmentRunner final : public ProgramRunner {
 }  // namespace
 
 std::unique_ptr<ProgramRunner> create_fragment_runner() {
+  load_time_zone_names();
   return std::make_unique<FragmentRunner>();
 }
 

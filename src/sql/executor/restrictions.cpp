@@ -49,6 +49,17 @@ bool uses_subquery(const ColumnRestriction& restriction) {
          });
 }
 
+// Whether a conjunct of `condition` rejects every row. Such a conjunct can guard the value of a
+// restriction, as in `$1 <> 0 AND id = 10 / $1`, so an error in that value must not be raised.
+bool is_never_true(const ExpressionPtr& condition, ExecutionContext& context) {
+  if (!condition) return false;
+  if (condition->is_row_independent()) return !evaluate_condition(condition, {}, context);
+  return condition->kind == ExpressionKind::kAnd &&
+         std::ranges::any_of(condition->children, [&](const ExpressionPtr& conjunct) {
+           return is_never_true(conjunct, context);
+         });
+}
+
 }  // namespace
 
 bool is_equality(const ColumnRestriction* restriction) {
@@ -80,9 +91,14 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
     const uint32_t column_index = relation.placement.distribution_column;
     const ColumnRestriction* restriction = find_restriction(scan, column_index);
     if (is_equality(restriction) && (has_subquery_results || !uses_subquery(*restriction))) {
-      for (const Value& value :
-           evaluate_equal_values(*restriction, relation.columns[column_index].type.id, context)) {
-        shards.push_back(get_shard_for_value(value, context.shard_count));
+      try {
+        for (const Value& value :
+             evaluate_equal_values(*restriction, relation.columns[column_index].type.id, context)) {
+          shards.push_back(get_shard_for_value(value, context.shard_count));
+        }
+      } catch (const SqlError&) {
+        // Without subquery results, the call that has them decides.
+        if (has_subquery_results && !is_never_true(scan.filter, context)) throw;
       }
       std::ranges::sort(shards);
       shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
@@ -97,6 +113,16 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
 
 KeyRangeSelection::KeyRangeSelection(const ScanNode& scan, ExecutionContext& context)
     : context_(context), ranges_(1) {
+  try {
+    select_ranges(scan);
+  } catch (const SqlError&) {
+    if (!is_never_true(scan.filter, context)) throw;
+    ranges_.clear();
+    range_shards_.clear();
+  }
+}
+
+void KeyRangeSelection::select_ranges(const ScanNode& scan) {
   const RelationDescriptor& relation = *scan.relation;
   for (const uint32_t column_index : relation.primary_key) {
     const ColumnRestriction* restriction = find_restriction(scan, column_index);
@@ -105,7 +131,7 @@ KeyRangeSelection::KeyRangeSelection(const ScanNode& scan, ExecutionContext& con
       apply_bounds(restriction, column_type);
       break;
     }
-    const ValueList values = evaluate_equal_values(*restriction, column_type, context);
+    const ValueList values = evaluate_equal_values(*restriction, column_type, context_);
     if (ranges_.size() > 1 && values.size() > 1 &&
         ranges_.size() * values.size() > kMaxCombinedRangeCount) {
       apply_bounds(nullptr, column_type);

@@ -40,6 +40,7 @@ class KeyRangeSelection {
   std::vector<KeyRange> take_ranges(ShardId shard_id);
 
  private:
+  void select_ranges(const ScanNode& scan);
   // Extends each range, whose `start` is a key prefix, with each of `values`.
   void append_key_column(std::span<const Value> values, bool is_distribution_column);
   void apply_bounds(const ColumnRestriction* restriction, TypeId column_type);

@@ -44,7 +44,6 @@ class ChunkBuilder {
   std::vector<ShardInput> take_inputs() {
     if (inputs_.empty()) inputs_.push_back({.shard_id = get_first_shard(relation_)});
     input_numbers_.clear();
-    row_count_ = 0;
     byte_count_ = 0;
     return std::exchange(inputs_, {});
   }

@@ -127,6 +127,7 @@ class LockOperator final : public Operator {
       if (locked_row.state == LockedRow::State::kUnchanged ||
           (locked_row.state == LockedRow::State::kUpdated &&
            decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_))) {
+        if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);
         batch.move_row(index, kept_count++);
       }
     }

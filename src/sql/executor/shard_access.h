@@ -38,6 +38,8 @@ struct LockedRow {
   };
   State state = State::kUnchanged;
   std::string value;
+  // With kUpdated: the row's key, which is locked too, if an update has changed it.
+  std::optional<std::string> new_key;
 };
 
 enum class LockWaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
@@ -65,6 +67,9 @@ class ShardAccess {
   // transaction, has that key.
   virtual Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                 std::string value) = 0;
+  // Replaces a locked row by one with another key. Returns false like insert_row.
+  virtual Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
+                              std::string_view new_key, std::string value) = 0;
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 

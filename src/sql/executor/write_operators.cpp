@@ -29,15 +29,20 @@ class InsertOperator final : public Operator {
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
       std::string stored_row(row_start.substr(0, row_start.size() - input_.size()));
-      check_row_constraints(relation_, node_.check_constraints, row_, context_);
-      if (relation_.primary_key.empty()) {
-        key_ = access.generate_row_key(shard_id_);
-      } else {
-        encode_primary_key(relation_, row_, key_);
-      }
-      check_row_size(key_.size() + stored_row.size());
-      if (!co_await access.insert_row(shard_id_, relation_.id, key_, std::move(stored_row))) {
-        throw make_duplicate_key_error(relation_, row_, context_.functions);
+      try {
+        check_row_constraints(relation_, node_.check_constraints, row_, context_);
+        if (relation_.primary_key.empty()) {
+          key_ = access.generate_row_key(shard_id_);
+        } else {
+          encode_primary_key(relation_, row_, key_);
+        }
+        check_row_size(key_.size() + stored_row.size());
+        if (!co_await access.insert_row(shard_id_, relation_.id, key_, std::move(stored_row))) {
+          throw make_duplicate_key_error(relation_, row_, context_.functions);
+        }
+      } catch (SqlError& error) {
+        attach_input_row_index(error, ordinal.get_integer());
+        throw;
       }
       ++context_.affected_row_count;
       if (!node_.returning.empty()) {
@@ -99,8 +104,7 @@ class UpdateOperator final : public Operator {
         access.write_row(shard_id, relation_.id, key, std::move(stored_row));
         continue;
       }
-      access.write_row(shard_id, relation_.id, old_key, std::nullopt);
-      if (!co_await access.insert_row(shard_id, relation_.id, key, std::move(stored_row))) {
+      if (!co_await access.move_row(shard_id, relation_.id, old_key, key, std::move(stored_row))) {
         throw make_duplicate_key_error(relation_, row, context_.functions);
       }
     }

@@ -233,22 +233,51 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   const Target& target = get_target(shard_id);
   const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
-  if (!row->writes.empty()) {
-    const bool is_visible = row->writes.back().command_id < request_.command_id();
-    co_return LockedRow{.state =
-                            is_visible ? LockedRow::State::kUnchanged : LockedRow::State::kSkipped};
+  const bool is_written =
+      !row->writes.empty() && row->writes.back().command_id >= request_.command_id();
+  const auto unchanged_state =
+      is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
+  if (row->find_write_before(request_.command_id()) != nullptr ||
+      target.primary->get_state().get_max_timestamp() <= snapshot_) {
+    co_return LockedRow{.state = unchanged_state};
   }
-  if (target.primary->get_state().get_max_timestamp() <= snapshot_) co_return LockedRow{};
 
   RowVersion newest = co_await read_newest_version(target, relation_id, key);
-  if (newest.commit_timestamp <= snapshot_) co_return LockedRow{};
+  if (newest.commit_timestamp <= snapshot_) co_return LockedRow{.state = unchanged_state};
   if (request_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent {}",
                    newest.value ? "update" : "delete");
   }
+  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, wait_policy);
+  if (result.state == LockedRow::State::kSkipped) co_return result;
+  if (result.new_key) newest = co_await read_newest_version(target, relation_id, *result.new_key);
   if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
-  co_return LockedRow{.state = LockedRow::State::kUpdated, .value = std::move(*newest.value)};
+  result.value = std::move(*newest.value);
+  co_return result;
+}
+
+Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId relation_id,
+                                              std::string_view key, const RowEntry* row,
+                                              LockWaitPolicy wait_policy) {
+  const KeyChangeHistory& history = target.primary->get_key_changes();
+  LockedRow result{.state = LockedRow::State::kUpdated};
+  for (Timestamp timestamp = snapshot_; row != nullptr;) {
+    if (!history.is_complete_after(timestamp)) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access due to concurrent update")
+          .with_detail("The row to be locked may have received another primary key.")
+          .with_hint("The transaction did not commit and can be retried.");
+    }
+    // A change is recorded before its locks are released, so none can be missing for a locked key.
+    auto change = history.find_change(relation_id, key, timestamp);
+    if (!change && row->writes.empty()) co_return result;
+    if (!change || !change->new_key) break;
+    timestamp = change->commit_timestamp;
+    key = result.new_key.emplace(std::move(*change->new_key));
+    row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
+  }
+  co_return LockedRow{.state = LockedRow::State::kSkipped};
 }
 
 void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -257,7 +286,16 @@ void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_
   check_target(target);
   RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
   TESSERA_CHECK(row.lock.is_held_by(*target.transaction), "write to a row that is not locked");
+  if (!value) target.transaction->key_changes.record_deletion(relation_id, key);
   buffer_write(target, row, key.size(), std::move(value));
+}
+
+Task<bool> Execution::move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
+                               std::string_view new_key, std::string value) {
+  if (!co_await insert_row(shard_id, relation_id, new_key, std::move(value))) co_return false;
+  get_target(shard_id).transaction->key_changes.record_move(relation_id, old_key, new_key);
+  write_row(shard_id, relation_id, old_key, std::nullopt);
+  co_return true;
 }
 
 Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,

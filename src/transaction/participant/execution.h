@@ -50,6 +50,8 @@ class Execution final : public ShardAccess {
                  std::optional<std::string> value) override;
   Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                         std::string value) override;
+  Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
+                      std::string_view new_key, std::string value) override;
   std::string generate_row_key(ShardId shard_id) override;
   Task<> yield_if_needed() override;
   EventLoop& get_loop() override { return environment_.loop; }
@@ -74,6 +76,11 @@ class Execution final : public ShardAccess {
                                    std::string_view key, LockWaitPolicy wait_policy);
   Task<RowVersion> read_newest_version(const Target& target, RelationId relation_id,
                                        std::string_view key);
+  // For a locked row that has changed since the snapshot: locks each key that the row has had
+  // since. Returns kUpdated with the last key if it differs from `key`, and without a value.
+  Task<LockedRow> follow_key_changes(const Target& target, RelationId relation_id,
+                                     std::string_view key, const RowEntry* row,
+                                     LockWaitPolicy wait_policy);
   void buffer_write(const Target& target, RowEntry& row, size_t key_size,
                     std::optional<std::string> value);
 

@@ -63,6 +63,7 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
       replica_(replica),
       shard_id_(state.get_shard_id()),
       epoch_(epoch) {
+  key_changes_.mark_incomplete(state.get_max_timestamp());
   for (const auto& [id, prepared] : state.get_prepared_transactions()) {
     restore_prepared(id, prepared);
   }
@@ -76,6 +77,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
   transaction.chunk_count = prepared.write_sets.size();
   transaction.prepare_time = environment_.loop.get_time();
   transaction.has_writes = true;
+  transaction.is_restored = true;
   proto::WriteSet& write_set = environment_.write_set_buffer;
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
@@ -206,7 +208,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   if (is_chunked) {
     environment_.loop.spawn_task(apply_chunks(transaction, commit_timestamp));
   } else {
-    end_transaction(*transaction);
+    end_committed_transaction(*transaction, commit_timestamp);
   }
   co_return commit_timestamp;
 }
@@ -227,7 +229,7 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
     // If this entry is lost, so is every later one, and the next primary asks the home shard.
     append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, commit_timestamp);
     state_.apply_commit_early(transaction.id, commit_timestamp);
-    end_transaction(transaction);
+    end_committed_transaction(transaction, commit_timestamp);
   }
 }
 
@@ -249,12 +251,22 @@ Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
     environment_.chunk_finished.notify_all();
     if (is_stopped_) co_return;
   }
-  end_transaction(*transaction);
+  end_committed_transaction(*transaction, commit_timestamp);
 }
 
 void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
   transaction.connection_id = 0;
   if (transaction.state < State::kPrepared) finish_transaction(transaction, 0);
+}
+
+void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
+                                                 Timestamp commit_timestamp) {
+  // A key change writes at least two rows.
+  if (transaction.is_restored && transaction.rows.size() > 1) {
+    key_changes_.mark_incomplete(commit_timestamp);
+  }
+  key_changes_.add_changes(transaction.key_changes, commit_timestamp);
+  end_transaction(transaction);
 }
 
 void ShardParticipant::end_transaction(ShardTransaction& transaction) {

@@ -43,6 +43,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ShardState& get_state() const { return state_; }
   LockTable& get_locks() { return locks_; }
+  [[nodiscard]] const KeyChangeHistory& get_key_changes() const { return key_changes_; }
 
   // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
   bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
@@ -76,6 +77,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<bool> wait_until_applied(LogIndex index);
   Task<> log_prepare(ShardTransaction& transaction);
   Task<> apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  void end_committed_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
   void end_transaction(ShardTransaction& transaction);
   Task<> release_remaining_locks(ShardTransactionPointer transaction);
 
@@ -88,6 +90,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   LogIndex applied_index_ = 0;
   WaitQueue applied_;
   LockTable locks_;
+  KeyChangeHistory key_changes_;
   // Ids whose fence has been appended and not yet applied.
   absl::flat_hash_set<TransactionId> fencing_ids_;
 };

@@ -11,6 +11,7 @@
 
 #include "common/ids.h"
 #include "rpc/rpc_node.h"
+#include "transaction/participant/key_changes.h"
 #include "transaction/participant/lock.h"
 
 namespace tessera {
@@ -98,7 +99,10 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   bool is_resolving = false;
   // The last attempt to ask the home shard got no answer.
   bool is_home_unavailable = false;
+  // It was read from the log, which does not record `key_changes`.
+  bool is_restored = false;
   std::vector<RowTable::iterator> rows;
+  PendingKeyChanges key_changes;
   absl::InlinedVector<RelationLock, 1> relation_locks;
   absl::InlinedVector<LockWaiter*, 1> waiters;
   // Notified when the state becomes kEnded.

@@ -273,6 +273,12 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
       co_return true;
     }
 
+    Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
+                        std::string_view new_key, std::string value) override {
+      write_row(shard_id, relation_id, old_key, std::nullopt);
+      return insert_row(shard_id, relation_id, new_key, std::move(value));
+    }
+
     std::string generate_row_key(ShardId /*shard_id*/) override {
       return fmt::format("{:016x}", ++cluster_.row_key_count_);
     }

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "common/ids.h"
+
+// An UPDATE of a primary key is stored as a deletion and an insertion. These classes connect the
+// two, so that a READ COMMITTED statement with an older snapshot can follow the row.
+namespace tessera {
+
+// The net effect of one transaction's primary key updates on one shard.
+class PendingKeyChanges {
+ public:
+  using Key = std::pair<RelationId, std::string>;
+  // For each key that an update has left or reached: the present key of the row that had this key
+  // before the transaction, or nothing if that row has been deleted or never existed.
+  using Successors = std::map<Key, std::optional<std::string>>;
+
+  void record_move(RelationId relation_id, std::string_view old_key, std::string_view new_key);
+  void record_deletion(RelationId relation_id, std::string_view key);
+  [[nodiscard]] const Successors& get_successors() const { return successors_; }
+
+ private:
+  Successors successors_;
+  // The inverse of `successors_`.
+  std::map<Key, std::string> original_keys_;
+};
+
+// The most recent committed key changes of one primary, in memory.
+class KeyChangeHistory {
+ public:
+  struct Change {
+    Timestamp commit_timestamp = 0;
+    // Empty if the row no longer exists.
+    std::optional<std::string> new_key;
+  };
+
+  void add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp);
+  // Declares that changes at or below `timestamp` can be missing.
+  void mark_incomplete(Timestamp timestamp);
+  [[nodiscard]] bool is_complete_after(Timestamp timestamp) const {
+    return timestamp >= incomplete_timestamp_;
+  }
+  // Returns the first change after `timestamp` of the row that had `key` at that time.
+  [[nodiscard]] std::optional<Change> find_change(RelationId relation_id, std::string_view key,
+                                                  Timestamp timestamp) const;
+
+ private:
+  using Changes =
+      std::map<std::tuple<RelationId, std::string, Timestamp>, std::optional<std::string>>;
+
+  static size_t get_entry_size(const Changes::value_type& entry);
+
+  Changes changes_;
+  // Oldest first.
+  std::list<Changes::iterator> eviction_order_;
+  size_t byte_count_ = 0;
+  Timestamp incomplete_timestamp_ = 0;
+};
+
+}  // namespace tessera
