@@ -22,6 +22,21 @@ struct NodeOptions {
   std::vector<std::string> controller_addresses;
 };
 
+// A serving primary's report on a shard whose membership differs from its placement, or that has a
+// transfer target.
+struct ShardProgress {
+  ShardId shard_id = 0;
+  Epoch epoch = 0;
+  // The committed voting membership.
+  std::vector<NodeId> members;
+  // Of the learner or transfer target that is furthest behind.
+  uint64_t copied_byte_count = 0;
+  uint64_t lag_entry_count = 0;
+  // The shard admits no new transactions, has no unprepared ones, and the transfer target has its
+  // whole log. The primary resumes by itself if the epoch does not change promptly.
+  bool is_drained = false;
+};
+
 // What one event loop contributes to its node's heartbeat.
 struct LoopReport {
   // Workers: the shards whose primary is here and serves requests in its appointed epoch.
@@ -33,6 +48,7 @@ struct LoopReport {
   uint64_t max_id_block = 0;
   // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
   Timestamp oldest_snapshot = kMaxTimestamp;
+  std::vector<ShardProgress> shard_progress;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.

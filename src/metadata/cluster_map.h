@@ -34,6 +34,9 @@ struct ShardPlacement {
   // The workers that should hold a replica, including `primary`. The first one is the preferred
   // primary. The shard's log, not this list, defines the voting membership.
   std::vector<NodeId> replicas;
+  // If not 0, a planned transfer: the primary drains the shard once this replica has caught up, and
+  // then reports ShardProgress::is_drained so that the controller appoints it.
+  NodeId transfer_target = 0;
 };
 
 // An immutable version of the cluster's metadata.
