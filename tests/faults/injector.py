@@ -1,0 +1,170 @@
+"""Applies faults to a cluster of real processes, and undoes them."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from faults.history import Fault
+from faults.namespace_cluster import NamespaceCluster
+from local_cluster import LocalCluster, wait_until
+
+MAX_OVERLAP_SECONDS = 2.5
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, seed: int):
+        self.cluster = cluster
+        self.random = random.Random(seed)
+        self.nodes = {node["name"]: node for node in cluster.get_nodes()}
+        # Copies of data directories by worker name, taken while the worker was stopped.
+        self.backups: dict[str, Path] = {}
+        self.stopped_nodes: set[str] = set()
+
+    def get_names(self, *roles: str) -> list[str]:
+        return [name for name, node in self.nodes.items() if node["role"] in roles]
+
+    def choose_nodes(self, role: str, count: int = 1) -> list[str]:
+        return self.random.sample(self.get_names(role), count)
+
+    def get_other_nodes(self, names: list[str]) -> list[str]:
+        return [name for name in self.nodes if name not in names]
+
+    def find_crashed_nodes(self) -> list[str]:
+        return sorted(self.nodes.keys() - self.cluster.get_pids().keys() - self.stopped_nodes)
+
+    def signal_nodes(self, signal_number: int, names: list[str]) -> None:
+        if running_names := self.cluster.get_pids().keys() & names:
+            self.cluster.signal_nodes(signal_number, *running_names)
+
+    def stop_nodes(self, signal_number: int, names: list[str]) -> None:
+        self.stopped_nodes.update(names)
+        self.signal_nodes(signal_number, names)
+        self.signal_nodes(signal.SIGCONT, names)
+        wait_until(lambda: self.cluster.get_pids().keys().isdisjoint(names))
+
+    def kill_nodes(self, names: list[str]) -> None:
+        self.stop_nodes(signal.SIGKILL, names)
+
+    def terminate_nodes(self, names: list[str]) -> None:
+        self.stop_nodes(signal.SIGTERM, names)
+
+    def pause_nodes(self, names: list[str]) -> None:
+        self.signal_nodes(signal.SIGSTOP, names)
+
+    def wipe_nodes(self, names: list[str]) -> None:
+        self.kill_nodes(names)
+        for name in names:
+            shutil.rmtree(self.nodes[name]["data_dir"])
+
+    def back_up_workers(self, names: list[str]) -> None:
+        self.random.choice([self.kill_nodes, self.terminate_nodes])(names)
+        for name in names:
+            self.backups[name] = self.cluster.directory / f"{name}.backup"
+            replace_directory(Path(self.nodes[name]["data_dir"]), self.backups[name])
+
+    def restore_workers(self, names: list[str]) -> None:
+        self.random.choice([self.kill_nodes, self.terminate_nodes])(names)
+        for name in names:
+            replace_directory(self.backups[name], Path(self.nodes[name]["data_dir"]))
+
+    def drop_packets(self, sources: list[str], destinations: list[str]) -> None:
+        assert isinstance(self.cluster, NamespaceCluster), "partitions need a NamespaceCluster"
+        self.cluster.drop_packets(sources, destinations)
+
+    def drop_outbound_packets(self, names: list[str]) -> None:
+        self.drop_packets(names, self.get_other_nodes(names))
+
+    def drop_inbound_packets(self, names: list[str]) -> None:
+        self.drop_packets(self.get_other_nodes(names), names)
+
+    def isolate_nodes(self, names: list[str]) -> None:
+        self.drop_outbound_packets(names)
+        self.drop_inbound_packets(names)
+
+    def cut_links(self, names: list[str]) -> None:
+        """Separates the first node from the other named nodes."""
+        self.drop_packets(names[:1], names[1:])
+        self.drop_packets(names[1:], names[:1])
+
+    def heal_cluster(self) -> None:
+        if isinstance(self.cluster, NamespaceCluster):
+            self.cluster.heal_network()
+        self.cluster.signal_nodes(signal.SIGCONT)
+        self.cluster.start_nodes()
+        self.stopped_nodes.clear()
+
+    def choose_targets(self, target: str) -> tuple[list[str], str]:
+        """Returns the nodes for a target name, and the expectation while they are unreachable."""
+        workers, coordinator = self.choose_nodes("worker", 2), self.choose_nodes("coordinator")
+        control_plane = self.get_names("controller", "etcd")
+        return {
+            "worker": (workers[:1], "available"),
+            "coordinator": (coordinator, "available"),
+            "controller": (self.choose_nodes("controller"), "available"),
+            "etcd_member": (self.choose_nodes("etcd"), "available"),
+            "all_controllers": (self.get_names("controller"), "available"),
+            "all_etcd": (self.get_names("etcd"), "available"),
+            "worker_and_coordinator": (workers[:1] + coordinator, "available"),
+            "worker_and_controller": (workers[:1] + self.choose_nodes("controller"), "available"),
+            "worker_and_control_plane": (workers[:1] + control_plane, ""),
+            "worker_and_peers": (workers[:1] + self.get_names("worker"), ""),
+            "two_workers": (workers, "refusal"),
+            "all_workers": (self.get_names("worker"), "refusal"),
+            "all_nodes": (list(self.nodes), ""),
+        }[target]
+
+    def inject_fault(self, fault_name: str) -> Fault:
+        """`fault_name` has the form action:target."""
+        action, target = fault_name.split(":")
+        names, expectation = self.choose_targets(target)
+        names = list(dict.fromkeys(names))
+        if action == "restore" and not self.backups:
+            action = "back_up"
+        elif action == "restore":
+            names = [self.random.choice(sorted(self.backups))]
+        actions: dict[str, Callable[[list[str]], None]] = {
+            "kill": self.kill_nodes,
+            "terminate": self.terminate_nodes,
+            "pause": self.pause_nodes,
+            "wipe": self.wipe_nodes,
+            "back_up": self.back_up_workers,
+            "restore": self.restore_workers,
+            "isolate": self.isolate_nodes,
+            "drop_outbound": self.drop_outbound_packets,
+            "drop_inbound": self.drop_inbound_packets,
+            "cut_links": self.cut_links,
+        }
+        actions[action](names)
+        unreachable_workers = [name for name in self.get_names("worker") if name in names]
+        if action == "cut_links":
+            # Every shard keeps a connected majority.
+            expectation, unreachable_workers = "available", []
+        coordinators = self.get_names("coordinator")
+        return Fault(
+            f"{action}:{target}", names, expectation, unreachable_workers,
+            unreachable_endpoints=[
+                index for index, name in enumerate(coordinators) if name in names
+            ],
+        )
+
+    def inject_overlapping_faults(self, fault_names: list[str]) -> Fault:
+        """Applies each fault before the cluster has recovered from the previous ones."""
+        faults = []
+        for fault_name in fault_names:
+            faults.append(self.inject_fault(fault_name))
+            time.sleep(self.random.uniform(0, MAX_OVERLAP_SECONDS))
+            if self.random.random() < 0.6:
+                self.heal_cluster()
+                time.sleep(self.random.expovariate(3))
+        return Fault(
+            "+".join(fault.name for fault in faults), ["/".join(fault.nodes) for fault in faults]
+        )
+
+
+def replace_directory(source: Path, destination: Path) -> None:
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)

@@ -1,0 +1,240 @@
+"""Records a history on a local cluster while injecting faults, and checks it."""
+
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import IO
+
+from psycopg.conninfo import make_conninfo
+
+from faults.availability_checker import LEASE_EXPIRY_SECONDS, has_recovered, is_expectation_met
+from faults.checker import check_history, format_report
+from faults.history import (
+    RECOVERY_TIMEOUT_SECONDS,
+    Fault,
+    History,
+    Transaction,
+    Violation,
+    parse_record,
+    read_history,
+    write_record,
+)
+from faults.injector import FaultInjector
+from faults.namespace_cluster import NamespaceCluster
+from local_cluster import REPOSITORY_ROOT, LocalCluster
+
+PROCESS_FAULTS = [
+    f"{action}:{target}"
+    for action in ("kill", "pause")
+    for target in (
+        "worker", "coordinator", "controller", "etcd_member", "all_controllers", "all_etcd",
+        "worker_and_coordinator", "worker_and_controller", "worker_and_control_plane",
+        "two_workers", "all_workers", "all_nodes",
+    )
+] + ["terminate:worker", "terminate:coordinator", "terminate:all_workers"]
+DISK_FAULTS = ["wipe:worker", "back_up:worker", "restore:worker", "wipe:coordinator"]
+# These rely on `cluster start`, which replaces etcd members.
+ETCD_DISK_FAULTS = ["wipe:etcd_member", "wipe:all_etcd"]
+NETWORK_FAULTS = [
+    f"{action}:{target}"
+    for action in ("isolate", "drop_outbound", "drop_inbound")
+    for target in ("worker", "coordinator", "controller", "worker_and_coordinator", "two_workers")
+] + ["isolate:all_controllers", "isolate:all_etcd"] + [
+    f"cut_links:{target}"
+    for target in (
+        "worker_and_coordinator", "worker_and_control_plane", "worker_and_peers", "two_workers"
+    )
+]
+MAX_FAULT_SECONDS = 4.0
+MAX_HEALTHY_SECONDS = 1.5
+RECORDER_EXIT_TIMEOUT_SECONDS = 180
+# A fault with this suffix is undone after a random time, without waiting for its expectation.
+BRIEF_SUFFIX = ":brief"
+
+
+class FaultRunner:
+    """Writes history.jsonl and faults.jsonl to the cluster's directory."""
+
+    def __init__(self, cluster: LocalCluster, seed: int):
+        self.cluster = cluster
+        self.seed = seed
+        self.random = random.Random(seed)
+        self.injector = FaultInjector(cluster, seed)
+        self.endpoint_count = len(cluster.get_nodes("coordinator"))
+        self.history_path = cluster.directory / "history.jsonl"
+        self.faults_path = cluster.directory / "faults.jsonl"
+        self.history_offset = 0
+        self.probes: list[Transaction] = []
+        self.violations: list[Violation] = []
+
+    @contextmanager
+    def run_recorder(self) -> Iterator[None]:
+        cluster = self.cluster
+        prefix = cluster.router.command_prefix if isinstance(cluster, NamespaceCluster) else []
+        command = [
+            *prefix, sys.executable, "-m", "faults.recorder", f"--history={self.history_path}",
+            f"--seed={self.seed}", "--duration=1e9",
+        ]
+        for index in range(self.endpoint_count):
+            command += ["-d", make_conninfo(**cluster.get_connection_parameters(index))]
+        environment = {**os.environ, "PYTHONPATH": str(REPOSITORY_ROOT / "tests")}
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as recorder:
+            try:
+                assert recorder.stdout and recorder.stdout.readline(), "the recorder did not start"
+                yield
+                recorder.terminate()
+                assert recorder.wait(RECORDER_EXIT_TIMEOUT_SECONDS) == 0, "the recorder failed"
+            finally:
+                recorder.kill()
+
+    def read_new_probes(self) -> None:
+        with self.history_path.open("rb") as history_file:
+            history_file.seek(self.history_offset)
+            for line in history_file:
+                if not line.endswith(b"\n"):
+                    break
+                self.history_offset += len(line)
+                if b'"kind":"probe"' in line:
+                    record = parse_record(line.decode())
+                    assert isinstance(record, Transaction)
+                    self.probes.append(record)
+
+    def wait_for_probes(self, predicate: Callable[[], bool]) -> bool:
+        """Returns False once the checker's limit has passed."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS + LEASE_EXPIRY_SECONDS
+        while time.monotonic() < deadline:
+            self.read_new_probes()
+            if predicate():
+                return True
+            time.sleep(0.05)
+        return False
+
+    def wait_for_recovery(self, healed_time: float) -> bool:
+        return self.wait_for_probes(
+            lambda: has_recovered(healed_time, self.probes, self.endpoint_count)
+        )
+
+    def check_for_crashes(self) -> None:
+        for name in self.injector.find_crashed_nodes():
+            log_lines = self.cluster.read_log(name).splitlines()[-5:]
+            self.violations.append(Violation("robustness", "crash", f"{name}: {log_lines}"))
+
+    def run_fault(self, fault_name: str, faults_file: IO[str]) -> bool:
+        """Returns whether the cluster has recovered, which the next fault requires."""
+        time.sleep(self.random.uniform(0, MAX_HEALTHY_SECONDS))
+        self.check_for_crashes()
+        injection_time = time.monotonic()
+        if "+" in fault_name:
+            fault = self.injector.inject_overlapping_faults(fault_name.split("+"))
+        else:
+            fault = self.injector.inject_fault(fault_name.removesuffix(BRIEF_SUFFIX))
+        fault.injection_time, fault.end_time = injection_time, float("inf")
+        # A signal is delivered asynchronously.
+        time.sleep(0.05)
+        fault.start_time = time.monotonic()
+        time.sleep(self.random.uniform(0, MAX_FAULT_SECONDS))
+        if fault_name.endswith(BRIEF_SUFFIX):
+            fault.expectation = ""
+        self.wait_for_probes(lambda: is_expectation_met(fault, self.probes, self.endpoint_count))
+        self.check_for_crashes()
+        fault.end_time = time.monotonic()
+        self.injector.heal_cluster()
+        fault.healed_time = time.monotonic()
+        write_record(faults_file, fault)
+        is_recovered = self.wait_for_recovery(fault.healed_time)
+        print_fault(fault)
+        return is_recovered
+
+    def run_faults(self, fault_names: Iterable[str]) -> tuple[History, list[Violation]]:
+        with self.faults_path.open("w") as faults_file, self.run_recorder():
+            assert self.wait_for_recovery(time.monotonic()), "no progress before the first fault"
+            for fault_name in fault_names:
+                if not self.run_fault(fault_name, faults_file):
+                    break
+        self.check_for_crashes()
+        history = read_history([self.history_path, self.faults_path])
+        return history, self.violations + check_history(history)
+
+
+def print_fault(fault: Fault) -> None:
+    print(
+        f"{time.strftime('%X')} {fault.name} {','.join(fault.nodes)}:"
+        f" lasted {fault.end_time - fault.start_time:.1f} s,"
+        f" recovered after {time.monotonic() - fault.end_time:.1f} s",
+        flush=True,
+    )
+
+
+@contextmanager
+def run_cluster(directory: Path, uses_namespaces: bool, **settings: int) -> Iterator[LocalCluster]:
+    cluster = (NamespaceCluster if uses_namespaces else LocalCluster)(directory, **settings)
+    try:
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.kill_nodes()
+        if isinstance(cluster, NamespaceCluster):
+            cluster.close_namespaces()
+
+
+def draw_faults(
+    fault_names: list[str], seed: int, duration_seconds: float, overlap_count: int
+) -> Iterator[str]:
+    """Yields `fault_names` in random orders. At most one of overlapping faults affects a disk."""
+    diskless_names = [name for name in fault_names if name not in DISK_FAULTS + ETCD_DISK_FAULTS]
+    generator = random.Random(seed)
+    deadline = time.monotonic() + duration_seconds
+    while True:
+        for fault_name in generator.sample(fault_names, len(fault_names)):
+            if time.monotonic() > deadline:
+                return
+            if overlap_count == 1:
+                yield fault_name + generator.choice(["", BRIEF_SUFFIX])
+            else:
+                names = [fault_name, *generator.choices(diskless_names, k=overlap_count - 1)]
+                yield "+".join(generator.sample(names, overlap_count))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True,
+                        help="new directory for the cluster and the history; kept on a violation")
+    parser.add_argument("--duration", type=float, default=600, help="seconds of random faults")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--partitions", action="store_true",
+                        help="run the nodes in network namespaces, and add network faults")
+    parser.add_argument("--faults", nargs="+", metavar="ACTION:TARGET",
+                        help="draw from these faults only, such as kill:worker")
+    parser.add_argument("--overlap", type=int, default=1,
+                        help="number of faults to inject before each wait for recovery")
+    for setting, default in (("workers", 4), ("shards", 32), ("threads", 2)):
+        parser.add_argument(f"--{setting}", type=int, default=default)
+    arguments = parser.parse_args()
+    fault_names = arguments.faults or [
+        *PROCESS_FAULTS, *2 * DISK_FAULTS,
+        *(NETWORK_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
+    ]
+    directory = arguments.directory.resolve()
+    directory.mkdir(parents=True)
+    with run_cluster(
+        directory, arguments.partitions,
+        workers=arguments.workers, shards=arguments.shards, threads=arguments.threads,
+    ) as cluster:
+        history, violations = FaultRunner(cluster, arguments.seed).run_faults(
+            draw_faults(fault_names, arguments.seed, arguments.duration, arguments.overlap)
+        )
+    print(format_report(history, violations))
+    if not violations:
+        shutil.rmtree(directory)
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

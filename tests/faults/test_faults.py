@@ -1,0 +1,46 @@
+"""The short, seeded version of the fault suite. faults.runner is the long one."""
+
+from pathlib import Path
+
+from faults.checker import count_sqlstates, format_report
+from faults.history import COMMITTED
+from faults.runner import FaultRunner, run_cluster
+from local_cluster import LocalCluster
+
+
+def check_faults(cluster: LocalCluster, seed: int, fault_names: list[str]) -> None:
+    history, violations = FaultRunner(cluster, seed).run_faults(fault_names)
+    assert not violations, format_report(history, violations)
+    assert len(history.faults) == len(fault_names)
+    for kind in ("list_block", "list_append", "list_read", "transfer", "audit", "lookup"):
+        outcomes = {transaction.outcome for transaction in history.find_transactions(kind)}
+        assert COMMITTED in outcomes, f"no {kind} transaction committed"
+    assert count_sqlstates(history)["40P01"] > 0, "the workload caused no deadlock"
+
+
+def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
+    check_faults(cluster, seed=1, fault_names=[
+        "back_up:worker:brief",
+        "kill:coordinator:brief",
+        "pause:worker",
+        "restore:worker:brief",
+        "kill:two_workers",
+        "pause:coordinator",
+        "wipe:worker:brief",
+        "kill:all_controllers",
+        "kill:all_etcd",
+        "wipe:etcd_member:brief",
+        "kill:all_nodes",
+    ])
+
+
+def test_partitions(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, uses_namespaces=True, threads=1) as cluster:
+        check_faults(cluster, seed=2, fault_names=[
+            "isolate:worker",
+            "drop_inbound:worker",
+            "drop_outbound:coordinator",
+            "isolate:two_workers",
+            "cut_links:worker_and_control_plane",
+            "cut_links:two_workers",
+        ])
