@@ -10,6 +10,7 @@
 #include "controller/node_monitor.h"
 #include "controller/state_planner.h"
 #include "rpc/rpc_node.h"
+#include "runtime/wait_queue.h"
 
 namespace tessera {
 namespace {
@@ -124,6 +125,7 @@ class Controller::Service {
   // Returns when a write fails.
   Task<> reconcile_state() {
     while (true) {
+      is_change_requested_ = false;
       std::optional<ClusterState> next = plan_next_state(state_, monitor_, options_.bootstrap);
       if (next.has_value()) {
         if (!co_await election_.write_as_leader(encode_state_change(*next, state_prefix_))) break;
@@ -131,8 +133,16 @@ class Controller::Service {
       } else if (election_.needs_renewal()) {
         if (!co_await election_.write_as_leader({})) break;
       }
-      co_await loop_.sleep_for(kMonitorTickInterval);
+      if (is_change_requested_) continue;
+      co_await change_requested_.wait_for_notification(loop_,
+                                                       loop_.get_time() + kMonitorTickInterval);
     }
+  }
+
+  // Plans the next state without waiting for the next tick.
+  void request_change() {
+    is_change_requested_ = true;
+    change_requested_.notify_all();
   }
 
   // `state` is durable. A node that misses the delta gets it in its next heartbeat response.
@@ -174,6 +184,10 @@ class Controller::Service {
       return response;
     }
     monitor_.record_heartbeat(heartbeat, connection_id);
+    // A drained shard accepts no writes until its next primary is appointed.
+    if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
+      request_change();
+    }
     if (registration == RegistrationStatus::kRegistered &&
         heartbeat.map_version() < state_.version) {
       *response.mutable_delta() = build_map_delta(state_, heartbeat.map_version());
@@ -192,6 +206,8 @@ class Controller::Service {
   bool has_state_ = false;
   NodeMonitor monitor_;
   Timestamp horizon_ = 0;
+  bool is_change_requested_ = false;
+  WaitQueue change_requested_;
   std::unique_ptr<RpcServer> rpc_server_;
   RpcNode& rpc_node_;
 };

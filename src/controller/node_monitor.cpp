@@ -90,6 +90,21 @@ bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId sha
          (lagging == status.lagging_times.end() || lagging->second < start_time);
 }
 
+bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
+                                  uint64_t map_version) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->heartbeat.map_version() >= map_version;
+}
+
+const proto::ShardProgressReport* NodeMonitor::find_progress(
+    const proto::ClusterNodeRecord& primary, const proto::ClusterShardRecord& shard) const {
+  if (!has_reported_on(primary, shard.version())) return nullptr;
+  for (const auto& progress : find_status(primary)->heartbeat.shard_progress()) {
+    if (progress.shard_id() == shard.id() && progress.epoch() == shard.epoch()) return &progress;
+  }
+  return nullptr;
+}
+
 Timestamp NodeMonitor::compute_garbage_collection_horizon(const ClusterState& state) const {
   Timestamp oldest_snapshot = kMaxTimestamp;
   bool has_worker_clock = false;

@@ -42,6 +42,12 @@ class NodeMonitor {
   // True if `node` is responsive and has reported for `duration` that its replica is not lagging.
   [[nodiscard]] bool is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                   Duration duration) const;
+  // True if the last heartbeat of `node` was built from a map of at least `map_version`.
+  [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
+                                     uint64_t map_version) const;
+  // Returns the report of `primary` on this version of `shard`, or null.
+  [[nodiscard]] const proto::ShardProgressReport* find_progress(
+      const proto::ClusterNodeRecord& primary, const proto::ClusterShardRecord& shard) const;
 
   [[nodiscard]] Timestamp compute_garbage_collection_horizon(const ClusterState& state) const;
   [[nodiscard]] proto::ClusterStatusResponse build_status(const ClusterState& state) const;

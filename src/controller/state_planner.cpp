@@ -121,7 +121,10 @@ class StatePlanner {
     size_t appointment_count = 0;
     for (proto::ClusterShardRecord& shard : next_.shards) {
       const NodeId primary = choose_primary(shard);
-      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_) continue;
+      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_) {
+        update_transfer_target(shard);
+        continue;
+      }
       --primary_counts_[shard.primary()];
       ++primary_counts_[primary];
       start_epoch(shard, primary);
@@ -130,6 +133,27 @@ class StatePlanner {
     if (appointment_count > 0) {
       spdlog::info("appointing the primaries of {} shards in epoch {}", appointment_count, epoch_);
     }
+  }
+
+  void update_transfer_target(proto::ClusterShardRecord& shard) {
+    const NodeId preferred = shard.replicas(0);
+    const bool is_ready = preferred == shard.transfer_target()
+                              ? monitor_.is_responsive(next_.nodes.at(preferred))
+                              : is_caught_up(preferred, shard, kFailbackDelay);
+    const NodeId target = preferred != shard.primary() && is_ready ? preferred : 0;
+    if (target == shard.transfer_target()) return;
+    shard.set_transfer_target(target);
+    mark_changed(shard);
+  }
+
+  // True if the primary has drained the shard, or does not serve it and so has nothing to drain.
+  [[nodiscard]] bool is_ready_for_transfer(const proto::ClusterShardRecord& shard) const {
+    if (shard.transfer_target() == 0) return false;
+    const proto::ClusterNodeRecord& primary = next_.nodes.at(shard.primary());
+    const proto::ShardProgressReport* progress = monitor_.find_progress(primary, shard);
+    if (progress != nullptr) return progress->is_drained();
+    return monitor_.has_reported_on(primary, shard.version()) &&
+           is_caught_up(shard.transfer_target(), shard, kFailbackDelay);
   }
 
   [[nodiscard]] bool has_restarted_primary(const proto::ClusterShardRecord& shard) const {
@@ -148,8 +172,10 @@ class StatePlanner {
     }
     // Without a majority a new primary could not serve, and the old one may still reach its peers.
     if (std::ssize(candidates) * 2 <= shard.replicas_size()) return shard.primary();
+    if (is_primary_intact) {
+      return is_ready_for_transfer(shard) ? shard.transfer_target() : shard.primary();
+    }
     if (is_caught_up(preferred, shard, kFailbackDelay)) return preferred;
-    if (is_primary_intact) return shard.primary();
 
     const NodeId best = std::ranges::min(candidates, {}, [&](NodeId id) {
       return std::tuple(!is_caught_up(id, shard, 0s), primary_counts_[id]);
@@ -167,6 +193,7 @@ class StatePlanner {
     if (epoch_ == 0) epoch_ = ++next_.max_epoch;
     shard.set_epoch(epoch_);
     shard.set_primary(primary);
+    shard.clear_transfer_target();
     shard.set_primary_incarnation(next_.nodes.at(primary).incarnation());
     mark_changed(shard);
   }

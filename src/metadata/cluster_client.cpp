@@ -25,6 +25,15 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
+  for (const ShardProgress& progress : report.shard_progress) {
+    proto::ShardProgressReport& entry = *request.add_shard_progress();
+    entry.set_shard_id(progress.shard_id);
+    entry.set_epoch(progress.epoch);
+    entry.mutable_members()->Add(progress.members.begin(), progress.members.end());
+    entry.set_copied_byte_count(progress.copied_byte_count);
+    entry.set_lag_entry_count(progress.lag_entry_count);
+    entry.set_is_drained(progress.is_drained);
+  }
 }
 
 // All members other than `loops_`, `id_allocator_` and `horizon_` belong to loop 0.
@@ -57,6 +66,9 @@ class HeartbeatClient final : public ClusterClient {
   ClusterView& get_view(size_t loop_index) override { return loops_[loop_index].view; }
   void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) override {
     loops_[loop_index].reporters.push_back(std::move(reporter));
+  }
+  void request_heartbeat() override {
+    loop_.post_callback([this] { wake_sender(); });
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   uint64_t allocate_unique_id() override { return id_allocator_.allocate_id(); }
@@ -141,7 +153,7 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
 
-  void request_heartbeat() {
+  void wake_sender() {
     is_heartbeat_requested_ = true;
     progress_.notify_all();
   }
@@ -158,7 +170,7 @@ class HeartbeatClient final : public ClusterClient {
     if (response.has_delta()) receive_delta(response.delta());
     if (response.incarnation_to_replace() != 0) {
       replaced_incarnation_ = response.incarnation_to_replace();
-      request_heartbeat();
+      wake_sender();
     }
   }
 

@@ -68,6 +68,8 @@ class ClusterClient : public UniqueIdAllocator {
   virtual ClusterView& get_view(size_t loop_index) = 0;
   // `reporter` is called on loop `loop_index` for each heartbeat. Call it before the loops run.
   virtual void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) = 0;
+  // Collects the reports and sends a heartbeat now instead of at the next interval. Thread-safe.
+  virtual void request_heartbeat() = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
 };

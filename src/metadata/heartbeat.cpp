@@ -27,7 +27,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
     map.shards.at(shard.id()) = {.epoch = shard.epoch(),
                                  .primary = shard.primary(),
                                  .primary_incarnation = shard.primary_incarnation(),
-                                 .replicas = {shard.replicas().begin(), shard.replicas().end()}};
+                                 .replicas = {shard.replicas().begin(), shard.replicas().end()},
+                                 .transfer_target = shard.transfer_target()};
   }
 }
 

@@ -81,6 +81,25 @@ TEST_F(ControllerTest, SpreadsThePrimariesOfASilentWorkerAndReturnsThem) {
   expect_balanced_primaries();
 }
 
+TEST_F(ControllerTest, ReturnsAPrimaryAsSoonAsItsShardIsDrained) {
+  worker_.process->crash_process();
+  ASSERT_TRUE(wait_until_deposed(worker_, 2s));
+  for (TestNode* worker : cluster_.workers) worker->can_drain = false;
+  worker_.process->restart_process();
+  simulator_.run_for(10s);
+  EXPECT_EQ(cluster_.count_primaries(worker_), 0);
+  EXPECT_EQ(std::ranges::count(cluster_.get_map().shards, worker_.get_id(),
+                               &ShardPlacement::transfer_target),
+            kPrimariesPerWorker);
+
+  for (TestNode* worker : cluster_.workers) {
+    worker->can_drain = true;
+    worker->client->request_heartbeat();
+  }
+  simulator_.run_for(30ms);
+  expect_balanced_primaries();
+}
+
 TEST_F(ControllerTest, AvoidsLaggingReplicas) {
   TestNode& lagging_worker = *cluster_.workers[1];
   lagging_worker.is_lagging = true;

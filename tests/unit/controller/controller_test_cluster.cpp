@@ -22,6 +22,12 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
     if (shard.primary == node.get_id() &&
         shard.primary_incarnation == view.get_local_incarnation()) {
       ++report.serving_shard_count;
+      if (shard.transfer_target != 0) {
+        report.shard_progress.push_back({.shard_id = id,
+                                         .epoch = shard.epoch,
+                                         .members = shard.replicas,
+                                         .is_drained = node.can_drain});
+      }
     }
   }
   report.oldest_snapshot = node.role == NodeRole::kWorker

@@ -23,6 +23,7 @@ struct TestNode {
   ClusterClient* client = nullptr;
   // The values that it reports. They survive restarts.
   bool is_lagging = false;
+  bool can_drain = true;
   Timestamp oldest_snapshot = kMaxTimestamp;
 
   [[nodiscard]] NodeId get_id() const { return derive_node_id(name); }
