@@ -11,6 +11,8 @@ namespace tessera {
 namespace {
 
 constexpr size_t kUnlimitedByteCount = std::numeric_limits<size_t>::max();
+// A loop with more unapplied bytes would delay a takeover, so its replicas count as lagging.
+constexpr size_t kLaggingBacklogBytes = size_t{16} << 20;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ const ShardPlacement& ShardReplica::get_placement() const {
 }
 
 bool ShardReplica::is_lagging() const {
-  return !is_current_ || is_behind_ || is_data_missing_ ||
+  const bool has_apply_backlog =
+      is_apply_queued_ && loop_.get_memory_usage().unapplied_byte_count > kLaggingBacklogBytes;
+  return !is_current_ || is_behind_ || is_data_missing_ || has_apply_backlog ||
          !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
 }
 

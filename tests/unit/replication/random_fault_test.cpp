@@ -52,11 +52,15 @@ class RandomFaultRun {
   void run_rounds() {
     for (int round = 0; round < kRoundCount && !::testing::Test::HasFailure(); ++round) {
       lost_disk_nodes_.clear();
+      written_shard_count_ = generate_index(options_.shard_count) + 1;
       if (round > 0) change_placement();
       spdlog::debug("round {}\n{}", round, describe_state());
-      const Duration fault_interval = simulator_.generate_duration(50ms, 1500ms);
+      // Short intervals put faults between the steps of a takeover or a copy.
+      const bool is_dense = generate_index(3) == 0;
+      const Duration fault_interval = is_dense ? simulator_.generate_duration(2ms, 100ms)
+                                               : simulator_.generate_duration(50ms, 1500ms);
       simulator_.get_options().connection_reset_probability = generate_index(3) == 0 ? 0.003 : 0;
-      for (int count = 0; count < 12 && !::testing::Test::HasFailure(); ++count) {
+      for (int count = 0; count < (is_dense ? 40 : 12) && !::testing::Test::HasFailure(); ++count) {
         run_load(simulator_.generate_duration(0ms, fault_interval));
         inject_fault();
       }
@@ -75,7 +79,7 @@ class RandomFaultRun {
   void run_load(Duration duration) {
     const Duration end_time = simulator_.get_elapsed_time() + duration;
     while (simulator_.get_elapsed_time() < end_time) {
-      const ShardId shard_id = generate_index(options_.shard_count);
+      const ShardId shard_id = generate_index(written_shard_count_);
       for (size_t count = generate_index(4); count > 0; --count) {
         cluster_.submit_entry(shard_id, generate_index(20) == 0 ? generate_index(20000) : 16);
       }
@@ -112,6 +116,8 @@ class RandomFaultRun {
   }
 
   void restart_worker(NodeId node_id) {
+    // After a failed write or sync, this tears the last frame.
+    if (generate_index(3) == 0) cluster_.get_process(node_id).get_disk().simulate_power_loss();
     cluster_.restart_worker(node_id, generate_index(4) == 0 ? generate_index(3) + 1 : 0);
   }
 
@@ -233,6 +239,8 @@ class RandomFaultRun {
   Simulator& simulator_;
   std::vector<ReplicationCluster::DiskImage> old_disks_;
   std::vector<NodeId> lost_disk_nodes_;
+  // The other shards get reads only, so their primaries learn of new epochs through leases alone.
+  size_t written_shard_count_ = 1;
 };
 
 TEST(RandomFaults, KeepsCommittedEntriesAndExclusiveLeases) {

@@ -84,6 +84,17 @@ TEST(Replication, SuccessorOfPausedPrimaryWaitsForItsLeaseAndCeiling) {
   EXPECT_TRUE(cluster.poll_until([&] { return !old_primary.is_primary(); }, 300ms));
 }
 
+TEST(Replication, LeaseRenewalRevokesFencedIdleShard) {
+  ReplicationCluster cluster({.shard_count = 1});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  cluster.get_simulator().partition_processes(cluster.get_process(1), cluster.get_process(2));
+  cluster.set_receives_maps(1, false);
+  appoint_primary(cluster, 2);
+  ASSERT_TRUE(wait_until_serving(cluster, 1300ms));
+  EXPECT_FALSE(cluster.find_machine(1, 0)->is_primary());
+}
+
 TEST(Replication, PrimaryStopsWithoutMajorityAndResumesInTheSameEpoch) {
   ReplicationCluster cluster({.shard_count = 1});
   ASSERT_TRUE(cluster.commit_entries(1));
@@ -110,6 +121,23 @@ TEST(Replication, EmptyDiskDoesNotCountTowardFencing) {
   cluster.restart_worker(1);
   EXPECT_TRUE(cluster.wait_for_convergence());
   EXPECT_EQ(cluster.find_machine(2, 0)->get_applied_count(), 6);
+}
+
+TEST(Replication, PartlyCaughtUpReplicaDoesNotCountTowardFencing) {
+  ReplicationCluster cluster({.shard_count = 1, .replication = {}});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  const ReplicationCluster::DiskImage old_disk = cluster.save_disk(2);
+  cluster.get_simulator().partition_processes(cluster.get_process(1), cluster.get_process(3));
+  ASSERT_TRUE(cluster.commit_entries(20, 1 << 20));
+  replace_disk(cluster, 2, old_disk);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] {
+    const CheckedStateMachine* machine = cluster.find_machine(2, 0);
+    return machine != nullptr && machine->get_applied_count() > 1;
+  }));
+  cluster.get_process(1).crash_process();
+  appoint_primary(cluster, 3);
+  EXPECT_FALSE(wait_until_serving(cluster, 10s));
 }
 
 TEST(Replication, OldDiskDoesNotFollowDeposedPrimary) {
