@@ -89,3 +89,5 @@ Each protection was removed in turn, to see whether the tests notice.
 Revocations and complete catch-up at first went unnoticed. Every shard had constant writes, so a
 deposed primary always learned of its successor from a rejected append. The random test now leaves
 some shards without writes, and both cases have a scenario.
+
+After these changes, seeds 200,000 to 249,999 pass.
