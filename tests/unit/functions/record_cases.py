@@ -96,7 +96,8 @@ def make_date():
 
 
 def make_timestamp():
-    hour, minute, second = choose(1, 2, random.randint(0, 24)), *random.sample(range(60), 2)
+    hour = choose(1, 2, random.randint(0, 24))
+    minute, second = random.sample(range(60), 2)
     time = choose(f" {hour:02}:{minute:02}", f"T{hour:02}:{minute:02}:{second:02}",
                   f" {hour}:{minute:02}:{second:02}.{make_digits(8)}",
                   f" {hour % 13}:{minute:02} {choose('AM', 'pm')} ")
