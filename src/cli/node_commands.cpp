@@ -13,6 +13,8 @@
 #include "cli/health_server.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
+#include "cli/worker_repair.h"
+#include "common/corruption_error.h"
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
@@ -127,13 +129,13 @@ void run_coordinator(const NodeArguments& arguments) {
   serve_requests(*runtime, arguments);
 }
 
-void run_worker(const NodeArguments& arguments) {
-  require_setting(arguments.data_directory, "--data-dir");
-  check_advertised_address(arguments.node);
-  check_directory_identity(arguments);
-  const auto runtime = create_process_runtime({.loop_count = arguments.thread_count,
-                                               .thread_name = "worker",
-                                               .data_directory = arguments.data_directory});
+void serve_shards(const NodeArguments& arguments) {
+  discard_corrupt_data(arguments.data_directory, arguments.node);
+  const auto runtime = create_process_runtime(
+      {.loop_count = arguments.thread_count,
+       .thread_name = "worker",
+       .data_directory = arguments.data_directory,
+       .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
   const auto store = open_rocksdb_store(
       arguments.data_directory + "/rocksdb",
       {.memory_budget = arguments.cache_size_mib << 20,
@@ -141,6 +143,18 @@ void run_worker(const NodeArguments& arguments) {
                                            RocksDbOptions().background_thread_count)});
   const Worker worker(*runtime, *store, {.node = arguments.node});
   serve_requests(*runtime, arguments);
+}
+
+void run_worker(const NodeArguments& arguments) {
+  require_setting(arguments.data_directory, "--data-dir");
+  check_advertised_address(arguments.node);
+  check_directory_identity(arguments);
+  try {
+    serve_shards(arguments);
+  } catch (const CorruptionError& error) {
+    mark_data_corrupt(arguments.data_directory, error.what());
+    serve_shards(arguments);
+  }
 }
 
 void configure_logging(const NodeArguments& arguments) {

@@ -8,6 +8,8 @@
 #include <optional>
 #include <stdexcept>
 
+#include "common/corruption_error.h"
+
 namespace tessera {
 namespace {
 
@@ -94,7 +96,7 @@ std::vector<LogFrame> parse_segment(uint64_t salt, std::string_view segment) {
   for (size_t offset = end_offset + kFrameAlignment; offset < segment.size();
        offset += kFrameAlignment) {
     if (parse_frame_header(salt, segment.substr(offset))) {
-      throw std::runtime_error(
+      throw CorruptionError(
           fmt::format("the frame at offset {} is corrupt: a later frame exists at offset {}",
                       end_offset, offset));
     }
@@ -116,12 +118,12 @@ void split_records(std::string_view records,
                    const std::function<void(ShardId, std::string_view)>& visitor) {
   while (!records.empty()) {
     RecordHeader header;
-    if (records.size() < sizeof(header)) throw std::runtime_error("truncated log record header");
+    if (records.size() < sizeof(header)) throw CorruptionError("truncated log record header");
     std::memcpy(&header, records.data(), sizeof(header));
     const size_t record_size = sizeof(header) + header.message_size;
     if (record_size > records.size() || header.shard_id >= kMaxShardCount) {
-      throw std::runtime_error(fmt::format("invalid log record header: shard_id {}, size {}",
-                                           header.shard_id, header.message_size));
+      throw CorruptionError(fmt::format("invalid log record header: shard_id {}, size {}",
+                                        header.shard_id, header.message_size));
     }
     visitor(header.shard_id, records.substr(0, record_size));
     records.remove_prefix(record_size);
@@ -132,7 +134,7 @@ proto::LogRecord parse_record(std::string_view encoded_record) {
   encoded_record.remove_prefix(sizeof(RecordHeader));
   proto::LogRecord record;
   if (!record.ParseFromArray(encoded_record.data(), static_cast<int>(encoded_record.size()))) {
-    throw std::runtime_error("malformed log record");
+    throw CorruptionError("malformed log record");
   }
   return record;
 }

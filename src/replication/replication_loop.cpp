@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "common/check.h"
+#include "common/corruption_error.h"
 #include "replication/protocol_constants.h"
 #include "replication/shard_replica.h"
 
@@ -120,6 +121,10 @@ Task<> ReplicationLoop::recover_replicas() {
     if (!checkpoint && records.empty()) continue;
     try {
       co_await create_replica(shard_id).recover_state(std::move(checkpoint), std::move(records));
+    } catch (const CorruptionError& error) {
+      runtime_.terminate_on_corruption(
+          fmt::format("shard {} is corrupt: {}", shard_id, error.what()));
+      co_return;
     } catch (const std::runtime_error& error) {
       terminate_process(fmt::format("cannot recover shard {}: {}", shard_id, error.what()));
       co_return;

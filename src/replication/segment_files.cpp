@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "common/corruption_error.h"
 #include "replication/log_format.h"
 
 namespace tessera {
@@ -56,6 +57,8 @@ void SegmentFiles::recover_segments(RecoveredLog& recovered) {
       }
       recover_segment(current_segment_, recovered);
       segments_.push_back(current_segment_);
+    } catch (const CorruptionError& error) {
+      throw CorruptionError(fmt::format("log segment {} is corrupt: {}", path, error.what()));
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(fmt::format("cannot read log segment {}: {}", path, error.what()));
     }
@@ -71,8 +74,8 @@ void SegmentFiles::recover_segment(const Segment& segment, RecoveredLog& recover
   const std::vector<LogFrame> frames = parse_segment(segment.salt, contents);
   for (const LogFrame& frame : frames) {
     if (last_frame_sequence_ != 0 && frame.sequence != last_frame_sequence_ + 1) {
-      throw std::runtime_error(fmt::format("found frame {}; expected frame {}", frame.sequence,
-                                           last_frame_sequence_ + 1));
+      throw CorruptionError(fmt::format("found frame {}; expected frame {}", frame.sequence,
+                                        last_frame_sequence_ + 1));
     }
     last_frame_sequence_ = frame.sequence;
     recovered.timestamp_ceiling = std::max(recovered.timestamp_ceiling, frame.timestamp_ceiling);

@@ -6,6 +6,7 @@
 #include <limits>
 #include <stdexcept>
 
+#include "common/corruption_error.h"
 #include "replication/log_format.h"
 #include "replication/replication_loop.h"
 #include "replication/shard_replica.h"
@@ -55,7 +56,7 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
   if (encoded_checkpoint) {
     proto::ReplicaCheckpoint checkpoint;
     if (!checkpoint.ParseFromString(*encoded_checkpoint)) {
-      throw std::runtime_error("malformed checkpoint");
+      throw CorruptionError("malformed checkpoint");
     }
     if (checkpoint.version() != kCheckpointVersion) {
       throw std::runtime_error(fmt::format("checkpoint version is {}; expected {}",
@@ -85,16 +86,16 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
 void ShardReplica::replay_record(proto::LogRecord record) {
   if (record.sequence() <= record_sequence_) return;
   if (record.sequence() != ++record_sequence_) {
-    throw std::runtime_error(
+    throw CorruptionError(
         fmt::format("found log record {}; expected {}", record.sequence(), record_sequence_));
   }
   needs_checkpoint_ = true;
   epoch_ = record.epoch();
   if (record.first_index() == 0) return;
   if (record.first_index() <= commit_index_ || record.first_index() > log_.get_last_index() + 1) {
-    throw std::runtime_error(fmt::format("log record {} starts at index {}; expected {} to {}",
-                                         record.sequence(), record.first_index(), commit_index_ + 1,
-                                         log_.get_last_index() + 1));
+    throw CorruptionError(fmt::format("log record {} starts at index {}; expected {} to {}",
+                                      record.sequence(), record.first_index(), commit_index_ + 1,
+                                      log_.get_last_index() + 1));
   }
   log_.truncate_entries(record.first_index());
   for (proto::LogEntry& entry : *record.mutable_entries()) log_.append_entry(std::move(entry));

@@ -31,6 +31,7 @@ class AsioRuntime : public ProcessRuntime {
  public:
   explicit AsioRuntime(const ProcessRuntimeOptions& options)
       : thread_name_(options.thread_name),
+        corruption_handler_(options.corruption_handler),
         pools_{{{"pool-log", options.log_thread_count},
                 {"pool-read", options.read_thread_count},
                 {"pool-background", options.background_thread_count}}},
@@ -59,6 +60,10 @@ class AsioRuntime : public ProcessRuntime {
     spdlog::critical("terminating the process: {}", reason);
     spdlog::default_logger()->flush();
     std::_Exit(EXIT_FAILURE);
+  }
+  void terminate_on_corruption(std::string_view reason) override {
+    if (corruption_handler_) corruption_handler_(reason);
+    terminate_process(reason);
   }
 
   void run_loops() override {
@@ -105,6 +110,7 @@ class AsioRuntime : public ProcessRuntime {
   }
 
   const std::string thread_name_;
+  const std::function<void(std::string_view)> corruption_handler_;
   std::unique_ptr<FileSystem> file_system_;
   BlockingThreadPools pools_;
   std::vector<std::unique_ptr<AsioLoop>> loops_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,8 @@ struct ProcessRuntimeOptions {
   size_t background_thread_count = 4;
   // Whether SIGTERM and SIGINT call request_stop.
   bool should_handle_signals = true;
+  // Called with the reason of terminate_on_corruption, on any thread, before the process exits.
+  std::function<void(std::string_view)> corruption_handler;
 };
 
 // The Runtime of a real process: threads, TCP sockets and files. Construct the role, call

@@ -20,6 +20,8 @@ class Runtime {
   // Ends the process because continuing is unsafe, for example after a failed sync. Thread-safe.
   // In the simulation it returns, and none of the node's further output leaves it.
   virtual void terminate_process(std::string_view reason) = 0;
+  // Like terminate_process, for a CorruptionError: the next process must not use the same data.
+  virtual void terminate_on_corruption(std::string_view reason) { terminate_process(reason); }
 };
 
 }  // namespace tessera

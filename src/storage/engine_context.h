@@ -3,6 +3,7 @@
 #include <atomic>
 #include <exception>
 
+#include "common/corruption_error.h"
 #include "runtime/runtime.h"
 #include "storage/key_value_store.h"
 
@@ -22,6 +23,9 @@ struct EngineContext {
   auto access_store(const Function& function) {
     try {
       return function();
+    } catch (const CorruptionError& error) {
+      runtime.terminate_on_corruption(error.what());
+      throw;
     } catch (const std::exception& error) {
       runtime.terminate_process(error.what());
       throw;

@@ -16,6 +16,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "common/corruption_error.h"
 #include "storage/engine_context.h"
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
@@ -32,7 +33,9 @@ constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return;
-  throw std::runtime_error(fmt::format("could not {}: {}", operation, status.ToString()));
+  const std::string message = fmt::format("could not {}: {}", operation, status.ToString());
+  if (status.IsCorruption()) throw CorruptionError(message);
+  throw std::runtime_error(message);
 }
 
 // Makes the bloom filters hold rows instead of versions.
@@ -204,6 +207,7 @@ class RocksDbStore final : public KeyValueStore {
     return std::make_unique<RocksDbCursor>(*database_, session_id_, options);
   }
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override {
+    check_background_status();
     rocksdb::Options options = options_;
     options.table_properties_collector_factories = {
         create_writer_tagger(make_writer_tag(session_id_, writer_id))};
@@ -217,7 +221,10 @@ class RocksDbStore final : public KeyValueStore {
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
     check_status(database_->CompactRange(options, nullptr, nullptr), "compact RocksDB");
   }
-  [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  // After a background error, the next batch must be attempted so that it reports the error.
+  [[nodiscard]] bool is_overloaded() const override {
+    return is_overloaded_ && !has_background_error_;
+  }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
 
  private:
@@ -278,12 +285,21 @@ class RocksDbStore final : public KeyValueStore {
     }
     void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                            rocksdb::Status* status) override {
-      spdlog::error("a RocksDB compaction failed: {}", status->ToString());
+      const std::lock_guard lock(store_.background_status_mutex_);
+      if (store_.background_status_.ok()) store_.background_status_ = *status;
+      store_.has_background_error_ = true;
     }
 
    private:
     RocksDbStore& store_;
   };
+
+  // RocksDB stops compacting after an error, so the store must not stay in use.
+  void check_background_status() {
+    if (!has_background_error_) return;
+    const std::lock_guard lock(background_status_mutex_);
+    check_status(background_status_, "compact RocksDB");
+  }
 
   // Properties take RocksDB's mutex, so event loops read only the cached result.
   void update_overload(rocksdb::DB& database) {
@@ -305,6 +321,9 @@ class RocksDbStore final : public KeyValueStore {
   // Keeps an older measurement from overwriting a newer one.
   std::mutex overload_mutex_;
   std::atomic<bool> is_overloaded_ = false;
+  std::mutex background_status_mutex_;
+  rocksdb::Status background_status_;
+  std::atomic<bool> has_background_error_ = false;
   std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;

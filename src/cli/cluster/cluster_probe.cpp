@@ -4,28 +4,13 @@
 
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/port_allocator.h"
+#include "cli/controller_probe.h"
 #include "metadata/http_client.h"
-#include "rpc/rpc_node.h"
-#include "runtime/process_runtime.h"
 
 namespace tessera {
 namespace {
 
-constexpr auto kProbeTimeout = 1000ms;
-
-Task<> query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node, std::vector<uint16_t> ports,
-                         std::optional<proto::ClusterStatusResponse>& status) {
-  const proto::ClusterStatusRequest request;
-  for (const uint16_t port : ports) {
-    auto result = co_await rpc_node.get_peer(format_loopback_address(port), 0)
-                      .call_method<proto::ClusterStatusResponse>(request, kProbeTimeout);
-    if (result.status == RpcStatus::kOk && result.response.is_leader()) {
-      status = std::move(result.response);
-      break;
-    }
-  }
-  runtime.request_stop();
-}
+constexpr auto kProbeTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -39,17 +24,12 @@ bool is_node_healthy(const LocalNode& node) {
 }
 
 std::optional<proto::ClusterStatusResponse> fetch_cluster_status(const ClusterLayout& layout) {
-  std::vector<uint16_t> ports;
+  std::vector<std::string> addresses;
   for (const LocalNode& controller : layout.find_nodes(kControllerRole)) {
-    if (find_running_pid(layout, controller)) ports.push_back(controller.internal_port);
+    if (!find_running_pid(layout, controller)) continue;
+    addresses.push_back(format_loopback_address(controller.internal_port));
   }
-  std::optional<proto::ClusterStatusResponse> status;
-  const auto runtime = create_process_runtime({.should_handle_signals = false});
-  const auto rpc_server = create_rpc_server(*runtime, "", layout.cluster_name);
-  runtime->get_loop(0).spawn_task(
-      query_controllers(*runtime, rpc_server->get_node(0), std::move(ports), status));
-  runtime->run_loops();
-  return status;
+  return fetch_controller_status(addresses, layout.cluster_name);
 }
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 
 #include <stdexcept>
 
+#include "common/corruption_error.h"
 #include "replication/log_format.h"
 #include "replication/segment_files.h"
 #include "simulation/runtime/simulated_disk.h"
@@ -101,7 +102,7 @@ TEST_F(SegmentFilesTest, DetectsCorruptionBeforeTheLastFrame) {
       disk_.restore_image(image);
       corrupt_byte(frame_index / 4, frame_index % 4 * kFrameAlignment + offset);
       EXPECT_THAT([&] { reopen_log(); },
-                  ThrowsMessage<std::runtime_error>(HasSubstr("cannot read log segment")));
+                  ThrowsMessage<CorruptionError>(HasSubstr("log segment log/")));
     }
   }
 }

@@ -1,0 +1,62 @@
+#include "cli/worker_repair.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <system_error>
+#include <thread>
+
+#include "cli/controller_probe.h"
+#include "cli/local_files.h"
+
+namespace tessera {
+namespace {
+
+constexpr const char* kMarkerName = "corruption";
+constexpr auto kPollInterval = 250ms;
+// 4 s: longer than a primary keeps serving on a lease that this worker's last process granted.
+constexpr int kRequiredPollCount = 16;
+constexpr int kPollsPerWarning = 40;
+
+void wait_until_served_elsewhere(const NodeOptions& node) {
+  for (int poll_count = 1, success_count = 0; success_count < kRequiredPollCount; ++poll_count) {
+    std::this_thread::sleep_for(kPollInterval);
+    const auto status = fetch_controller_status(node.controller_addresses, node.cluster_name);
+    const bool is_served = status && status->shard_count() > 0 &&
+                           status->serving_shard_count() == status->shard_count();
+    success_count = is_served ? success_count + 1 : 0;
+    if (!is_served && poll_count % kPollsPerWarning == 0) {
+      spdlog::warn("the corrupt data is kept until other workers serve every shard");
+    }
+  }
+}
+
+}  // namespace
+
+void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_view reason) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  try {
+    replace_file(data_directory / kMarkerName, reason);
+  } catch (const std::runtime_error& error) {
+    spdlog::error("could not record the corruption: {}", error.what());
+  }
+}
+
+void discard_corrupt_data(const std::filesystem::path& data_directory, const NodeOptions& node) {
+  const std::filesystem::path marker_path = data_directory / kMarkerName;
+  if (!std::filesystem::exists(marker_path)) return;
+  spdlog::error("the data is corrupt: {}", read_file(marker_path));
+  wait_until_served_elsewhere(node);
+  for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
+  // The marker must outlast every remainder of the data.
+  if (syncfs(OpenFile(data_directory, O_RDONLY).get_descriptor()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "could not sync the data directory");
+  }
+  std::filesystem::remove(marker_path);
+  spdlog::info("discarded the corrupt data; copying the shards from the other replicas");
+}
+
+}  // namespace tessera

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "metadata/cluster_client.h"
+
+namespace tessera {
+
+// Durably records that the worker's data is corrupt. Thread-safe; logs its own failure.
+void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_view reason);
+
+// If the data is marked as corrupt, deletes it, so that the worker copies its shards from the other
+// replicas. That is safe only while those serve every shard without this worker, so it first waits
+// for that, however long it takes. Call it before the worker registers.
+void discard_corrupt_data(const std::filesystem::path& data_directory, const NodeOptions& node);
+
+}  // namespace tessera
