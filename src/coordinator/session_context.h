@@ -24,6 +24,7 @@ struct SessionContext final : SessionServices {
                             std::span<const Value> arguments) override;
   std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) override;
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
 
   LoopContext& loop;
   SessionClient& client;

@@ -7,6 +7,7 @@
 
 #include "sql/executor/evaluator.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/session_services.h"
 #include "sql/executor/shard_dispatcher.h"
 
 namespace tessera {
@@ -31,6 +32,9 @@ struct ExecutionContext : EvaluationContext {
   // Cleared by the first request.
   bool allows_whole_statement = false;
 
+  [[nodiscard]] TimePoint get_time() const {
+    return access != nullptr ? access->get_time() : services->get_time();
+  }
   [[nodiscard]] Task<> yield_if_needed() const {
     return access != nullptr ? access->yield_if_needed() : dispatcher->yield_if_needed();
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/batch_sizer.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
@@ -31,7 +32,10 @@ class ScanOperator final : public Operator {
         key_ranges_(node, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (fetch_row_count_ > 0) co_await context_.yield_if_needed();
+    if (fetch_row_count_ > 0) {
+      batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
+      co_await context_.yield_if_needed();
+    }
     batch.reset_rows(node_.relation->columns.size() + 2);
     if (next_index_ == stored_rows_.get_row_count()) {
       if (!cursor_ && !open_next_cursor()) co_return false;
@@ -72,9 +76,12 @@ class ScanOperator final : public Operator {
   void decode_rows(RowBatch& batch, size_t max_row_count) {
     const ExpressionPtr no_filter;
     const ExpressionPtr& filter = node_.reads_input_keys ? no_filter : node_.filter;
-    batch.reserve_rows(std::min(max_row_count, stored_rows_.get_row_count() - next_index_));
-    for (; next_index_ < stored_rows_.get_row_count() && batch.get_row_count() < max_row_count;
-         ++next_index_) {
+    batch_sizer_.start_batch(context_.get_time());
+    batch_start_index_ = next_index_;
+    const size_t end_index =
+        std::min(stored_rows_.get_row_count(), next_index_ + batch_sizer_.get_row_limit());
+    batch.reserve_rows(std::min(max_row_count, end_index - next_index_));
+    for (; next_index_ < end_index && batch.get_row_count() < max_row_count; ++next_index_) {
       const std::span<Value> row = batch.append_row();
       if (!decode_matching_row(node_, filter, stored_rows_.get_value(next_index_), row, context_)) {
         batch.remove_last_row();
@@ -97,6 +104,8 @@ class ScanOperator final : public Operator {
   size_t fetch_row_count_ = 0;
   RowBuffer stored_rows_;
   size_t next_index_ = 0;
+  size_t batch_start_index_ = 0;
+  BatchSizer batch_sizer_;
 };
 
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "catalog/relation_descriptor.h"
-#include "runtime/task.h"
+#include "runtime/event_loop.h"
 #include "sql/executor/expression.h"
 #include "sql/executor/row_batch.h"
 
@@ -30,6 +30,8 @@ class SessionServices {
   virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) = 0;
   // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+  // Reads the monotonic clock.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
 };
 
 }  // namespace tessera

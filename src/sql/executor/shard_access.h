@@ -75,7 +75,8 @@ class ShardAccess {
 
   // Lets other requests run if this one has used its time slice. Throws if it has been canceled.
   virtual Task<> yield_if_needed() = 0;
-  virtual EventLoop& get_loop() = 0;
+  // Reads the monotonic clock.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
 };
 
 // Data for one shard of a request, such as the rows to insert there.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/batch_sizer.h"
 #include "sql/executor/operator.h"
 #include "types/comparison.h"
 
@@ -49,11 +50,14 @@ class SeriesOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     batch.reset_rows(1);
     if (direction_ != 0) {
+      batch_sizer_.finish_batch(context_.get_time(), batch_row_count_);
       co_await context_.yield_if_needed();
     } else if (!evaluate_bounds()) {
       co_return false;
     }
-    while (batch.get_row_count() < max_row_count) {
+    batch_sizer_.start_batch(context_.get_time());
+    batch_row_count_ = std::min(max_row_count, batch_sizer_.get_row_limit());
+    while (batch.get_row_count() < batch_row_count_) {
       const int order = compare_values(current_, stop_);
       if (direction_ > 0 ? order > 0 : order < 0) co_return false;
       batch.append_row()[0] = current_;
@@ -110,6 +114,8 @@ class SeriesOperator final : public Operator {
   Value step_;
   // Has the sign of the step, or is 0 before the first batch.
   int direction_ = 0;
+  BatchSizer batch_sizer_;
+  size_t batch_row_count_ = 0;
 };
 
 class SourceOperator final : public Operator {

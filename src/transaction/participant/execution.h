@@ -54,7 +54,7 @@ class Execution final : public ShardAccess {
                       std::string_view new_key, std::string value) override;
   std::string generate_row_key(ShardId shard_id) override;
   Task<> yield_if_needed() override;
-  EventLoop& get_loop() override { return environment_.loop; }
+  [[nodiscard]] TimePoint get_time() const override { return environment_.loop.get_time(); }
 
  private:
   friend class SnapshotCursor;

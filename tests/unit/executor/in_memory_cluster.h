@@ -148,6 +148,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
     co_return;
   }
 
+  [[nodiscard]] TimePoint get_time() const override { return {}; }
   Task<Value> call_function(const SessionFunction& function,
                             std::span<const Value> arguments) override {
     co_return function_handler(function, arguments);
@@ -283,7 +284,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
       return fmt::format("{:016x}", ++cluster_.row_key_count_);
     }
     Task<> yield_if_needed() override { return cluster_.yield_if_needed(); }
-    EventLoop& get_loop() override { throw std::logic_error("InMemoryCluster has no event loop"); }
+    [[nodiscard]] TimePoint get_time() const override { return {}; }
 
     std::vector<ShardId> shards;
     std::vector<std::string_view> inputs;
