@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from local_cluster import LocalCluster
+from postgres_server import PostgresServer, run_postgres_server
 
 LOG_EXCERPT_LINE_COUNT = 15
 ClusterFactory = Callable[..., LocalCluster]
@@ -58,3 +59,10 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
     """A running cluster for the tests of one module, which must leave its nodes running."""
     with manage_clusters(tmp_path_factory) as factory:
         yield factory()
+
+
+@pytest.fixture(scope="session")
+def postgres() -> Iterator[PostgresServer]:
+    """A running PostgreSQL server, as the oracle."""
+    with run_postgres_server() as server:
+        yield server

@@ -1,9 +1,6 @@
 """Tests `tessera bench` against a private PostgreSQL 15 server."""
 
 import json
-import os
-import shutil
-import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,30 +11,12 @@ import psycopg
 import pytest
 
 from local_cluster import reserve_ports, run_tessera, wait_until
+from postgres_server import PostgresServer
 
-POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-# PostgreSQL refuses to run as root.
-SERVER_USER = "postgres" if os.getuid() == 0 else None
 Report = dict[str, Any]
 
 
-class PostgresServer:
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.port = reserve_ports()[0]
-        self.uri = f"postgresql://postgres@127.0.0.1:{self.port}/postgres"
-        if SERVER_USER:
-            shutil.chown(directory, SERVER_USER)
-        self.run_program("initdb", "--no-sync", "--auth=trust", "--username=postgres")
-        with (directory / "data/postgresql.conf").open("a") as file:
-            file.write(f"port = {self.port}\nlisten_addresses = '127.0.0.1'\nfsync = off\n")
-            file.write("unix_socket_directories = ''\ndeadlock_timeout = 10ms\n")
-        self.run_program("pg_ctl", "start", "--log=server.log")
-
-    def run_program(self, name: str, *arguments: str) -> None:
-        command = [str(POSTGRES_BINARY_DIRECTORY / name), "-D", "data", *arguments]
-        subprocess.run(command, user=SERVER_USER, cwd=self.directory, check=True)
-
+class BenchServer(PostgresServer):
     def execute_sql(self, text: str) -> Any:
         """Returns the first value of the result, if there is one."""
         with psycopg.connect(self.uri, autocommit=True) as connection:
@@ -71,15 +50,16 @@ class PostgresServer:
 
 
 @pytest.fixture(scope="module")
-def empty_server() -> Iterator[PostgresServer]:
+def empty_server() -> Iterator[BenchServer]:
     with tempfile.TemporaryDirectory(prefix="tessera-bench-") as directory:
-        server = PostgresServer(Path(directory))
+        server = BenchServer(Path(directory))
+        server.start_server()
         yield server
-        server.run_program("pg_ctl", "stop", "--mode=immediate")
+        server.stop_server()
 
 
 @pytest.fixture
-def server(empty_server: PostgresServer) -> PostgresServer:
+def server(empty_server: BenchServer) -> BenchServer:
     run_tessera(
         "bench", "load", "-d", empty_server.uri, "--no-distribute", "--drop",
         "--buyers", 500, "--listings", 200, "--sellers", 20,
@@ -88,7 +68,7 @@ def server(empty_server: PostgresServer) -> PostgresServer:
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
-def test_mix_passes_its_checks(server: PostgresServer, protocol: str) -> None:
+def test_mix_passes_its_checks(server: BenchServer, protocol: str) -> None:
     report = server.run_bench("-T", 1, "-M", protocol, "--audit-interval", 0.1)
     assert report["passed"]
     assert report["options"]["sellers"] == 20
@@ -99,14 +79,14 @@ def test_mix_passes_its_checks(server: PostgresServer, protocol: str) -> None:
     )
 
 
-def test_deadlock_victims_are_retried(server: PostgresServer) -> None:
+def test_deadlock_victims_are_retried(server: BenchServer) -> None:
     report = server.run_bench("-T", 1, "--mix", "transfer")
     assert report["passed"]
     assert report["total"]["retries"] > 0
     assert report["total"]["commits"] == report["transactions"]["transfer"]["commits"]
 
 
-def test_fixed_rate_counts_latency_from_the_scheduled_start(server: PostgresServer) -> None:
+def test_fixed_rate_counts_latency_from_the_scheduled_start(server: BenchServer) -> None:
     # The lock delays 1.5 s of arrivals, but only as many running transactions as there are clients.
     report = server.run_bench_with_fault(
         lambda: server.execute_sql("DO $$ BEGIN LOCK orders; PERFORM pg_sleep(1.5); END $$"),
@@ -117,7 +97,7 @@ def test_fixed_rate_counts_latency_from_the_scheduled_start(server: PostgresServ
     assert report["total"]["p99_ms"] > 1000
 
 
-def test_clients_reconnect_after_a_crash(server: PostgresServer) -> None:
+def test_clients_reconnect_after_a_crash(server: BenchServer) -> None:
     report = server.run_bench_with_fault(
         lambda: server.run_program("pg_ctl", "restart", "--mode=immediate", "--log=server.log"),
         "-T", 5,
@@ -127,13 +107,13 @@ def test_clients_reconnect_after_a_crash(server: PostgresServer) -> None:
     assert report["timeline"][-1]["tps"] > 0
 
 
-def test_commit_after_the_timeout_is_unknown_and_stored(server: PostgresServer) -> None:
+def test_commit_after_the_timeout_is_unknown_and_stored(server: BenchServer) -> None:
     server.add_insert_trigger("PERFORM pg_sleep(0.5)")
     report = server.run_bench("-T", 1, "--timeout", 0.4)
     assert report["orders"]["create_order"]["unknown_stored"] > 0
 
 
-def test_unknown_outcomes_are_looked_up(server: PostgresServer) -> None:
+def test_unknown_outcomes_are_looked_up(server: BenchServer) -> None:
     server.add_insert_trigger("RAISE SQLSTATE '08007'")
     report = server.run_bench("-T", 1)
     assert report["passed"]
@@ -148,27 +128,27 @@ def test_unknown_outcomes_are_looked_up(server: PostgresServer) -> None:
         "UPDATE orders SET order_id = order_id + 1 WHERE order_id = NEW.order_id",
     ],
 )
-def test_lost_or_changed_order_fails_the_run(server: PostgresServer, trigger_body: str) -> None:
+def test_lost_or_changed_order_fails_the_run(server: BenchServer, trigger_body: str) -> None:
     server.add_insert_trigger(trigger_body)
     report = server.run_bench("-T", 1)
     assert not report["passed"]
     assert not report["orders"]["create_order"]["exact"]
 
 
-def test_inexact_audit_fails_the_run(server: PostgresServer) -> None:
+def test_inexact_audit_fails_the_run(server: BenchServer) -> None:
     server.execute_sql("UPDATE seller_balances SET balance_cents = balance_cents + 1")
     report = server.run_bench("-T", 0.5)
     assert not report["passed"]
     assert report["audit"] == {"money_difference": 20, "ticket_difference": 0}
 
 
-def test_missing_rows_fail_the_run(server: PostgresServer) -> None:
+def test_missing_rows_fail_the_run(server: BenchServer) -> None:
     report = server.run_bench("-T", 0.5, "--buyers", 1000)
     assert not report["passed"]
     assert "no row" in report["errors"]["P0002"]["message"]
 
 
-def test_errors_name_their_cause(server: PostgresServer) -> None:
+def test_errors_name_their_cause(server: BenchServer) -> None:
     closed_uri = f"postgresql://127.0.0.1:{reserve_ports()[0]}"
     for arguments, expected_message in [
         (["run", "-d", server.uri, "-d", closed_uri], "Connection refused"),

@@ -1,0 +1,48 @@
+-- Checks constraints, defaults, RETURNING, and statements that read the table that they write.
+CREATE TABLE items (owner_id bigint, item_id int, label text NOT NULL DEFAULT 'none', quantity int DEFAULT 1 + 1 CHECK (quantity > 0), created_at timestamptz DEFAULT now(), PRIMARY KEY (owner_id, item_id), CONSTRAINT short_label CHECK (length(label) < 8));
+SELECT create_distributed_table('items', 'owner_id') \g /dev/null
+INSERT INTO items (owner_id, item_id, label, quantity) VALUES (90, 1, 'k', 2), (3, 2, 'c', DEFAULT), (41, 3, DEFAULT, 4), (3, 1, 'a', NULL), (17, 5, 'm', 9) RETURNING owner_id, label, quantity * 100, created_at = now();
+INSERT INTO items VALUES (201, 1), (202, 1), (3, 1);
+INSERT INTO items VALUES (201, 1), (201, 1);
+INSERT INTO items VALUES (201, 1, 'a', 1), (202, 1, 'b', 0) RETURNING label;
+INSERT INTO items VALUES (201, 1, 'too long a label');
+INSERT INTO items VALUES (201, 1, NULL);
+INSERT INTO items DEFAULT VALUES;
+INSERT INTO items (owner_id, missing) VALUES (1, 1);
+INSERT INTO items (owner_id) VALUES (1, 1);
+SELECT count(*) FROM items;
+INSERT INTO items SELECT owner_id + 1, item_id + 10, label FROM items;
+INSERT INTO items SELECT n % 50, n FROM generate_series(100, 5000) AS n;
+INSERT INTO items SELECT owner_id, item_id + 10000 FROM items;
+INSERT INTO items SELECT 1, 1 WHERE false;
+SELECT count(*), sum(item_id), sum(quantity) FROM items;
+UPDATE items SET quantity = quantity - 1 WHERE item_id > 100;
+UPDATE items SET quantity = quantity - 1;
+UPDATE items SET item_id = item_id + 100000;
+UPDATE items SET item_id = 100001 WHERE owner_id = 3 AND item_id = 100002;
+UPDATE items SET (label, quantity) = (upper(label), DEFAULT) WHERE owner_id = 90 AND label = 'k' RETURNING item_id, label, quantity;
+UPDATE items SET owner_id = owner_id WHERE owner_id IN (90, 91);
+UPDATE items SET quantity = (SELECT max(quantity) FROM items) + 1 WHERE label <> 'none';
+DELETE FROM items WHERE quantity < (SELECT avg(quantity) FROM items);
+DELETE FROM items WHERE owner_id IN (SELECT owner_id + 1 FROM items WHERE label = 'm') AND label = 'm' RETURNING owner_id, item_id;
+SELECT count(*), sum(item_id), sum(quantity) FROM items;
+SELECT owner_id, item_id FROM items WHERE label <> 'none' ORDER BY owner_id DESC, item_id LIMIT 3 OFFSET 1 FOR UPDATE;
+DELETE FROM items;
+DROP TABLE items;
+CREATE TABLE events (kind int, note text);
+INSERT INTO events VALUES (1, 'a'), (1, 'a'), (NULL, 'b'), (2, NULL);
+SELECT create_distributed_table('events', 'kind') \g /dev/null
+UPDATE events SET note = note || '!' WHERE kind = 1;
+SELECT kind, note, count(*) FROM events GROUP BY 1, 2 ORDER BY 1;
+SELECT note FROM events WHERE kind IS NULL;
+TRUNCATE events;
+SELECT count(*) FROM events;
+CREATE TABLE events (a int);
+CREATE TABLE IF NOT EXISTS events (a int);
+DROP TABLE events, missing;
+DROP TABLE IF EXISTS events, missing;
+CREATE TABLE invalid (a int, a int);
+CREATE TABLE invalid (a int PRIMARY KEY, b int PRIMARY KEY);
+CREATE TABLE invalid (a no_such_type);
+CREATE TABLE invalid (a int CHECK (b > 0));
+CREATE TABLE invalid (a int DEFAULT 'x');

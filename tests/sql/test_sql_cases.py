@@ -1,0 +1,56 @@
+"""Runs each file of cases/ through psql on a cluster and on PostgreSQL, and compares the output."""
+
+import difflib
+import re
+import subprocess
+from functools import cache
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster
+from postgres_server import PostgresServer
+
+CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
+DISTRIBUTION_LINE = re.compile(r"^SELECT create_distributed_table\(.*\\g /dev/null$", re.MULTILINE)
+
+
+def run_script(script: str, environment: dict[str, str]) -> list[str]:
+    """Returns the column names, rows, command tags and SQLSTATEs, each after its statement."""
+    result = subprocess.run(
+        ["psql", "--no-psqlrc", "--no-align", "--echo-queries", "--pset=null=(null)",
+         "--pset=footer=off", "--set=VERBOSITY=sqlstate"],
+        input=script, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+        text=True, timeout=120, check=True,
+    )
+    return result.stdout.splitlines()
+
+
+def read_case(path: Path, is_distributed: bool) -> str:
+    """Hides the calls of create_distributed_table unless they fail, or removes them."""
+    replacement = r"\\set ECHO none\n\g<0>\n\\set ECHO queries" if is_distributed else ""
+    return DISTRIBUTION_LINE.sub(replacement, path.read_text())
+
+
+@cache
+def get_expected_output(path: Path, postgres: PostgresServer) -> list[str]:
+    return run_script(read_case(path, is_distributed=False), postgres.get_environment())
+
+
+@pytest.mark.parametrize("coordinator_index", [0, 1])
+@pytest.mark.parametrize("is_distributed", [False, True], ids=["undistributed", "distributed"])
+@pytest.mark.parametrize("path", CASE_PATHS, ids=lambda path: path.stem)
+def test_output_equals_postgres(
+    shared_cluster: LocalCluster,
+    postgres: PostgresServer,
+    path: Path,
+    is_distributed: bool,
+    coordinator_index: int,
+) -> None:
+    expected = get_expected_output(path, postgres)
+    actual = run_script(
+        read_case(path, is_distributed), shared_cluster.get_environment(coordinator_index)
+    )
+    difference = difflib.unified_diff(expected, actual, "PostgreSQL", "Tessera", lineterm="", n=2)
+    if actual != expected:
+        pytest.fail("\n".join(difference), pytrace=False)
