@@ -15,6 +15,9 @@ using Outcome = AppendRecord::Outcome;
 constexpr int kAttachmentCount = 3;
 constexpr int kAttachmentSize = 150000;
 constexpr int kScratchRowCount = 10;
+// Each token is in exactly one slot of the table `tokens`.
+constexpr int kTokenCount = 4;
+constexpr int kSlotCount = 10;
 
 void add_lists(const TextRows& rows, Lists& lists) {
   for (const auto& row : rows) {
@@ -34,13 +37,16 @@ std::string extract_transaction_id(const std::string& message) {
 
 Task<> AppendWorkload::create_tables(SqlClient& client) const {
   co_await client.execute_with_retries(fmt::format(
-      "DROP TABLE IF EXISTS lists, attachments;"
+      "DROP TABLE IF EXISTS lists, attachments, tokens;"
+      "CREATE TABLE tokens (slot int PRIMARY KEY, token int);"
+      "SELECT create_distributed_table('tokens', 'slot');"
+      "INSERT INTO tokens SELECT n, n FROM generate_series(1, {}) AS n;"
       "CREATE TABLE lists (key int PRIMARY KEY, elements text NOT NULL);"
       "SELECT create_distributed_table('lists', 'key');"
       "INSERT INTO lists SELECT key, '' FROM generate_series(0, {}) AS key;"
       "CREATE TABLE attachments (element int, part int, data text, PRIMARY KEY (element, part));"
       "SELECT create_distributed_table('attachments', 'element')",
-      key_count_ - 1));
+      kTokenCount, key_count_ - 1));
 }
 
 void AppendWorkload::start_clients(int clients_per_coordinator) {
@@ -87,6 +93,7 @@ void AppendWorkload::check_error(const SqlError& error) {
   static constexpr std::array kExpected = {
       SqlState::kSerializationFailure, SqlState::kDeadlockDetected, SqlState::kQueryCanceled,
       SqlState::kTransactionResolutionUnknown, SqlState::kSnapshotTooOld};
+  ++error_counts_[std::string(format_sqlstate(error.sqlstate))];
   if (std::ranges::count(kExpected, error.sqlstate) > 0) return;
   history_.violations.push_back(
       fmt::format("unexpected error {}: {}", format_sqlstate(error.sqlstate), error.message));
@@ -95,7 +102,9 @@ void AppendWorkload::check_error(const SqlError& error) {
 Task<> AppendWorkload::run_operation(SqlClient& client) {
   const int choice = draw_below(100);
   if (choice < 45) return run_append(client);
-  if (choice < 85) return run_read(client);
+  if (choice < 75) return run_read(client);
+  if (choice < 82) return run_token_move(client);
+  if (choice < 85) return check_tokens(client);
   if (choice < 96) return run_lookup(client);
   return run_schema_change(client);
 }
@@ -131,6 +140,10 @@ Task<> AppendWorkload::append_in_one_statement(SqlClient& client, int element) {
             ? "SELECT tessera_next_xact_id()"
             : fmt::format("SELECT tessera_next_xact_id('lists', {})", append.keys[0]));
   }
+  if (draw_below(100) == 0) {
+    append.keys.clear();
+    co_return co_await insert_attachments(client, element);
+  }
   co_await client.execute_query(
       fmt::format("UPDATE lists SET elements = elements || ' {}' WHERE key IN ({})", element,
                   fmt::join(append.keys, ", ")));
@@ -144,12 +157,7 @@ Task<> AppendWorkload::append_in_block(SqlClient& client, int element) {
   if (draw_below(4) == 0) {
     append.transaction_id = co_await client.query_value("SELECT pg_current_xact_id()");
   }
-  if (draw_below(100) == 0) {
-    append.attachment_count = kAttachmentCount;
-    co_await client.execute_query(fmt::format(
-        "INSERT INTO attachments SELECT {}, part, repeat('x', {}) FROM generate_series(1, {}) part",
-        element, kAttachmentSize, kAttachmentCount));
-  }
+  if (draw_below(100) == 0) co_await insert_attachments(client, element);
   for (const int key : append.keys) {
     std::string old_value = "elements";
     if (draw_below(3) == 0) {
@@ -166,6 +174,42 @@ Task<> AppendWorkload::append_in_block(SqlClient& client, int element) {
     append.transaction_id = co_await client.query_value("SELECT pg_current_xact_id()");
   }
   co_await client.execute_query("COMMIT");
+}
+
+Task<> AppendWorkload::insert_attachments(SqlClient& client, int element) {
+  history_.appends[element].attachment_count = kAttachmentCount;
+  std::vector<std::string> rows;
+  for (int part = 0; part < kAttachmentCount; ++part) {
+    rows.push_back(fmt::format("({}, {}, repeat('x', {}))", element, part, kAttachmentSize));
+  }
+  co_await client.execute_query(
+      fmt::format("INSERT INTO attachments VALUES {}", fmt::join(rows, ", ")));
+}
+
+// Slots are deleted and inserted again many times, so garbage collection removes their tombstones.
+Task<> AppendWorkload::run_token_move(SqlClient& client) {
+  const TextRows deleted = co_await client.execute_query(fmt::format(
+      "BEGIN ISOLATION LEVEL {}; DELETE FROM tokens WHERE slot = {} RETURNING token",
+      draw_below(4) == 0 ? "REPEATABLE READ" : "READ COMMITTED", 1 + draw_below(kSlotCount)));
+  try {
+    for (const auto& row : deleted) {
+      co_await client.execute_query(
+          fmt::format("INSERT INTO tokens VALUES ({}, {})", 1 + draw_below(kSlotCount), row[0]));
+    }
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kUniqueViolation) throw;
+  }
+  // After an error, this rolls back.
+  co_await client.execute_query("COMMIT");
+}
+
+Task<> AppendWorkload::check_tokens(SqlClient& client) {
+  const TextRows rows = co_await client.execute_query("SELECT token FROM tokens ORDER BY token");
+  TextRows expected;
+  for (int token = 1; token <= kTokenCount; ++token) expected.push_back({std::to_string(token)});
+  if (rows != expected) {
+    history_.violations.push_back(fmt::format("table tokens has {}, expected {}", rows, expected));
+  }
 }
 
 Task<> AppendWorkload::run_read(SqlClient& client) {
@@ -242,6 +286,9 @@ Task<std::vector<std::string>> AppendWorkload::check_final_state(SqlClient& clie
     history_.verdicts.push_back({element, get_time(), rows[0][0]});
   }
   co_await client.execute_with_retries("UPDATE lists SET elements = elements");
+  // TRUNCATE waits for every other holder of a lock on these tables.
+  co_await client.execute_with_retries("TRUNCATE lists, attachments, tokens; ROLLBACK");
+  co_await check_tokens(client);
   Lists lists;
   add_lists(co_await client.execute_with_retries("SELECT key, elements FROM lists"), lists);
   std::map<int, int> attachment_counts;

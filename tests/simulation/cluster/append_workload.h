@@ -8,8 +8,9 @@
 
 namespace tessera {
 
-// Clients that append unique elements to lists, read the lists, look up transactions and run DDL,
-// in every way that takes another path through the commit and snapshot protocols.
+// Clients that append unique elements to lists, read the lists, look up transactions, delete and
+// insert rows and run DDL, in every way that takes another path through the commit and snapshot
+// protocols.
 class AppendWorkload {
  public:
   AppendWorkload(SimulatedCluster& cluster, int key_count, bool can_verdicts_expire)
@@ -24,7 +25,10 @@ class AppendWorkload {
   void stop_clients() { is_stopping_ = true; }
   [[nodiscard]] int get_running_client_count() const { return running_client_count_; }
   [[nodiscard]] const History& get_history() const { return history_; }
-  // Asks for the verdict of every known id, locks every list, and checks the history.
+  [[nodiscard]] const std::map<std::string, size_t>& get_error_counts() const {
+    return error_counts_;
+  }
+  // Asks for the verdict of every known id, locks every table, and checks the history.
   Task<std::vector<std::string>> check_final_state(SqlClient& client);
 
  private:
@@ -33,6 +37,9 @@ class AppendWorkload {
   Task<> run_append(SqlClient& client);
   Task<> append_in_one_statement(SqlClient& client, int element);
   Task<> append_in_block(SqlClient& client, int element);
+  Task<> insert_attachments(SqlClient& client, int element);
+  Task<> run_token_move(SqlClient& client);
+  Task<> check_tokens(SqlClient& client);
   Task<> run_read(SqlClient& client);
   Task<> run_lookup(SqlClient& client);
   Task<> run_schema_change(SqlClient& client);
@@ -47,6 +54,8 @@ class AppendWorkload {
   SimulatedCluster& cluster_;
   int key_count_;
   History history_;
+  // By SQLSTATE.
+  std::map<std::string, size_t> error_counts_;
   bool is_stopping_ = false;
   int running_client_count_ = 0;
 };

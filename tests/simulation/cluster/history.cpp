@@ -15,6 +15,7 @@ class HistoryChecker {
       : history_(history), final_lists_(final_lists), violations_(history.violations) {
     for (const auto& [key, elements] : final_lists) {
       for (size_t index = 0; index < elements.size(); ++index) {
+        if (index > 0) successors_[elements[index - 1]].push_back(elements[index]);
         if (!indexes_[elements[index]].emplace(key, index).second) {
           report_violation("element {} appears twice in list {}", elements[index], key);
         }
@@ -25,11 +26,11 @@ class HistoryChecker {
   void check_appends(const std::map<int, int>& attachment_counts) {
     for (int element = 0; std::cmp_less(element, history_.appends.size()); ++element) {
       const AppendRecord& append = history_.appends[element];
-      const bool is_stored = indexes_.contains(element);
       const auto attachments = attachment_counts.find(element);
-      if ((is_stored && indexes_.at(element).size() != append.keys.size()) ||
-          (attachments == attachment_counts.end() ? 0 : attachments->second) !=
-              (is_stored ? append.attachment_count : 0)) {
+      const int attachment_count = attachments == attachment_counts.end() ? 0 : attachments->second;
+      const bool is_stored = indexes_.contains(element) || attachment_count > 0;
+      if (is_stored && (indexes_[element].size() != append.keys.size() ||
+                        attachment_count != append.attachment_count)) {
         report_violation("element {} is stored in part", element);
       }
       if (append.outcome == (is_stored ? Outcome::kAborted : Outcome::kCommitted)) {
@@ -50,6 +51,37 @@ class HistoryChecker {
       }
       for (size_t index = elements.size(); index < final_elements.size(); ++index) {
         check_unseen_element(read, key, final_elements[index]);
+      }
+    }
+  }
+
+  // A write-write edge leads from an element to the next one of a list.
+  void check_write_cycles() {
+    for (const auto& [element, indexes] : indexes_) {
+      std::vector<bool>& is_reachable = is_reachable_[element];
+      is_reachable.resize(history_.appends.size());
+      for (std::vector<int> stack = {element}; !stack.empty();) {
+        const std::vector<int>& successors = successors_[stack.back()];
+        stack.pop_back();
+        for (const int successor : successors) {
+          if (!is_reachable[successor]) stack.push_back(successor);
+          is_reachable[successor] = true;
+        }
+      }
+      if (is_reachable[element]) report_violation("element {} is on a write-write cycle", element);
+    }
+  }
+
+  // Finds cycles of a read-write edge from `read`, write-write edges, and a write-read edge back.
+  void check_read_cycles(const ReadRecord& read) {
+    for (const auto& [key, elements] : read.lists) {
+      if (elements.size() >= final_lists_.at(key).size()) continue;
+      const int unseen_element = final_lists_.at(key)[elements.size()];
+      for (const auto& [other_key, other_elements] : read.lists) {
+        if (!other_elements.empty() && is_reachable_.at(unseen_element)[other_elements.back()]) {
+          report_violation("a read saw element {} but not element {}, on which it depends",
+                           other_elements.back(), unseen_element);
+        }
       }
     }
   }
@@ -113,6 +145,9 @@ class HistoryChecker {
   const Lists& final_lists_;
   // An element's index in each final list that has it.
   std::map<int, std::map<int, size_t>> indexes_;
+  std::map<int, std::vector<int>> successors_;
+  // For each stored element, the elements that write-write edges lead to.
+  std::map<int, std::vector<bool>> is_reachable_;
   std::vector<std::string> violations_;
 };
 
@@ -122,7 +157,11 @@ std::vector<std::string> check_history(const History& history, const Lists& fina
                                        const std::map<int, int>& attachment_counts) {
   HistoryChecker checker(history, final_lists);
   checker.check_appends(attachment_counts);
-  for (const ReadRecord& read : history.reads) checker.check_read(read);
+  checker.check_write_cycles();
+  for (const ReadRecord& read : history.reads) {
+    checker.check_read(read);
+    checker.check_read_cycles(read);
+  }
   checker.check_snapshot_order();
   for (const VerdictRecord& verdict : history.verdicts) checker.check_verdict(verdict);
   return checker.take_violations();

@@ -12,7 +12,7 @@ namespace tessera {
 // The rows of the table `lists`: each key's appended elements, in order.
 using Lists = std::map<int, std::vector<int>>;
 
-// A transaction that appends its index in History::appends to some lists.
+// A transaction that appends its index in History::appends to some lists, or to none.
 struct AppendRecord {
   enum class Outcome : uint8_t { kUnknown, kCommitted, kAborted };
 
@@ -50,7 +50,8 @@ struct History {
 };
 
 // Returns the violations of atomicity, durability, snapshot consistency, real-time order and
-// verdicts. `attachment_counts` maps an element to its rows in the table `attachments`.
+// verdicts, and the dependency cycles that snapshot isolation forbids. `attachment_counts` maps an
+// element to its rows in the table `attachments`.
 std::vector<std::string> check_history(const History& history, const Lists& final_lists,
                                        const std::map<int, int>& attachment_counts);
 

@@ -10,17 +10,21 @@
 
 #include "simulation/cluster/append_workload.h"
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/recovery_check.h"
 
 namespace tessera {
 namespace {
 
 // Short enough that decisions expire while participants are down.
 constexpr Duration kShortRetention = 200ms;
+constexpr uint64_t kDefaultSeedCount = 100;
 
 struct RunResult {
   std::vector<std::string> violations;
   uint64_t trace_hash = 0;
-  size_t commit_count = 0;
+  PathCounts path_counts;
+  // From the end of the last fault to the end of the check of all verdicts.
+  Duration recovery_time{};
 };
 
 uint64_t read_variable(const char* name, uint64_t default_value) {
@@ -29,10 +33,16 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
 }
 
 ClusterShape draw_shape(std::mt19937_64& random) {
-  return {.worker_count = static_cast<uint32_t>(3 + random() % 3),
-          .shard_count = static_cast<uint32_t>(2 + random() % 10),
+  constexpr std::array<uint32_t, 8> kReplicaCounts = {1, 2, 3, 3, 3, 3, 3, 5};
+  const uint32_t replica_count = kReplicaCounts[random() % kReplicaCounts.size()];
+  const bool has_short_retention = random() % 4 == 0;
+  // Decisions expire in batches of one shard, so few shards make that frequent.
+  return {.worker_count = std::max(replica_count, static_cast<uint32_t>(3 + random() % 3)),
+          .shard_count = static_cast<uint32_t>(2 + random() % (has_short_retention ? 2 : 10)),
+          .replica_count = replica_count,
           .loop_count = static_cast<uint32_t>(1 + random() % 2),
-          .decision_retention = random() % 4 == 0 ? kShortRetention : 24h,
+          .decision_retention = has_short_retention ? kShortRetention : 24h,
+          .retained_entry_bytes = size_t{1} << (random() % 2 == 0 ? 12 : 29),
           .simulator = {.max_network_latency = random() % 3 == 0 ? 3000us : 300us,
                         .max_blocking_delay = random() % 3 == 0 ? 5ms : 1ms,
                         .max_wall_clock_skew = random() % 2 == 0 ? 0ms : 10000ms}};
@@ -43,62 +53,109 @@ size_t count_commits(const History& history) {
                             &AppendRecord::outcome);
 }
 
+void add_counts(const PathCounts& counts, const std::string& prefix, PathCounts& totals) {
+  for (const auto& [name, count] : counts) totals[prefix + name] += count;
+}
+
+// Counts the crashes of workers whose next start reads a checkpoint or a collected store.
+void count_restart_paths(SimulatedCluster& cluster, PathCounts& counts) {
+  for (auto& worker : cluster.workers) {
+    worker.process.add_crash_handler([&store = worker.key_value_store, &counts](const auto&) {
+      if (store.get_horizon() != 0) ++counts["crash after garbage collection"];
+      const auto cursor = store.open_cursor({});
+      for (cursor->seek_key(""); cursor->is_valid(); cursor->move_next()) {
+        if (!cursor->get_key().ends_with("checkpoint")) continue;
+        ++counts["crash after checkpoint"];
+        break;
+      }
+    });
+  }
+}
+
+// Heals the cluster, and returns the violations once it has recovered.
+std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkload& workload) {
+  Simulator& simulator = cluster.simulator;
+  cluster.heal_cluster();
+  const Duration deadline = simulator.get_elapsed_time() + kRecoveryTimeout;
+  const auto get_remaining_time = [&] { return deadline - simulator.get_elapsed_time(); };
+  const size_t commit_count = count_commits(workload.get_history());
+  while (count_commits(workload.get_history()) < commit_count + 5) {
+    if (get_remaining_time() < 0s) return {"writes did not resume within kRecoveryTimeout"};
+    simulator.run_for(100ms);
+  }
+  workload.stop_clients();
+  if (!simulator.run_until([&] { return workload.get_running_client_count() == 0; },
+                           get_remaining_time())) {
+    return {"a client is still waiting after kRecoveryTimeout"};
+  }
+  SqlClient& client = open_client(cluster);
+  return simulator.run_task(client.get_loop(), workload.check_final_state(client),
+                            get_remaining_time());
+}
+
 RunResult run_seed(uint64_t seed) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
-  std::mt19937_64 random(seed);
-  const ClusterShape shape = draw_shape(random);
-  SimulatedCluster cluster(seed, shape);
-  Simulator& simulator = cluster.simulator;
-  AppendWorkload workload(cluster, static_cast<int>(3 + random() % 12),
-                          /*can_verdicts_expire=*/shape.decision_retention == kShortRetention);
-  FaultInjector faults(cluster);
-  const auto open_client = [&cluster]() -> SqlClient& {
-    auto& node = cluster.coordinators.front();
-    return node.process.own_object(std::make_unique<SqlClient>(node));
-  };
-
   RunResult result;
+  std::mt19937_64 random(seed);
+  SimulatedCluster cluster(seed, draw_shape(random));
+  Simulator& simulator = cluster.simulator;
+  AppendWorkload workload(
+      cluster, static_cast<int>(3 + random() % 12),
+      /*can_verdicts_expire=*/cluster.shape.decision_retention == kShortRetention);
+  MessageTap tap(simulator);
+  const TrafficMonitor monitor(tap);
+  FaultInjector faults(cluster, tap);
+  PathCounts restart_counts;
+  count_restart_paths(cluster, restart_counts);
+
   try {
-    SqlClient& setup_client = open_client();
+    SqlClient& setup_client = open_client(cluster);
     simulator.run_task(setup_client.get_loop(), workload.create_tables(setup_client));
     workload.start_clients(static_cast<int>(2 + random() % 3));
-    faults.run_with_faults(20s);
-
-    cluster.heal_cluster();
-    const size_t commit_count = count_commits(workload.get_history());
-    for (int second = 0; count_commits(workload.get_history()) < commit_count + 5; ++second) {
-      if (second == 30) throw std::runtime_error("no progress for 30 s after healing");
-      simulator.run_for(1s);
-    }
-    workload.stop_clients();
-    if (!simulator.run_until([&] { return workload.get_running_client_count() == 0; }, 30s)) {
-      throw std::runtime_error("a client is still waiting 30 s after healing");
-    }
-    SqlClient& final_client = open_client();
-    result.violations =
-        simulator.run_task(final_client.get_loop(), workload.check_final_state(final_client), 30s);
+    // Garbage collection starts after 12 s.
+    faults.run_with_faults(random() % 4 == 0 ? 40s : 20s);
+    const Duration heal_time = simulator.get_elapsed_time();
+    result.violations = check_recovery(cluster, workload);
+    result.recovery_time = simulator.get_elapsed_time() - heal_time;
+    if (result.violations.empty()) result.violations = find_leaks(cluster, monitor);
   } catch (const std::exception& error) {
     result.violations.emplace_back(error.what());
   }
   result.trace_hash = simulator.get_trace_hash();
-  result.commit_count = count_commits(workload.get_history());
+  result.path_counts = monitor.get_path_counts();
+  result.path_counts["acknowledged append"] = count_commits(workload.get_history());
+  add_counts(restart_counts, "", result.path_counts);
+  add_counts(workload.get_error_counts(), "error ", result.path_counts);
+  add_counts(faults.get_fault_counts(), "fault: ", result.path_counts);
   simulator.crash_all_processes();
   return result;
 }
 
 TEST(RandomFaults, KeepEveryPromise) {
   const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", 40);
-  size_t commit_count = 0;
+  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", kDefaultSeedCount);
+  PathCounts totals;
+  Duration max_recovery_time{};
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     fmt::print(stderr, "seed {}\n", seed);
     const RunResult result = run_seed(seed);
     EXPECT_THAT(result.violations, testing::IsEmpty())
         << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
-    commit_count += result.commit_count;
+    if (HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
+    add_counts(result.path_counts, "", totals);
+    max_recovery_time = std::max(max_recovery_time, result.recovery_time);
   }
-  fmt::print("{} seeds, {} acknowledged commits\n", seed_count, commit_count);
+  fmt::print("{} seeds, longest recovery {} ms\n", seed_count, max_recovery_time / 1ms);
+  for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
+
+  if (seed_count < kDefaultSeedCount) return;
+  for (const char* name :
+       {"error 08007", "error 40P01", "fence", "restored and committed", "restored and aborted",
+        "chunked commit", "shard copy", "expired decisions", "crash after checkpoint",
+        "crash after garbage collection"}) {
+    EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';
+  }
 }
 
 TEST(RandomFaults, RepeatExactlyFromTheSeed) {

@@ -14,11 +14,11 @@ std::string get_address(const std::string& name) { return name + ":1"; }
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& shape)
-    : metadata(seed), simulator(seed, shape.simulator) {
-  for (int index = 0; index < kControllerCount; ++index) add_controller(shape);
-  for (uint32_t index = 0; index < shape.worker_count; ++index) add_worker(shape);
-  for (uint32_t index = 0; index < shape.coordinator_count; ++index) add_coordinator(shape);
+SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& cluster_shape)
+    : shape(cluster_shape), metadata(seed), simulator(seed, shape.simulator) {
+  for (int index = 0; index < kControllerCount; ++index) add_controller();
+  for (uint32_t index = 0; index < shape.worker_count; ++index) add_worker();
+  for (uint32_t index = 0; index < shape.coordinator_count; ++index) add_coordinator();
 }
 
 NodeOptions SimulatedCluster::make_node_options(const std::string& name) const {
@@ -30,13 +30,38 @@ NodeOptions SimulatedCluster::make_node_options(const std::string& name) const {
   return options;
 }
 
-void SimulatedCluster::add_controller(const ClusterShape& shape) {
+SimulatedProcess& SimulatedCluster::add_process(const std::string& name, size_t loop_count) {
+  SimulatedProcess& process = simulator.add_process(name, loop_count);
+  process.add_crash_handler([this, &process](const CrashOptions& /*options*/) {
+    record_termination(process, process.get_termination_reason());
+  });
+  return process;
+}
+
+void SimulatedCluster::record_termination(const SimulatedProcess& process,
+                                          std::string_view reason) {
+  if (reason.empty() || reason.find("injected") != std::string_view::npos) return;
+  unexpected_terminations.push_back(fmt::format("{} terminated: {}", process.get_name(), reason));
+}
+
+void SimulatedCluster::start_process(SimulatedProcess& process) {
+  if (process.is_running()) return;
+  try {
+    process.restart_process();
+  } catch (const std::runtime_error& error) {
+    record_termination(process, error.what());
+    process.crash_process();
+  }
+}
+
+void SimulatedCluster::add_controller() {
   const std::string name = fmt::format("controller{}", controllers.size());
-  const ControllerOptions options{
-      .name = name,
-      .listen_address = get_address(name),
-      .bootstrap = {.worker_count = shape.worker_count, .shard_count = shape.shard_count}};
-  controllers.push_back(&simulator.add_process(name));
+  const ControllerOptions options{.name = name,
+                                  .listen_address = get_address(name),
+                                  .bootstrap = {.worker_count = shape.worker_count,
+                                                .shard_count = shape.shard_count,
+                                                .replica_count = shape.replica_count}};
+  controllers.push_back(&add_process(name, 1));
   controllers.back()->start_role([this, options](SimulatedProcess& process) {
     auto& store =
         process.own_object(std::make_unique<SimulatedMetadataStore>(metadata, process.get_loop(0)));
@@ -44,26 +69,27 @@ void SimulatedCluster::add_controller(const ClusterShape& shape) {
   });
 }
 
-void SimulatedCluster::add_worker(const ClusterShape& shape) {
+void SimulatedCluster::add_worker() {
   const std::string name = fmt::format("worker{}", workers.size());
   // Small logs make checkpoints and shard copies frequent.
   const WorkerOptions options{
       .node = make_node_options(name),
       .replication = {.segment_size = size_t{64} << 10,
                       .checkpoint_interval_bytes = size_t{16}
-                                                   << (10 + simulator.generate_random() % 6)},
+                                                   << (10 + simulator.generate_random() % 6),
+                      .retained_entry_bytes = shape.retained_entry_bytes},
       .decision_retention = shape.decision_retention};
-  WorkerNode& node = workers.emplace_back(simulator.add_process(name, shape.loop_count),
+  WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
   node.process.start_role([&node, options](SimulatedProcess& process) {
     return std::make_shared<Worker>(process, node.key_value_store, options);
   });
 }
 
-void SimulatedCluster::add_coordinator(const ClusterShape& shape) {
+void SimulatedCluster::add_coordinator() {
   const std::string name = fmt::format("coordinator{}", coordinators.size());
   const CoordinatorOptions options{.node = make_node_options(name)};
-  CoordinatorNode& node = coordinators.emplace_back(simulator.add_process(name, shape.loop_count));
+  CoordinatorNode& node = coordinators.emplace_back(add_process(name, shape.loop_count));
   node.process.start_role([this, &node, options](SimulatedProcess& process) {
     auto role = std::make_shared<Coordinator>(process, options);
     node.role = role.get();
@@ -83,8 +109,15 @@ void SimulatedCluster::heal_cluster() {
   simulator.heal_partitions();
   simulator.get_options().connection_reset_probability = 0;
   metadata.set_available(true);
+  metadata.set_options({});
+  for (WorkerNode& node : workers) {
+    node.key_value_store.set_overloaded(false);
+    node.key_value_store.set_full(false);
+  }
   for (SimulatedProcess* process : list_processes()) {
-    if (!process->is_running()) process->restart_process();
+    process->get_disk().set_write_failure_probability(0);
+    process->get_disk().set_sync_failure_probability(0);
+    start_process(*process);
     if (process->is_paused()) process->resume_process();
   }
 }

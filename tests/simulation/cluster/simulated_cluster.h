@@ -17,8 +17,10 @@ struct ClusterShape {
   uint32_t worker_count = 3;
   uint32_t coordinator_count = 2;
   uint32_t shard_count = 8;
+  uint32_t replica_count = 3;
   uint32_t loop_count = 1;
   Duration decision_retention = 24h;
+  size_t retained_entry_bytes = size_t{512} << 20;
   SimulatorOptions simulator;
 };
 
@@ -35,7 +37,7 @@ class SimulatedCluster {
     Coordinator* role = nullptr;
   };
 
-  SimulatedCluster(uint64_t seed, const ClusterShape& shape);
+  SimulatedCluster(uint64_t seed, const ClusterShape& cluster_shape);
   SimulatedCluster(const SimulatedCluster&) = delete;
   SimulatedCluster& operator=(const SimulatedCluster&) = delete;
   ~SimulatedCluster() { simulator.crash_all_processes(); }
@@ -43,7 +45,10 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<SimulatedProcess*> list_processes();
   // Ends all faults and starts the processes that are down.
   void heal_cluster();
+  // Starts `process` if it is down. It stays down if an injected disk failure prevents its start.
+  void start_process(SimulatedProcess& process);
 
+  const ClusterShape shape;
   SimulatedMetadataService metadata;
   Simulator simulator;
   std::vector<SimulatedProcess*> controllers;
@@ -51,11 +56,15 @@ class SimulatedCluster {
   std::deque<CoordinatorNode> coordinators;
   // Called whenever a coordinator starts again.
   std::function<void(CoordinatorNode&)> on_coordinator_restart;
+  // The reasons for which processes have terminated themselves, other than injected disk failures.
+  std::vector<std::string> unexpected_terminations;
 
  private:
-  void add_controller(const ClusterShape& shape);
-  void add_worker(const ClusterShape& shape);
-  void add_coordinator(const ClusterShape& shape);
+  void add_controller();
+  void add_worker();
+  void add_coordinator();
+  SimulatedProcess& add_process(const std::string& name, size_t loop_count);
+  void record_termination(const SimulatedProcess& process, std::string_view reason);
   [[nodiscard]] NodeOptions make_node_options(const std::string& name) const;
 };
 

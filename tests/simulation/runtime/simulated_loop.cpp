@@ -57,7 +57,12 @@ void SimulatedLoop::submit_blocking(BlockingPool /*pool*/, Callback work, Callba
       simulator_.generate_duration(options.min_blocking_delay, options.max_blocking_delay);
   start_timer(get_time() + delay,
               [this, work = std::move(work), completion = std::move(completion)]() mutable {
-                work();
+                try {
+                  work();
+                } catch (const std::exception&) {
+                  // A real terminate_process does not return, so its caller may rethrow.
+                  if (process_.is_running_) throw;
+                }
                 post_callback(std::move(completion));
               });
 }

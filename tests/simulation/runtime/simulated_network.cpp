@@ -110,6 +110,14 @@ class SimulatedNetwork::SimulatedStream : public Stream {
     simulator.events_->add_to_trace(data);
     local.peer->unread_byte_count += byte_count;
     const EndpointPointer peer = get_peer(endpoint_);
+    if (simulator.write_interceptor_ && !peer->is_reset_sent) {
+      if (const auto delay = simulator.write_interceptor_(*local.process, *peer->process, data)) {
+        network_.send_segment(peer, SegmentType::kData, data, *delay);
+        network_.send_segment(peer, SegmentType::kReset);
+        network_.send_segment(endpoint_, SegmentType::kReset);
+        return {byte_count, false};
+      }
+    }
     if (simulator.generate_boolean(kSplitProbability)) {
       const size_t prefix_size = simulator.generate_random() % data.size();
       network_.send_segment(peer, SegmentType::kData, data.substr(0, prefix_size));
@@ -247,10 +255,10 @@ std::vector<SimulatedNetwork::EndpointPointer> SimulatedNetwork::get_endpoints()
 }
 
 void SimulatedNetwork::send_segment(const EndpointPointer& target, SegmentType type,
-                                    std::string_view data) {
+                                    std::string_view data, Duration delay) {
   if (target->is_reset_sent) return;
   target->is_reset_sent = type == SegmentType::kReset;
-  TimePoint time = simulator_.events_->get_time() + generate_latency();
+  TimePoint time = simulator_.events_->get_time() + generate_latency() + delay;
   if (!target->in_flight.empty()) time = std::max(time, target->in_flight.back().arrival_time);
   target->in_flight.push_back({time, type, std::string(data)});
   simulator_.events_->add_event(time, [this, target] { deliver_segments(target); });

@@ -50,7 +50,8 @@ class SimulatedNetwork {
   void remove_expired_connections();
   // Returns both endpoints of every connection, in the order of creation.
   std::vector<EndpointPointer> get_endpoints();
-  void send_segment(const EndpointPointer& target, SegmentType type, std::string_view data = {});
+  void send_segment(const EndpointPointer& target, SegmentType type, std::string_view data = {},
+                    Duration delay = 0ns);
   void deliver_segments(const EndpointPointer& target);
   void reset_connection(const EndpointPointer& endpoint);
   static EndpointPointer get_peer(const EndpointPointer& endpoint);

@@ -6,6 +6,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <random>
 #include <stdexcept>
 #include <string>
@@ -159,6 +160,13 @@ class Simulator {
   void heal_partitions();
   // Resets every connection of `process`, and loses the bytes in flight.
   void reset_connections(SimulatedProcess& process);
+  // `interceptor` is called inside each write to a stream. If it returns a delay, the source sees a
+  // reset at once, while the target still receives `data` after that delay, and then the reset.
+  using WriteInterceptor = std::function<std::optional<Duration>(
+      SimulatedProcess& source, SimulatedProcess& target, std::string_view data)>;
+  void set_write_interceptor(WriteInterceptor interceptor) {
+    write_interceptor_ = std::move(interceptor);
+  }
 
   // Changes apply to later operations.
   SimulatorOptions& get_options() { return options_; }
@@ -197,6 +205,7 @@ class Simulator {
 
   SimulatorOptions options_;
   std::mt19937_64 random_;
+  WriteInterceptor write_interceptor_;
   std::unique_ptr<EventQueue> events_;
   std::unique_ptr<SimulatedNetwork> network_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;

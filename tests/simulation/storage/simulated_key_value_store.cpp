@@ -1,6 +1,7 @@
 #include "simulation/storage/simulated_key_value_store.h"
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
 #include <vector>
 
@@ -71,6 +72,7 @@ class SimulatedKeyValueStore::Batch final : public KeyValueBatch {
     writes_.emplace_back(key, value);
   }
   void commit_batch() override {
+    if (store_.is_full_) throw std::runtime_error("injected store failure");
     EntryMap& entries = store_.get_mutable_entries();
     for (const auto& [start_key, end_key] : deleted_ranges_) {
       entries.erase(entries.lower_bound(start_key), entries.lower_bound(end_key));

@@ -32,6 +32,9 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // While the store is full, commit_batch throws without any effect.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  [[nodiscard]] Timestamp get_horizon() const { return horizon_; }
   // Takes effect in the next StorageEngine.
   void set_write_buffer_budget(size_t byte_count) { write_buffer_budget_ = byte_count; }
 
@@ -49,6 +52,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   uint64_t cache_miss_percent_;
   Timestamp horizon_ = 0;
   bool is_overloaded_ = false;
+  bool is_full_ = false;
 };
 
 }  // namespace tessera

@@ -1,0 +1,61 @@
+#include "simulation/cluster/traffic_monitor.h"
+
+#include "metadata/heartbeat.pb.h"
+#include "transaction/log_entries.pb.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+
+TrafficMonitor::TrafficMonitor(MessageTap& tap) {
+  tap.add_listener([this](const TappedFrame& frame) { inspect_frame(frame); });
+}
+
+void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
+  // A replayed frame says nothing about the nodes.
+  if (frame.source.get_name() == "replayer") return;
+  if (const auto request = frame.parse_request<proto::ReplicationRequest>()) {
+    for (const proto::ShardAppend& append : request->appends()) {
+      LogIndex index = append.previous_index();
+      for (const proto::LogEntry& entry : append.entries()) {
+        if (inspected_entries_.emplace(append.shard_id(), entry.epoch(), ++index).second) {
+          inspect_entry(append.shard_id(), entry);
+        }
+      }
+    }
+  } else if (const auto copy = frame.parse_request<proto::ShardCopyRequest>()) {
+    if (copy->copy_id() == 0) ++path_counts_["shard copy"];
+  } else if (const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>()) {
+    oldest_snapshots_[frame.source.get_name()] = heartbeat->oldest_snapshot();
+  } else if (frame.is_request<proto::ResolveRequest>() &&
+             frame.source.get_name().starts_with("worker")) {
+    ++path_counts_["participant asks home shard"];
+  }
+}
+
+void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_entry) {
+  proto::ShardEntry entry;
+  if (!entry.ParseFromString(log_entry.payload())) return;
+  const std::pair key(shard_id, entry.transaction_id());
+  switch (entry.kind()) {
+    case proto::ShardEntry::FENCE:
+      ++path_counts_["fence"];
+      break;
+    case proto::ShardEntry::EXPIRE:
+      ++path_counts_["expired decisions"];
+      break;
+    case proto::ShardEntry::PREPARE:
+      if (!prepare_epochs_.emplace(key, log_entry.epoch()).second) ++path_counts_["chunked commit"];
+      break;
+    case proto::ShardEntry::COMMIT_PREPARED:
+    case proto::ShardEntry::ABORT_PREPARED:
+      if (const auto prepare = prepare_epochs_.extract(key);
+          prepare && prepare.mapped() != log_entry.epoch()) {
+        ++path_counts_[entry.timestamp() != 0 ? "restored and committed" : "restored and aborted"];
+      }
+      break;
+    default:
+      break;
+  }
+}
+
+}  // namespace tessera
