@@ -14,6 +14,9 @@ add_tessera_test(parser unit/parser tessera_sql_parser)
 add_tessera_test(functions unit/functions tessera_sql_functions)
 add_tessera_test(executor unit/executor tessera_sql_planner)
 add_tessera_test(planner unit/planner tessera_sql_planner tessera_simulated_runtime)
+# __FILE__ cannot locate their case files, because ccache can make it a relative path.
+set_property(TARGET functions_test planner_test APPEND PROPERTY
+  COMPILE_DEFINITIONS TEST_SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_tessera_test(storage unit/storage tessera_simulated_runtime tessera_simulated_storage)
 add_tessera_test(replication unit/replication tessera_replication ${simulated_node})
 add_tessera_test(transaction unit/transaction tessera_transaction ${simulated_node})

@@ -123,9 +123,9 @@ std::string format_outcome(std::span<const std::string> fields) {
 
 TEST(PostgresqlCases, MatchRecordedResults) {
   const char* path = std::getenv("TESSERA_FUNCTION_CASES");
-  std::ifstream file(
-      path != nullptr ? path
-                      : std::filesystem::path(__FILE__).replace_filename("postgresql_cases.tsv"));
+  std::ifstream file(path != nullptr ? path
+                                     : std::filesystem::path(TEST_SOURCE_DIRECTORY) /
+                                           "unit/functions/postgresql_cases.tsv");
   int case_count = 0;
   for (std::string line; std::getline(file, line); ++case_count) {
     const std::vector<std::string> fields = split_text(line, '\t');

@@ -16,7 +16,8 @@ struct RecordedStatement {
 };
 
 std::vector<RecordedStatement> read_case_file(const std::string& name) {
-  std::ifstream file(std::filesystem::path(__FILE__).parent_path() / "cases" / (name + ".sql"));
+  std::ifstream file(std::filesystem::path(TEST_SOURCE_DIRECTORY) / "unit/planner/cases" /
+                     (name + ".sql"));
   std::vector<RecordedStatement> statements;
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with('>')) {
