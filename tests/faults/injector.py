@@ -1,11 +1,14 @@
 """Applies faults to a cluster of real processes, and undoes them."""
 
+import itertools
+import os
 import random
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from faults.history import Fault
@@ -36,14 +39,17 @@ class FaultInjector:
     def find_crashed_nodes(self) -> list[str]:
         return sorted(self.nodes.keys() - self.cluster.get_pids().keys() - self.stopped_nodes)
 
-    def signal_nodes(self, signal_number: int, names: list[str]) -> None:
-        if running_names := self.cluster.get_pids().keys() & names:
-            self.cluster.signal_nodes(signal_number, *running_names)
+    def signal_nodes(self, names: list[str], *signal_numbers: int) -> list[int]:
+        """Skips nodes that are not running, and returns the pids of the others."""
+        pids = [pid for name, pid in self.cluster.get_pids().items() if name in names]
+        for signal_number, pid in itertools.product(signal_numbers, pids):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+        return pids
 
     def stop_nodes(self, signal_number: int, names: list[str]) -> None:
         self.stopped_nodes.update(names)
-        self.signal_nodes(signal_number, names)
-        self.signal_nodes(signal.SIGCONT, names)
+        self.signal_nodes(names, signal_number, signal.SIGCONT)
         wait_until(lambda: self.cluster.get_pids().keys().isdisjoint(names))
 
     def kill_nodes(self, names: list[str]) -> None:
@@ -53,7 +59,8 @@ class FaultInjector:
         self.stop_nodes(signal.SIGTERM, names)
 
     def pause_nodes(self, names: list[str]) -> None:
-        self.signal_nodes(signal.SIGSTOP, names)
+        pids = self.signal_nodes(names, signal.SIGSTOP)
+        wait_until(lambda: all(map(is_process_paused, pids)))
 
     def wipe_nodes(self, names: list[str]) -> None:
         self.kill_nodes(names)
@@ -163,6 +170,10 @@ class FaultInjector:
         return Fault(
             "+".join(fault.name for fault in faults), ["/".join(fault.nodes) for fault in faults]
         )
+
+
+def is_process_paused(pid: int) -> bool:
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
 def replace_directory(source: Path, destination: Path) -> None:

@@ -4,7 +4,9 @@ A router namespace forwards between the nodes, and its policy rules drop packets
 belong to a new user namespace, so no privilege is needed and the host's network is not touched.
 """
 
+import itertools
 import os
+import random
 import secrets
 import subprocess
 from collections.abc import Iterable
@@ -41,17 +43,29 @@ class NetworkNamespace:
         subprocess.run([*self.command_prefix, *command], input=input_text, text=True, check=True)
 
     def run_ip_commands(self, commands: Iterable[str]) -> None:
-        self.run_command("/sbin/ip", "-batch", "-", input_text="\n".join(commands) + "\n")
+        script = "".join(f"{command}\n" for command in commands)
+        self.run_command("/sbin/ip", "-batch", "-", input_text=script)
 
     def close(self) -> None:
         self.holder.communicate()
 
 
 class NamespaceCluster(LocalCluster):
-    """Clients must run with `router.command_prefix`. They can always reach every node."""
+    """Clients must run with `router.command_prefix`. They can always reach every node.
 
-    def __init__(self, directory: Path, **settings: int | None):
+    Each start of a node gives its wall clock a new random offset of up to `clock_skew_ms`.
+    """
+
+    def __init__(self, directory: Path, seed: int, clock_skew_ms: int, **settings: int | None):
         super().__init__(directory, port=SQL_PORT, **settings)
+        self.random = random.Random(seed)
+        self.clock_skew_ms = clock_skew_ms
+        self.clock_library = directory / "clock_offset.so"
+        clock_source = Path(__file__).with_name("clock_offset.c")
+        subprocess.run(
+            ["clang-19", "-O2", "-shared", "-fPIC", "-o", self.clock_library, clock_source],
+            check=True,
+        )
         node_counts = {
             "etcd": 3,
             "controller": 2,
@@ -64,6 +78,7 @@ class NamespaceCluster(LocalCluster):
             for index in range(node_count or 0)
         }
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.cut_links: set[tuple[str, str]] = set()
         (directory / "logs").mkdir(parents=True)
         self.password_path = directory / "password"
         self.password_path.touch(mode=0o600)
@@ -94,15 +109,17 @@ class NamespaceCluster(LocalCluster):
             namespace.close()
 
     def drop_packets(self, sources: Iterable[str], destinations: list[str]) -> None:
+        new_links = set(itertools.product(sources, destinations)) - self.cut_links
+        self.cut_links |= new_links
         self.router.run_ip_commands(
             f"rule add priority {DROP_RULE_PRIORITY}"
             f" from {self.addresses[source]} to {self.addresses[destination]} blackhole"
-            for source in sources
-            for destination in destinations
+            for source, destination in new_links
         )
 
     def heal_network(self) -> None:
         self.router.run_ip_commands([f"rule flush priority {DROP_RULE_PRIORITY}"])
+        self.cut_links.clear()
 
     def join_addresses(self, role: str, template: str) -> str:
         return ",".join(
@@ -135,7 +152,11 @@ class NamespaceCluster(LocalCluster):
         if role == "coordinator":
             flags.update({"sql-listen": f"{address}:{SQL_PORT}",
                           "password-file": self.password_path})
-        program = ["etcd"] if role == "etcd" else [str(TESSERA_BINARY), role]
+        offset_ms = self.random.randint(-self.clock_skew_ms, self.clock_skew_ms)
+        program = ["etcd"] if role == "etcd" else [
+            "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}",
+            str(TESSERA_BINARY), role,
+        ]
         return [*program, *(f"--{flag}={value}" for flag, value in flags.items())]
 
     def start_nodes(self, **options: Any) -> subprocess.CompletedProcess[str]:

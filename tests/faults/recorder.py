@@ -18,6 +18,7 @@ from faults.history import (
     RECOVERY_TIMEOUT_SECONDS,
     REPEATABLE_READ,
     UNKNOWN,
+    Transaction,
     write_record,
 )
 from faults.workload import LIST_COUNT, Workload, create_tables
@@ -26,6 +27,7 @@ POLL_INTERVAL_SECONDS = 0.1
 SAMPLING_INTERVAL_SECONDS = 0.005
 LOOKUP_CLIENTS_PER_ENDPOINT = 3
 FINAL_LOOKUP_COUNT = 500
+LOOKUP_OPERATIONS = ("get_status", "get_txid_status", "resolve")
 
 
 class Recorder:
@@ -47,20 +49,23 @@ class Recorder:
             for _ in range(count_per_endpoint)
         ]
 
+    def request_verdict(self, transaction: Transaction) -> None:
+        if transaction.outcome == UNKNOWN and transaction.transaction_id is not None:
+            operation = self.random.choice(LOOKUP_OPERATIONS)
+            self.pending_lookups.append((operation, transaction.transaction_id))
+
     async def run_load_client(self, client: Client) -> None:
         while not self.load_stopped.is_set():
             if await client.ensure_connection():
-                transaction = await self.workload.run_transaction(client)
-                if transaction.outcome == UNKNOWN and transaction.transaction_id is not None:
-                    operation = self.random.choice(["get_status", "get_txid_status", "resolve"])
-                    self.pending_lookups.append((operation, transaction.transaction_id))
+                self.request_verdict(await self.workload.run_transaction(client))
 
     async def run_probe_client(self, client: Client) -> None:
         """Writes to every shard in one statement, which shows when the cluster is available."""
         while not self.load_stopped.is_set():
             if await client.ensure_connection():
-                async with client.record_transaction("probe"):
+                async with client.record_transaction("probe") as transaction:
                     await client.run_commit("probe", client.endpoint_index)
+                self.request_verdict(transaction)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def look_up_verdict(self, client: Client, operation: str, transaction_id: int) -> bool:
@@ -86,7 +91,7 @@ class Recorder:
             if await client.ensure_connection() and self.workload.transaction_ids:
                 all_ids = self.workload.transaction_ids
                 transaction_id = self.random.choice(self.random.choice([all_ids, all_ids[-4:]]))
-                operation = self.random.choice(["get_status", "get_txid_status", "resolve"])
+                operation = self.random.choice(LOOKUP_OPERATIONS)
                 await self.look_up_verdict(client, operation, transaction_id)
             await asyncio.sleep(SAMPLING_INTERVAL_SECONDS)
 

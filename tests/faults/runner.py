@@ -52,6 +52,7 @@ NETWORK_FAULTS = [
         "worker_and_coordinator", "worker_and_control_plane", "worker_and_peers", "two_workers"
     )
 ]
+CLUSTER_SETTINGS = {"workers": 4, "shards": 32, "threads": 2}
 MAX_FAULT_SECONDS = 4.0
 MAX_HEALTHY_SECONDS = 1.5
 RECORDER_EXIT_TIMEOUT_SECONDS = 180
@@ -136,8 +137,6 @@ class FaultRunner:
         else:
             fault = self.injector.inject_fault(fault_name.removesuffix(BRIEF_SUFFIX))
         fault.injection_time, fault.end_time = injection_time, float("inf")
-        # A signal is delivered asynchronously.
-        time.sleep(0.05)
         fault.start_time = time.monotonic()
         time.sleep(self.random.uniform(0, MAX_FAULT_SECONDS))
         if fault_name.endswith(BRIEF_SUFFIX):
@@ -173,11 +172,10 @@ def print_fault(fault: Fault) -> None:
 
 
 @contextmanager
-def run_cluster(directory: Path, uses_namespaces: bool, **settings: int) -> Iterator[LocalCluster]:
-    cluster = (NamespaceCluster if uses_namespaces else LocalCluster)(directory, **settings)
+def run_cluster(cluster: LocalCluster) -> Iterator[None]:
     try:
         cluster.start_nodes()
-        yield cluster
+        yield
     finally:
         cluster.kill_nodes()
         if isinstance(cluster, NamespaceCluster):
@@ -210,11 +208,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--partitions", action="store_true",
                         help="run the nodes in network namespaces, and add network faults")
+    parser.add_argument("--clock-skew-ms", type=int, default=5000,
+                        help="largest offset of a node's wall clock with --partitions")
     parser.add_argument("--faults", nargs="+", metavar="ACTION:TARGET",
                         help="draw from these faults only, such as kill:worker")
     parser.add_argument("--overlap", type=int, default=1,
                         help="number of faults to inject before each wait for recovery")
-    for setting, default in (("workers", 4), ("shards", 32), ("threads", 2)):
+    for setting, default in CLUSTER_SETTINGS.items():
         parser.add_argument(f"--{setting}", type=int, default=default)
     arguments = parser.parse_args()
     fault_names = arguments.faults or [
@@ -223,10 +223,13 @@ def main() -> None:
     ]
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
-    with run_cluster(
-        directory, arguments.partitions,
-        workers=arguments.workers, shards=arguments.shards, threads=arguments.threads,
-    ) as cluster:
+    settings = {name: getattr(arguments, name) for name in CLUSTER_SETTINGS}
+    cluster = (
+        NamespaceCluster(directory, arguments.seed, arguments.clock_skew_ms, **settings)
+        if arguments.partitions
+        else LocalCluster(directory, **settings)
+    )
+    with run_cluster(cluster):
         history, violations = FaultRunner(cluster, arguments.seed).run_faults(
             draw_faults(fault_names, arguments.seed, arguments.duration, arguments.overlap)
         )

@@ -1,9 +1,11 @@
 """The short, seeded version of the fault suite. faults.runner is the long one."""
 
+import shutil
 from pathlib import Path
 
 from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED
+from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
 from local_cluster import LocalCluster
 
@@ -34,8 +36,9 @@ def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
     ])
 
 
-def test_partitions(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, uses_namespaces=True, threads=1) as cluster:
+def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:
+    cluster = NamespaceCluster(tmp_path, seed=2, clock_skew_ms=5000, threads=1)
+    with run_cluster(cluster):
         check_faults(cluster, seed=2, fault_names=[
             "isolate:worker",
             "drop_inbound:worker",
@@ -44,3 +47,5 @@ def test_partitions(tmp_path: Path) -> None:
             "cut_links:worker_and_control_plane",
             "cut_links:two_workers",
         ])
+    # The history of a failed test is kept.
+    shutil.rmtree(tmp_path)
