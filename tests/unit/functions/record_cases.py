@@ -266,7 +266,7 @@ def main():
     options = parser.parse_args()
     random.seed(options.seed)
     with psycopg.connect(autocommit=True, prepare_threshold=None) as connection:
-        groups = {}
+        groups: dict[str, list] = {}
         for signature in load_signatures(connection):
             groups.setdefault(signature[1], []).append(signature)
         signatures_by_name = list(groups.values()) + [groups[symbol] for symbol in "+-*/" * 5]
