@@ -124,6 +124,10 @@ class BufferedMvccStore final : public MvccStore {
     return pipeline_.is_overloaded() || context_.key_value_store.is_overloaded();
   }
 
+  [[nodiscard]] Timestamp get_garbage_collection_horizon() const override {
+    return context_.horizon;
+  }
+
   void raise_garbage_collection_horizon(Timestamp horizon) override {
     raise_atomic(context_.horizon, horizon);
   }

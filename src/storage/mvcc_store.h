@@ -87,6 +87,7 @@ class MvccStore {
   // Allows the removal of versions that no snapshot at or above `horizon` can see. The horizon is
   // worker-wide, never decreases, is durable before it is used, and travels with a shard's copy.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
+  [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
 
   virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;
   // Takes an exporter's chunks in order, into an empty shard. Waits while the store is overloaded.

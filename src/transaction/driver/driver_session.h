@@ -59,7 +59,8 @@ struct DriverSession {
   uint64_t transaction_number = 0;
   uint32_t command_id = 0;
   // The highest timestamp that the session has seen. Its later reads and commits are above it.
-  Timestamp latest_timestamp = 0;
+  // It is the snapshot of a round that reaches no shard, so it is never 0, which means no snapshot.
+  Timestamp latest_timestamp = 1;
   absl::InlinedVector<RequestStream*, 2> streams;
   // Notified by results and by cancellation.
   WaitQueue wakeup;

@@ -138,7 +138,7 @@ Task<> Execution::stabilize_ranges(const Target& target, RelationId relation_id,
     auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp);
     const bool must_wait = !undecided.empty();
     if (must_wait) co_await wait_until_ended(target, std::move(undecided));
-    snapshot_ = environment_.clock.generate_timestamp();
+    snapshot_ = environment_.generate_snapshot();
     if (!must_wait) co_return;
   }
   co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_));

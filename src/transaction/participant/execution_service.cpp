@@ -2,7 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "rpc/frame.h"
+
 namespace tessera {
+namespace {
+
+// A request commits only if its answer certainly fits in a message: the error for an oversized
+// answer would hide the commit. The coordinator then commits with a request of its own.
+constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
+
+}  // namespace
 
 ExecutionService::ExecutionService(RpcNode& rpc_node, ShardSet& shards,
                                    ProgramRunner& program_runner)
@@ -33,7 +42,7 @@ void ExecutionService::cancel_connection(ConnectionId connection_id) {
 }
 
 Timestamp ExecutionService::find_oldest_snapshot() {
-  Timestamp oldest = shards_.get_environment().clock.generate_timestamp();
+  Timestamp oldest = shards_.get_environment().generate_snapshot();
   for (const auto& [id, stream] : streams_) {
     if (const Timestamp snapshot = stream->execution.get_snapshot()) {
       oldest = std::min(oldest, snapshot);
@@ -106,7 +115,8 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   try {
     if (stream.caller.request_id == 0) co_await wait_for_caller(stream);
     // The log of a commit confirms the primary. Every other answer needs the lease, errors too.
-    if (!failure && request.commits() && stream.caller.request_id == caller.request_id) {
+    if (!failure && request.commits() && stream.caller.request_id == caller.request_id &&
+        response.batch().size() <= kMaxCommittingBatchSize) {
       co_await execution.get_targets().front().primary->commit_transaction(
           request.transaction_id(), request.must_log_commit());
       response.set_is_committed(true);

@@ -93,7 +93,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
                                                         now + kInDoubtPollInterval);
     }
   }
-  response.set_timestamp(environment.clock.generate_timestamp());
+  response.set_timestamp(environment.generate_snapshot());
   for (const auto& primary : primaries) co_await primary->wait_for_lease(request.min_timestamp());
   co_return response;
 }
@@ -133,9 +133,12 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
     co_await time_slice.yield_if_expired();
     const auto primary = shards_.find_primary(shard_id);
     if (!primary) continue;
-    if (const auto transaction = primary->get_locks().find_transaction(request.transaction_id())) {
-      primary->finish_transaction(*transaction, request.commit_timestamp());
-    }
+    const auto transaction = primary->get_locks().find_transaction(request.transaction_id());
+    if (!transaction) continue;
+    // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
+    // chunks can be prepared on the home shard and decided there, so only recovery may end them.
+    if (transaction->is_restored && shard_id == get_home_shard(transaction->id)) continue;
+    primary->finish_transaction(*transaction, request.commit_timestamp());
   }
 }
 

@@ -14,6 +14,12 @@ namespace tessera {
 
 // What the shards of one worker event loop share.
 struct ShardEnvironment {
+  // The horizon can pass the clock of a worker that is down or cut off from the controller.
+  Timestamp generate_snapshot() {
+    clock.observe_timestamp(store.get_garbage_collection_horizon());
+    return clock.generate_timestamp();
+  }
+
   EventLoop& loop;
   MvccStore& store;
   HybridClock& clock;

@@ -204,7 +204,8 @@ Task<> AppendWorkload::run_token_move(SqlClient& client) {
 }
 
 Task<> AppendWorkload::check_tokens(SqlClient& client) {
-  const TextRows rows = co_await client.execute_query("SELECT token FROM tokens ORDER BY token");
+  const TextRows rows =
+      co_await client.execute_with_retries("SELECT token FROM tokens ORDER BY token");
   TextRows expected;
   for (int token = 1; token <= kTokenCount; ++token) expected.push_back({std::to_string(token)});
   if (rows != expected) {

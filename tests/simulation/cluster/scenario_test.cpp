@@ -1,0 +1,214 @@
+// Schedules that random faults reach rarely or never.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+using testing::AnyOf;
+using testing::IsEmpty;
+
+void restart_workers(ScenarioCluster& cluster) {
+  for (auto& worker : cluster.workers) worker.process.restart_process();
+}
+
+// Cuts off the account's primary and the first coordinator, and returns once a new primary has
+// committed `statement`. The old primary has not stopped serving yet.
+void write_behind_partition(ScenarioCluster& cluster, const Account& account,
+                            const std::string& statement) {
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  for (SimulatedProcess* peer : cluster.list_processes()) {
+    if (peer == account.primary || peer == &coordinator) continue;
+    cluster.simulator.partition_processes(*account.primary, *peer);
+    cluster.simulator.partition_processes(coordinator, *peer);
+  }
+  const std::string query = fmt::format(
+      "SELECT primary_worker FROM tessera_shards WHERE shard_id = {}", account.shard_id);
+  while (cluster.run_with_retries(query) == account.primary->get_name()) {
+  }
+  ASSERT_EQ(cluster.run_with_retries(statement), "");
+}
+
+TEST(Scenario, DeposedPrimaryGivesNoAnswerFromItsOldState) {
+  const std::vector<std::pair<std::string, std::string>> writes_and_queries = {
+      {"UPDATE accounts SET balance = 1 WHERE id = 0", "SELECT balance FROM accounts WHERE id = 0"},
+      {"UPDATE accounts SET balance = 1 WHERE id = 0",
+       "DELETE FROM accounts WHERE id = 0 AND balance = 1"},
+      {"DELETE FROM accounts WHERE id = 0", "INSERT INTO accounts VALUES (0, 0, '')"}};
+  for (const auto& [write, query] : writes_and_queries) {
+    ScenarioCluster cluster;
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(client, make_balance_query(cluster.accounts[0])), "0");
+    ASSERT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])), "0");
+    write_behind_partition(cluster, cluster.accounts[0], write);
+    EXPECT_THAT(cluster.run_query(client, query), AnyOf("error 40001", "error 08007")) << query;
+  }
+}
+
+TEST(Scenario, DeposedPrimaryDoesNotReportAnAbortedTransactionAsInProgress) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  const std::string id =
+      cluster.run_query(client, "BEGIN;" + make_deposit(account) + "SELECT pg_current_xact_id()");
+  const std::string lookup = fmt::format("SELECT pg_xact_status('{}')", id);
+  write_behind_partition(cluster, account, make_deposit(account));
+  ASSERT_EQ(cluster.run_with_retries(lookup), "aborted");
+  EXPECT_EQ(cluster.run_query(client, lookup), "error 40001");
+}
+
+TEST(Scenario, NewPrimaryCommitsAboveTheSnapshotsThatItsPredecessorServed) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& reader = open_client(cluster);
+  account.primary->shift_wall_clock(60s);
+  ASSERT_EQ(cluster.run_query(
+                reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
+            "0");
+  account.primary->shift_wall_clock(-60s);
+  restart_workers(cluster);
+  ASSERT_EQ(cluster.run_with_retries(make_deposit(account)), "");
+  EXPECT_EQ(cluster.run_query(reader, make_balance_query(account)), "0");
+}
+
+TEST(Scenario, ReadWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
+  for (const bool reads_two_shards : {false, true}) {
+    ScenarioCluster cluster({.worker_count = 4, .replica_count = 1});
+    const Account& home = cluster.accounts[0];
+    const Account& participant = cluster.find_remote_account(home);
+    const Account& other = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+      return account.primary != home.primary && account.primary != participant.primary;
+    });
+    SqlClient& writer = open_client(cluster);
+    cluster.run_query(writer, "BEGIN;" + make_deposit(home) + make_deposit(participant));
+    home.primary->shift_wall_clock(60s);
+    cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(2s); });
+    ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
+    EXPECT_EQ(
+        cluster.run_with_retries(
+            reads_two_shards ? fmt::format("SELECT sum(balance) FROM accounts WHERE id IN ({}, {})",
+                                           participant.id, other.id)
+                             : make_balance_query(participant)),
+        "1");
+  }
+}
+
+TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {
+  ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
+  // The primary of shard 0 runs the expiry rounds, and must still reach the participant.
+  const Account& home = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
+  const auto participant = std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+    return account.primary != home.primary &&
+           std::ranges::count(account.followers, home.primary) == 0;
+  });
+  ASSERT_NE(participant, cluster.accounts.end());
+  SqlClient& client = open_client(cluster);
+  cluster.intercept_request<proto::FinishRequest>([&] {
+    for (SimulatedProcess* follower : participant->followers) {
+      cluster.simulator.block_link(*participant->primary, *follower);
+    }
+  });
+  ASSERT_EQ(cluster.run_query(client, make_deposit(home) + make_deposit(*participant)), "");
+  // Fills a batch of decisions, which can then expire, within the participant's lease.
+  for (int index = 0; index < 128; ++index) cluster.run_query(client, make_deposit(home));
+  cluster.simulator.run_for(200ms);
+  participant->primary->crash_process({.is_silent = true});
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(*participant)), "1");
+}
+
+TEST(Scenario, StalledAutocommitWriteDoesNotCommitAfterItsError) {
+  ScenarioCluster cluster;
+  SqlClient& client = open_client(cluster);
+  const Account& account = cluster.accounts[0];
+  ASSERT_EQ(cluster.run_query(client, make_deposit(account)), "");
+  cluster.intercept_request<proto::ExecuteRequest>([&] { cluster.tap.stall_frame(1s); });
+  ASSERT_EQ(cluster.run_query(client, make_deposit(account)), "error 40001");
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "1");
+}
+
+TEST(Scenario, StalledWriteOfAnEndedTransactionKeepsNoLock) {
+  ScenarioCluster cluster;
+  SqlClient& client = open_client(cluster);
+  const Account& account = cluster.accounts[0];
+  ASSERT_EQ(cluster.run_query(client, make_deposit(account)), "");
+  cluster.intercept_request<proto::ExecuteRequest>([&] { cluster.tap.stall_frame(1s); });
+  ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "error 40001");
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(account) + make_balance_query(account)), "2");
+}
+
+TEST(Scenario, TransactionThatLostItsLocksOnAParticipantCannotContinue) {
+  for (const bool has_later_statement : {false, true}) {
+    ScenarioCluster cluster({.replica_count = 1});
+    SqlClient& client = open_client(cluster);
+    const Account& participant = cluster.find_remote_account(cluster.accounts[0]);
+    cluster.run_query(client,
+                      "BEGIN;" + make_deposit(cluster.accounts[0]) + make_deposit(participant));
+    cluster.simulator.reset_connections(*participant.primary);
+    cluster.simulator.run_for(100ms);
+    EXPECT_EQ(cluster.run_query(client, has_later_statement ? make_deposit(participant) : "COMMIT"),
+              "error 40001");
+  }
+}
+
+TEST(Scenario, SnapshotWithoutAnyAvailableShardIsReleased) {
+  ScenarioCluster cluster;
+  for (auto& worker : cluster.workers) worker.process.crash_process();
+  cluster.run_query(open_client(cluster),
+                    "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; COMMIT");
+  cluster.heal_cluster();
+  ASSERT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+  EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+}
+
+TEST(Scenario, WorkerWithASlowClockReadsAboveTheGarbageCollectionHorizon) {
+  ScenarioCluster cluster({.replica_count = 1});
+  const Account& account = cluster.accounts[0];
+  account.primary->crash_process();
+  account.primary->shift_wall_clock(-1h);
+  cluster.simulator.run_for(40s);
+  cluster.heal_cluster();
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_EQ(cluster.run_with_retries(make_balance_query(account)), "0");
+    cluster.simulator.run_for(100ms);
+  }
+}
+
+TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    ScenarioCluster cluster({}, seed);
+    SqlClient& client = open_client(cluster);
+    EXPECT_EQ(cluster.run_query(client, "BEGIN; SELECT balance FROM accounts LIMIT 1 FOR UPDATE"),
+              "0");
+    EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  }
+}
+
+TEST(Scenario, ErrorForAnOversizedResultHidesNoCommit) {
+  ScenarioCluster cluster;
+  std::string statement = "UPDATE accounts SET balance = 1 WHERE id = 0 RETURNING 0";
+  for (int index = 0; index < 16; ++index) {
+    statement += fmt::format(", repeat('x', {} + balance)", kMaxRpcPayloadSize / 16 + index);
+  }
+  const std::string reply = cluster.run_with_retries(statement);
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
+            reply == "0" ? "1" : "0")
+      << reply;
+}
+
+TEST(Scenario, LookupAcceptsTheHighestIdsOfAShard) {
+  ScenarioCluster cluster;
+  for (const uint64_t id : {uint64_t{0x7FFF'FFFF'FFFF'E000}, uint64_t{0xFFFF'FFFF'FFFF'E000}}) {
+    EXPECT_THAT(cluster.run_with_retries(fmt::format("SELECT pg_xact_status('{}')", id)),
+                AnyOf("aborted", testing::StartsWith("error 22")));
+  }
+}
+
+}  // namespace
+}  // namespace tessera
