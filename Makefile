@@ -6,7 +6,8 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
   libutf8proc-dev libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
-TEST_PACKAGES := postgresql-15 python3-asyncpg python3-psycopg python3-psycopg2 python3-pytest
+TEST_PACKAGES := iproute2 postgresql-15 python3-asyncpg python3-psycopg python3-psycopg2 \
+  python3-pytest
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
 

@@ -60,6 +60,7 @@ SQL_BY_OPERATION = {
     "read_accounts": "SELECT id, balance FROM fault_accounts",
     "read_transfers": "SELECT number, source_id, target_id, amount FROM fault_transfers",
     "probe": "UPDATE fault_probes SET counter = counter + 1 WHERE endpoint_index = $1",
+    "count_primaries": "SELECT primary_worker, count(*) FROM tessera_shards GROUP BY 1 ORDER BY 1",
     "write_all_lists": "UPDATE fault_lists SET elements = elements",
     "write_all_accounts": "UPDATE fault_accounts SET balance = balance",
 }

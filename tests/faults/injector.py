@@ -9,6 +9,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from faults.history import Fault
@@ -16,6 +17,8 @@ from faults.namespace_cluster import NamespaceCluster
 from local_cluster import LocalCluster, wait_until
 
 MAX_OVERLAP_SECONDS = 2.5
+# Enough for a failover or a catch-up, and for commits after it.
+STALE_MAJORITY_STEP_SECONDS = 4
 
 
 class FaultInjector:
@@ -97,6 +100,22 @@ class FaultInjector:
         self.drop_packets(names[:1], names[1:])
         self.drop_packets(names[1:], names[:1])
 
+    def create_stale_majority(
+        self, names: list[str], lose_data: Callable[[list[str]], None]
+    ) -> None:
+        """Pauses the only one of three workers that still has their shards' latest commits."""
+        assert isinstance(self.cluster, NamespaceCluster), "partitions need a NamespaceCluster"
+        current_worker, lagging_worker, damaged_worker = names
+        self.back_up_workers([damaged_worker])
+        self.heal_cluster()
+        time.sleep(STALE_MAJORITY_STEP_SECONDS)
+        self.isolate_nodes([lagging_worker])
+        time.sleep(STALE_MAJORITY_STEP_SECONDS)
+        self.pause_nodes([current_worker])
+        lose_data([damaged_worker])
+        self.cluster.heal_network()
+        self.cluster.start_nodes()
+
     def heal_cluster(self) -> None:
         if isinstance(self.cluster, NamespaceCluster):
             self.cluster.heal_network()
@@ -120,6 +139,7 @@ class FaultInjector:
             "worker_and_control_plane": (workers[:1] + control_plane, ""),
             "worker_and_peers": (workers[:1] + self.get_names("worker"), ""),
             "two_workers": (workers, "refusal"),
+            "three_workers": (self.choose_nodes("worker", 3), "refusal"),
             "all_workers": (self.get_names("worker"), "refusal"),
             "all_nodes": (list(self.nodes), ""),
         }[target]
@@ -144,12 +164,20 @@ class FaultInjector:
             "drop_outbound": self.drop_outbound_packets,
             "drop_inbound": self.drop_inbound_packets,
             "cut_links": self.cut_links,
+            "wipe_to_stale_majority": partial(
+                self.create_stale_majority, lose_data=self.wipe_nodes
+            ),
+            "restore_to_stale_majority": partial(
+                self.create_stale_majority, lose_data=self.restore_workers
+            ),
         }
         actions[action](names)
         unreachable_workers = [name for name in self.get_names("worker") if name in names]
         if action == "cut_links":
             # Every shard keeps a connected majority.
             expectation, unreachable_workers = "available", []
+        elif action.endswith("stale_majority"):
+            unreachable_workers = names[:1]
         coordinators = self.get_names("coordinator")
         return Fault(
             f"{action}:{target}", names, expectation, unreachable_workers,

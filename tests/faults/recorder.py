@@ -60,12 +60,15 @@ class Recorder:
                 self.request_verdict(await self.workload.run_transaction(client))
 
     async def run_probe_client(self, client: Client) -> None:
-        """Writes to every shard in one statement, which shows when the cluster is available."""
+        """Records when all shards accept writes, and where their primaries are."""
         while not self.load_stopped.is_set():
             if await client.ensure_connection():
                 async with client.record_transaction("probe") as transaction:
                     await client.run_commit("probe", client.endpoint_index)
                 self.request_verdict(transaction)
+            if await client.ensure_connection():
+                async with client.record_transaction("placement"):
+                    await client.run_commit("count_primaries")
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def look_up_verdict(self, client: Client, operation: str, transaction_id: int) -> bool:

@@ -20,6 +20,7 @@ from faults.history import (
     RECOVERY_TIMEOUT_SECONDS,
     Fault,
     History,
+    Statement,
     Transaction,
     Violation,
     parse_record,
@@ -42,6 +43,9 @@ PROCESS_FAULTS = [
 DISK_FAULTS = ["wipe:worker", "back_up:worker", "restore:worker", "wipe:coordinator"]
 # These rely on `cluster start`, which replaces etcd members.
 ETCD_DISK_FAULTS = ["wipe:etcd_member", "wipe:all_etcd"]
+STALE_MAJORITY_FAULTS = [
+    "wipe_to_stale_majority:three_workers", "restore_to_stale_majority:three_workers"
+]
 NETWORK_FAULTS = [
     f"{action}:{target}"
     for action in ("isolate", "drop_outbound", "drop_inbound")
@@ -73,6 +77,8 @@ class FaultRunner:
         self.faults_path = cluster.directory / "faults.jsonl"
         self.history_offset = 0
         self.probes: list[Transaction] = []
+        self.placements: list[Statement] = []
+        self.healed_time = 0.0
         self.violations: list[Violation] = []
 
     @contextmanager
@@ -102,10 +108,13 @@ class FaultRunner:
                 if not line.endswith(b"\n"):
                     break
                 self.history_offset += len(line)
-                if b'"kind":"probe"' in line:
+                if b'"kind":"probe"' in line or b'"kind":"placement"' in line:
                     record = parse_record(line.decode())
                     assert isinstance(record, Transaction)
-                    self.probes.append(record)
+                    if record.kind == "probe":
+                        self.probes.append(record)
+                    elif record.statements[0].rows:
+                        self.placements.append(record.statements[0])
 
     def wait_for_probes(self, predicate: Callable[[], bool]) -> bool:
         """Returns False once the checker's limit has passed."""
@@ -122,6 +131,17 @@ class FaultRunner:
             lambda: has_recovered(healed_time, self.probes, self.endpoint_count)
         )
 
+    def wait_for_failback(self) -> None:
+        """A restarted worker counts as failed until it has caught up, which its failback shows."""
+        def has_initial_placement() -> bool:
+            first, last = self.placements[0], self.placements[-1]
+            is_current = last.start_time > self.healed_time + LEASE_EXPIRY_SECONDS
+            return is_current and last.rows == first.rows
+
+        if not self.wait_for_probes(lambda: bool(self.placements) and has_initial_placement()):
+            description = f"the primary counts stay at {self.placements[-1].rows}"
+            self.violations.append(Violation("P7", "no failback", description))
+
     def check_for_crashes(self) -> None:
         for name in self.injector.find_crashed_nodes():
             log_lines = self.cluster.read_log(name).splitlines()[-5:]
@@ -129,6 +149,8 @@ class FaultRunner:
 
     def run_fault(self, fault_name: str, faults_file: IO[str]) -> bool:
         """Returns whether the cluster has recovered, which the next fault requires."""
+        if "worker" in fault_name and "+" not in fault_name and BRIEF_SUFFIX not in fault_name:
+            self.wait_for_failback()
         time.sleep(self.random.uniform(0, MAX_HEALTHY_SECONDS))
         self.check_for_crashes()
         injection_time = time.monotonic()
@@ -145,7 +167,7 @@ class FaultRunner:
         self.check_for_crashes()
         fault.end_time = time.monotonic()
         self.injector.heal_cluster()
-        fault.healed_time = time.monotonic()
+        fault.healed_time = self.healed_time = time.monotonic()
         write_record(faults_file, fault)
         is_recovered = self.wait_for_recovery(fault.healed_time)
         print_fault(fault)
@@ -186,7 +208,8 @@ def draw_faults(
     fault_names: list[str], seed: int, duration_seconds: float, overlap_count: int
 ) -> Iterator[str]:
     """Yields `fault_names` in random orders. At most one of overlapping faults affects a disk."""
-    diskless_names = [name for name in fault_names if name not in DISK_FAULTS + ETCD_DISK_FAULTS]
+    disk_faults = DISK_FAULTS + ETCD_DISK_FAULTS + STALE_MAJORITY_FAULTS
+    diskless_names = [name for name in fault_names if name not in disk_faults]
     generator = random.Random(seed)
     deadline = time.monotonic() + duration_seconds
     while True:
@@ -219,7 +242,7 @@ def main() -> None:
     arguments = parser.parse_args()
     fault_names = arguments.faults or [
         *PROCESS_FAULTS, *2 * DISK_FAULTS,
-        *(NETWORK_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
+        *(NETWORK_FAULTS + STALE_MAJORITY_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
     ]
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
