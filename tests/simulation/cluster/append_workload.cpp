@@ -279,12 +279,15 @@ Task<std::vector<std::string>> AppendWorkload::check_final_state(SqlClient& clie
   for (int element = 0; std::cmp_less(element, history_.appends.size()); ++element) {
     const std::string& id = history_.appends[element].transaction_id;
     if (id.empty()) continue;
-    const TextRows rows =
-        co_await client.execute_with_retries(fmt::format("SELECT pg_xact_status('{}')", id));
-    if (rows[0][0] == "in progress") {
-      history_.violations.push_back(fmt::format("transaction {} has no final verdict", id));
+    // A transaction is in progress until its home shard notices that the connection is dead.
+    while (true) {
+      const Duration start_time = get_time();
+      const TextRows rows =
+          co_await client.execute_with_retries(fmt::format("SELECT pg_xact_status('{}')", id));
+      history_.verdicts.push_back({element, start_time, rows[0][0]});
+      if (rows[0][0] != "in progress") break;
+      co_await client.get_loop().sleep_for(100ms);
     }
-    history_.verdicts.push_back({element, get_time(), rows[0][0]});
   }
   co_await client.execute_with_retries("UPDATE lists SET elements = elements");
   // TRUNCATE waits for every other holder of a lock on these tables.

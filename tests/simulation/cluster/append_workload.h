@@ -28,7 +28,7 @@ class AppendWorkload {
   [[nodiscard]] const std::map<std::string, size_t>& get_error_counts() const {
     return error_counts_;
   }
-  // Asks for the verdict of every known id, locks every table, and checks the history.
+  // Waits for the verdict of every known id, locks every table, and checks the history.
   Task<std::vector<std::string>> check_final_state(SqlClient& client);
 
  private:

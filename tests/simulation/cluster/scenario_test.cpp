@@ -121,6 +121,25 @@ TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {
   EXPECT_EQ(cluster.run_with_retries(make_balance_query(*participant)), "1");
 }
 
+TEST(Scenario, VerdictWaitsForACommitEntryThatIsNotDurable) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  const std::string id =
+      cluster.run_query(client, "BEGIN;" + make_deposit(account) + "SELECT pg_current_xact_id()");
+  for (SimulatedProcess* follower : account.followers) {
+    cluster.simulator.block_link(*account.primary, *follower);
+  }
+  const auto commit = ScenarioCluster::start_query(client, "COMMIT");
+  cluster.simulator.run_for(10ms);
+  const auto verdict = ScenarioCluster::start_query(
+      open_client(cluster, 1), fmt::format("SELECT tessera_resolve_xact('{}')", id));
+  cluster.simulator.run_for(300ms);
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.wait_for_reply(commit), "");
+  EXPECT_EQ(cluster.wait_for_reply(verdict), "committed");
+}
+
 TEST(Scenario, StalledAutocommitWriteDoesNotCommitAfterItsError) {
   ScenarioCluster cluster;
   SqlClient& client = open_client(cluster);
