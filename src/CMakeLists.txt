@@ -14,7 +14,7 @@ add_tessera_library(sql_binder sql/binder tessera_sql_parser tessera_sql_executo
 add_tessera_library(sql_planner sql/planner tessera_sql_binder)
 add_tessera_library(storage storage tessera_runtime rocksdb)
 add_tessera_library(replication replication tessera_storage tessera_metadata)
-add_tessera_library(transaction transaction tessera_replication)
+add_tessera_library(transaction transaction tessera_replication tessera_types)
 add_tessera_library(pgwire pgwire tessera_runtime tessera_types OpenSSL::Crypto)
 add_tessera_library(worker worker tessera_transaction tessera_sql_executor)
 add_tessera_library(coordinator coordinator tessera_transaction tessera_sql_planner tessera_pgwire)

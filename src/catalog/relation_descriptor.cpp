@@ -36,6 +36,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_type_modifier(column.type.typmod);
     stored_column.set_is_not_null(column.is_not_null);
     stored_column.set_default_expression(column.default_expression);
+    stored_column.set_is_escrow(column.is_escrow);
   }
   for (const uint32_t index : descriptor.primary_key) stored.add_primary_key(index);
   stored.set_primary_key_name(descriptor.primary_key_name);
@@ -73,7 +74,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.columns.push_back({.name = column.name(),
                                   .type = {*type_id, column.type_modifier()},
                                   .is_not_null = column.is_not_null(),
-                                  .default_expression = column.default_expression()});
+                                  .default_expression = column.default_expression(),
+                                  .is_escrow = column.is_escrow()});
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -18,6 +19,8 @@ struct ColumnDescriptor {
   bool is_not_null = false;
   // The DEFAULT expression as SQL text, or empty.
   std::string default_expression;
+  // Concurrent increments share the row's lock (docs/escrow.md). Ignored for a key column.
+  bool is_escrow = false;
 
   bool operator==(const ColumnDescriptor&) const = default;
 };
@@ -65,6 +68,11 @@ struct RelationDescriptor {
   [[nodiscard]] RelationVersion get_relation_version() const { return {id, version}; }
   [[nodiscard]] bool is_hash_distributed() const {
     return placement.kind == RelationPlacement::Kind::kHashDistributed;
+  }
+  // Whether the column's value determines where a row is stored.
+  [[nodiscard]] bool is_key_column(uint32_t index) const {
+    return std::ranges::count(primary_key, index) > 0 ||
+           (is_hash_distributed() && placement.distribution_column == index);
   }
   [[nodiscard]] std::optional<uint32_t> find_column(std::string_view column_name) const {
     for (uint32_t index = 0; index < columns.size(); ++index) {

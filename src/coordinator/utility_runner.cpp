@@ -56,6 +56,10 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_await truncate_tables(session_, *truncate);
     co_return "TRUNCATE TABLE";
   }
+  if (const auto* alter = compiled.find_node<ast::AlterColumnOptionsStatement>()) {
+    co_await alter_column_options(session_, *alter);
+    co_return "ALTER TABLE";
+  }
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";

@@ -19,6 +19,7 @@ struct LoadOptions {
   DataSize size{.buyer_count = 1'000'000, .listing_count = 1'000'000, .seller_count = 100'000};
   bool should_skip_distribution = false;
   bool should_drop_tables = false;
+  bool should_use_escrow = false;
 };
 
 void load_database(const LoadOptions& options) {
@@ -26,7 +27,9 @@ void load_database(const LoadOptions& options) {
   if (options.should_drop_tables) {
     session.execute_statement("DROP TABLE IF EXISTS orders, inventory, seller_balances");
   }
-  for (const std::string_view file_name : {"schema.sql", "distribute.sql", "load.sql"}) {
+  for (const std::string_view file_name :
+       {"schema.sql", "distribute.sql", "load.sql", "escrow.sql"}) {
+    if (file_name == "escrow.sql" && !options.should_use_escrow) continue;
     if (file_name == "distribute.sql" && options.should_skip_distribution) continue;
     for (const Statement& statement : read_statements(file_name)) {
       const std::string text = statement.format_text(make_variables(options.size));
@@ -71,6 +74,8 @@ void add_load_command(CLI::App& parent) {
   add_database_options(command, options->endpoints, options->size);
   command.add_flag("--no-distribute", options->should_skip_distribution,
                    "Skip create_distributed_table, for plain PostgreSQL");
+  command.add_flag("--escrow", options->should_use_escrow,
+                   "Declare the escrow columns of escrow.sql (Tessera only)");
   command.add_flag("--drop", options->should_drop_tables,
                    "First drop the tables orders, inventory and seller_balances");
   command.callback([options] { load_database(*options); });
@@ -106,10 +111,11 @@ void add_run_command(CLI::App& parent) {
       .add_option_function<std::string>(
           "--mix",
           [options](const std::string& mix) {
-            options->mix.has_only_transfers = mix == "transfer";
+            if (mix != "marketplace")
+              options->mix.only_type = mix == "transfer" ? kTransfer : kCheckout;
           },
           "Transaction mix")
-      ->check(CLI::IsMember({"marketplace", "transfer"}))
+      ->check(CLI::IsMember({"marketplace", "transfer", "checkout"}))
       ->default_str("marketplace");
   command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
   command.add_flag("--json", options->should_print_json, "Print the result as JSON");

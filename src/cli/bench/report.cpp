@@ -59,7 +59,8 @@ Json make_statistics_json(const TransactionStatistics& statistics, const RunOpti
 
 // Connection strings are omitted because they can hold passwords.
 Json make_options_json(const RunOptions& options) {
-  return {{"mix", options.mix.has_only_transfers ? "transfer" : "marketplace"},
+  return {{"mix",
+           options.mix.only_type ? kTransactionTraits[*options.mix.only_type].name : "marketplace"},
           {"uniform", options.mix.has_uniform_keys},
           {"protocol", options.protocol},
           {"clients", options.client_count},
@@ -95,7 +96,7 @@ std::string format_text_report(const RunReport& report) {
       fmt::format("{:12} {:>9} {:>9} {:>9} {:>9} {:>9} {:>8} {:>7} {:>8}\n", "transaction", "tps",
                   "p50 ms", "p99 ms", "p99.9 ms", "max ms", "retries", "failed", "unknown");
   for (size_t type = 0; type < kTransactionTypeCount; ++type) {
-    if (report.options.mix.has_only_transfers && type != kTransfer) continue;
+    if (report.options.mix.only_type && type != *report.options.mix.only_type) continue;
     text +=
         format_table_row(kTransactionTraits[type].name, statistics.measured[type], report.options);
   }

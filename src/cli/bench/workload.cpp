@@ -121,7 +121,7 @@ Transaction TransactionGenerator::generate_transaction() {
 }
 
 TransactionType TransactionGenerator::generate_type() {
-  if (options_.has_only_transfers) return kTransfer;
+  if (options_.only_type) return *options_.only_type;
   int64_t remainder = generate_uniform(0, 99);
   size_t type = 0;
   while (remainder >= kTransactionTraits[type].weight) {

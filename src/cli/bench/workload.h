@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <random>
 #include <string>
 #include <string_view>
@@ -105,7 +106,8 @@ struct Transaction {
 struct MixOptions {
   DataSize size;
   bool has_uniform_keys = false;
-  bool has_only_transfers = false;
+  // Replaces the marketplace mix.
+  std::optional<TransactionType> only_type;
 };
 
 // Draws transactions as workload/run and the \set commands of its scripts do.

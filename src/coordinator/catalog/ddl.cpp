@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/column_options.h"
 #include "sql/planner/planner.h"
 #include "types/distribution.h"
 
@@ -121,6 +122,24 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     co_await create_on_shards(session, *new_relation);
     co_await session.catalog.replace_table(new_relation);
   }
+}
+
+Task<> alter_column_options(SessionContext& session,
+                            const ast::AlterColumnOptionsStatement& statement) {
+  session.transaction.check_writable("ALTER TABLE");
+  const DescriptorPtr old_relation = co_await session.catalog.lock_table(statement.table);
+  if (!old_relation) {
+    if (!statement.if_exists) throw make_undefined_table_error(statement.table);
+    session.send_notice(NoticeSeverity::kNotice,
+                        {SqlState::kSuccessfulCompletion,
+                         R"(relation "{}" does not exist, skipping)", statement.table.name});
+    co_return;
+  }
+  const auto new_relation = std::make_shared<RelationDescriptor>(*old_relation);
+  for (const auto& change : statement.changes) apply_column_option(change, *new_relation);
+  ++new_relation->version;
+  co_await change_version(session, *new_relation, old_relation->version, new_relation->version);
+  co_await session.catalog.replace_table(new_relation);
 }
 
 Task<> distribute_table(SessionContext& session, ast::TableName table, std::string column_name,

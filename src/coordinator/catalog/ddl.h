@@ -12,6 +12,8 @@ namespace tessera {
 Task<> create_table(SessionContext& session, const ast::CreateTableStatement& statement);
 Task<> drop_tables(SessionContext& session, const ast::DropTableStatement& statement);
 Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement);
+Task<> alter_column_options(SessionContext& session,
+                            const ast::AlterColumnOptionsStatement& statement);
 
 // Replaces a table on one shard by a hash-distributed one with the same rows. `colocated_table`,
 // if not null, must be distributed by a column of the same type.

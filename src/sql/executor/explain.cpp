@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "sql/executor/escrow_update.h"
 #include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
 
@@ -251,6 +252,7 @@ class NodeDescriber {
                                         format_expression(*assignment.value, columns_)));
     }
     add_property("Set", assignments);
+    if (analyze_escrow_update(node, *find_scan(node_))) add_property("Lock", {"escrow"});
     return describe_write("Update", *find_scan(node_)->relation, node.returning);
   }
   std::string operator()(const DeleteNode& node) {

@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "common/sql_error.h"
+#include "sql/executor/escrow_update.h"
 #include "sql/executor/fragment.pb.h"
 #include "sql/executor/fragment_codec.h"
 #include "sql/executor/plan_traversal.h"
@@ -66,6 +67,10 @@ class FragmentDecoder {
     }
     check_field(root != nullptr, "operation count");
     select_scan_columns(*root);
+    if (auto* update = std::get_if<UpdateNode>(&root->operation)) {
+      const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
+      if (scan != nullptr) update->escrow = analyze_escrow_update(*update, *scan);
+    }
     return {std::move(root), program_.parameter_count(), program_.subquery_count()};
   }
 

@@ -53,6 +53,10 @@ class OperatorFactory {
   }
   OperatorPtr operator()(const LockNode& lock) { return create_locked_input(lock.wait_policy); }
   OperatorPtr operator()(const UpdateNode& update) {
+    if (update.escrow) {
+      return add_returning(update.returning,
+                           create_increment_operator(update, get_scan(), create_input(), context_));
+    }
     return add_returning(update.returning, create_update_operator(update, *get_scan().relation,
                                                                   create_locked_input(), context_));
   }

@@ -78,6 +78,11 @@ OperatorPtr create_update_operator(const UpdateNode& node, const RelationDescrip
 OperatorPtr create_delete_operator(const DeleteNode& node, const RelationDescriptor& relation,
                                    OperatorPtr input, ExecutionContext& context);
 
+// increment_operator.cpp. Like an update operator, for a `node` with `escrow`, except that the
+// input is `scan` itself and the escrow columns of the output are unspecified.
+OperatorPtr create_increment_operator(const UpdateNode& node, const ScanNode& scan,
+                                      OperatorPtr input, ExecutionContext& context);
+
 // gather_operators.cpp and routed_insert_operator.cpp. `node` has the operation of that name.
 OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context);
 OperatorPtr create_routed_lock_operator(const PlanNode& node, OperatorPtr input,

@@ -187,11 +187,15 @@ struct Assignment {
   ExpressionPtr value;
 };
 
+struct EscrowUpdate;
+
 // The root of a fragment. The input is a Scan, whose rows it locks.
 struct UpdateNode {
   std::vector<Assignment> assignments;
   ExpressionList check_constraints;
   ExpressionList returning;
+  // The worker sets it to the result of analyze_escrow_update.
+  std::shared_ptr<const EscrowUpdate> escrow = nullptr;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.

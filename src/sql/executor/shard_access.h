@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -12,6 +14,7 @@
 #include "common/key_range.h"
 #include "common/row_buffer.h"
 #include "runtime/event_loop.h"
+#include "types/increment.h"
 
 namespace tessera {
 
@@ -44,6 +47,27 @@ struct LockedRow {
 
 enum class LockWaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
 
+// The values that a row with an escrow lock can have when the transaction commits.
+struct EscrowOutcomes {
+  // The committed row with the transaction's own increments.
+  Row current;
+  // For each column, the extremes that the pending increments of others can make of `current`.
+  Row lowest;
+  Row highest;
+  // The transaction's later statements read at this statement's snapshot.
+  bool is_snapshot_retained = false;
+};
+
+enum class IncrementAction : uint8_t {
+  kApply,
+  // Decide again when another pending increment has ended. Requires that the outcomes differ.
+  kWait,
+  kLockExclusively,
+};
+
+// Sets the increment if it returns kApply. It can modify the outcomes, and throw SqlError.
+using IncrementCallback = absl::FunctionRef<IncrementAction(EscrowOutcomes&, Increment&)>;
+
 // A worker's side of one ShardRequest: the request's shards, as its transaction sees them. Only one
 // operation may be in progress at a time. All of them throw SqlError.
 class ShardAccess {
@@ -70,6 +94,16 @@ class ShardAccess {
   // Replaces a locked row by one with another key. Returns false like insert_row.
   virtual Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                               std::string_view new_key, std::string value) = 0;
+  // Lets this request's cursors return outdated values of escrow columns instead of waiting for
+  // other transactions' increments. lock_row still returns the newest version.
+  virtual void ignore_pending_increments() {}
+  // Increments a row that a cursor returned, under a lock that only other increments share. Returns
+  // false if the row needs lock_row and write_row instead, which is correct for every row.
+  virtual Task<bool> increment_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
+                                   std::string_view /*key*/,
+                                   IncrementCallback /*decide_increment*/) {
+    co_return false;
+  }
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 

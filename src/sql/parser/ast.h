@@ -221,6 +221,18 @@ struct Option {
   int position = 0;
 };
 
+// ALTER TABLE with only ALTER COLUMN ... SET (options) and RESET (options).
+struct AlterColumnOptionsStatement {
+  struct Change {
+    std::string column_name;
+    Option option;
+    bool is_reset = false;
+  };
+  TableName table;
+  bool if_exists = false;
+  std::vector<Change> changes;
+};
+
 struct Statement;
 
 // COPY FROM STDIN or COPY TO STDOUT.
@@ -320,10 +332,11 @@ struct RejectedStatement {
 
 struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
-               CreateTableStatement, DropTableStatement, TruncateStatement, CopyStatement,
-               TransactionStatement, SetTransactionStatement, SetStatement, ShowStatement,
-               DiscardStatement, PrepareStatement, ExecuteStatement, DeallocateStatement,
-               VacuumStatement, ExplainStatement, RejectedStatement>
+               CreateTableStatement, DropTableStatement, TruncateStatement,
+               AlterColumnOptionsStatement, CopyStatement, TransactionStatement,
+               SetTransactionStatement, SetStatement, ShowStatement, DiscardStatement,
+               PrepareStatement, ExecuteStatement, DeallocateStatement, VacuumStatement,
+               ExplainStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

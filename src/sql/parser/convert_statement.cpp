@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
@@ -20,6 +21,9 @@ std::string format_value(const void* node) {
       return cast_node<String>(node).sval;
     case T_A_Star:
       return "*";
+    case T_TypeName:
+      // The grammar reads a word that is not reserved, such as off, as a type.
+      return absl::StrJoin(convert_names(cast_node<TypeName>(node).names), ".");
     case T_A_Const:
       return format_value(&cast_node<A_Const>(node).val);
     default:
@@ -48,6 +52,32 @@ std::vector<ast::Option> convert_options(const List* list) {
     }
   }
   return options;
+}
+
+bool changes_only_column_options(const AlterTableStmt& node) {
+  return node.objtype == OBJECT_TABLE &&
+         std::ranges::all_of(get_cells(node.cmds), [](const ListCell& cell) {
+           const AlterTableType type = cast_node<AlterTableCmd>(cell.ptr_value).subtype;
+           return type == AT_SetOptions || type == AT_ResetOptions;
+         });
+}
+
+ast::AlterColumnOptionsStatement convert_column_options(const AlterTableStmt& node) {
+  ast::AlterColumnOptionsStatement statement{.table = convert_table_name(*node.relation),
+                                             .if_exists = node.missing_ok};
+  for (const ListCell& cell : get_cells(node.cmds)) {
+    const auto& command = cast_node<AlterTableCmd>(cell.ptr_value);
+    for (const ListCell& option : get_cells(command.def)) {
+      if (cast_node<DefElem>(option.ptr_value).defnamespace != nullptr) {
+        throw_unsupported("a column option with a namespace");
+      }
+    }
+    for (ast::Option& option : convert_options(&cast_node<List>(command.def))) {
+      statement.changes.push_back(
+          {command.name, std::move(option), command.subtype == AT_ResetOptions});
+    }
+  }
+  return statement;
 }
 
 ast::TransactionModes convert_transaction_modes(const List* list) {
@@ -200,6 +230,10 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
       return;
     case T_TruncateStmt:
       statement.node = convert_truncate(cast_node<TruncateStmt>(node));
+      return;
+    case T_AlterTableStmt:
+      if (!changes_only_column_options(cast_node<AlterTableStmt>(node))) break;
+      statement.node = convert_column_options(cast_node<AlterTableStmt>(node));
       return;
     case T_CopyStmt:
       statement.node = convert_copy(cast_node<CopyStmt>(node));

@@ -135,13 +135,15 @@ Task<> Execution::stabilize_ranges(const Target& target, RelationId relation_id,
   if (snapshot_ == 0) {
     // A transaction that is prepared here can already be acknowledged, with a commit timestamp
     // above this clock. Applying its commit advances the clock.
-    auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp);
+    auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
+                                                    !ignores_pending_increments_);
     const bool must_wait = !undecided.empty();
     if (must_wait) co_await wait_until_ended(target, std::move(undecided));
     snapshot_ = environment_.generate_snapshot();
     if (!must_wait) co_return;
   }
-  co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_));
+  co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_,
+                                                                   !ignores_pending_increments_));
 }
 
 std::unique_ptr<RowCursor> Execution::open_cursor(ShardId shard_id, RelationId relation_id,
@@ -164,20 +166,21 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockMode mo
   }
 
   LockWaiter waiter(transaction, lock, mode, on_grant);
-  waiter.victim_rank = request_.victim_rank();
   lock.enqueue_waiter(waiter);
-  transaction.waiters.push_back(&waiter);
-  deadlock_detector_.add_waiter(waiter);
-  const absl::Cleanup unregister_waiter = [&] {
-    if (waiter.is_linked()) lock.remove_waiter(waiter);
-    transaction.waiters.erase(std::ranges::find(transaction.waiters, &waiter));
-    deadlock_detector_.remove_waiter(waiter);
-  };
   co_await wait_for_lock(target, waiter);
   co_return true;
 }
 
 Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
+  ShardTransaction& transaction = *target.transaction;
+  waiter.victim_rank = request_.victim_rank();
+  transaction.waiters.push_back(&waiter);
+  deadlock_detector_.add_waiter(waiter);
+  const absl::Cleanup unregister_waiter = [&] {
+    if (waiter.is_linked()) waiter.lock.remove_waiter(waiter);
+    transaction.waiters.erase(std::ranges::find(transaction.waiters, &waiter));
+    deadlock_detector_.remove_waiter(waiter);
+  };
   EventLoop& loop = environment_.loop;
   const TimePoint start_time = waiter.start_time = loop.get_time();
   const TimePoint timeout_time = request_.lock_timeout_nanoseconds() == 0
@@ -233,17 +236,23 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   const Target& target = get_target(shard_id);
   const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  const TransactionId id = target.transaction->id;
+  if (row->escrow && row->escrow->is_incremented_since(id, request_.command_id())) {
+    co_return LockedRow{.state = LockedRow::State::kSkipped};
+  }
   const bool is_written =
       !row->writes.empty() && row->writes.back().command_id >= request_.command_id();
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
+  // A cursor that ignores pending increments can have missed versions at or below the snapshot.
+  const Timestamp seen_timestamp = ignores_pending_increments_ ? 0 : snapshot_;
   if (row->find_write_before(request_.command_id()) != nullptr ||
-      target.primary->get_state().get_max_timestamp() <= snapshot_) {
+      target.primary->get_state().get_max_timestamp() <= seen_timestamp) {
     co_return LockedRow{.state = unchanged_state};
   }
 
   RowVersion newest = co_await read_newest_version(target, relation_id, key);
-  if (newest.commit_timestamp <= snapshot_) co_return LockedRow{.state = unchanged_state};
+  if (newest.commit_timestamp <= seen_timestamp) co_return LockedRow{.state = unchanged_state};
   if (request_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent {}",
@@ -253,7 +262,12 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   if (result.state == LockedRow::State::kSkipped) co_return result;
   if (result.new_key) newest = co_await read_newest_version(target, relation_id, *result.new_key);
   if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
-  result.value = std::move(*newest.value);
+  if (result.new_key)
+    row = &target.primary->get_locks().open_row(relation_id, *result.new_key)->second;
+  const Increment* total =
+      row->escrow ? row->escrow->find_total_before(id, request_.command_id()) : nullptr;
+  result.value =
+      total != nullptr ? add_to_encoded_row(*newest.value, *total) : std::move(*newest.value);
   co_return result;
 }
 
@@ -314,13 +328,21 @@ Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::
 
 void Execution::buffer_write(const Target& target, RowEntry& row, size_t key_size,
                              std::optional<std::string> value) {
-  ShardTransaction& transaction = *target.transaction;
   const size_t row_size = key_size + (value ? value->size() : 0);
   if (row_size > kMaxRowSize) {
     throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
                    row_size, kMaxRowSize);
   }
-  transaction.written_byte_count += row_size;
+  count_written_bytes(target, row_size);
+  if (row.writes.empty() || row.writes.back().command_id != request_.command_id()) {
+    row.writes.push_back({.command_id = request_.command_id()});
+  }
+  row.writes.back().value = std::move(value);
+}
+
+void Execution::count_written_bytes(const Target& target, size_t byte_count) {
+  ShardTransaction& transaction = *target.transaction;
+  transaction.written_byte_count += byte_count;
   if (transaction.written_byte_count > kMaxShardWriteSize) {
     throw SqlError(SqlState::kProgramLimitExceeded,
                    "transaction writes more than {} bytes to shard {}", kMaxShardWriteSize,
@@ -328,10 +350,6 @@ void Execution::buffer_write(const Target& target, RowEntry& row, size_t key_siz
         .with_hint("Distribute the table before loading it, or use several transactions.");
   }
   transaction.has_writes = true;
-  if (row.writes.empty() || row.writes.back().command_id != request_.command_id()) {
-    row.writes.push_back({.command_id = request_.command_id()});
-  }
-  row.writes.back().value = std::move(value);
 }
 
 std::string Execution::generate_row_key(ShardId shard_id) {

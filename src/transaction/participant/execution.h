@@ -52,6 +52,9 @@ class Execution final : public ShardAccess {
                         std::string value) override;
   Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                       std::string_view new_key, std::string value) override;
+  void ignore_pending_increments() override;
+  Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                           IncrementCallback decide_increment) override;
   std::string generate_row_key(ShardId shard_id) override;
   Task<> yield_if_needed() override;
   [[nodiscard]] TimePoint get_time() const override { return environment_.loop.get_time(); }
@@ -71,6 +74,7 @@ class Execution final : public ShardAccess {
   // was skipped.
   Task<bool> acquire_lock(const Target& target, Lock& lock, LockMode mode,
                           LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant);
+  // `waiter` is in a queue. Returns when it has been granted.
   Task<> wait_for_lock(const Target& target, LockWaiter& waiter);
   Task<RowEntry*> acquire_row_lock(const Target& target, RelationId relation_id,
                                    std::string_view key, LockWaitPolicy wait_policy);
@@ -83,6 +87,10 @@ class Execution final : public ShardAccess {
                                      LockWaitPolicy wait_policy);
   void buffer_write(const Target& target, RowEntry& row, size_t key_size,
                     std::optional<std::string> value);
+  static void count_written_bytes(const Target& target, size_t byte_count);
+  // The transaction holds the escrow lock of `row`.
+  IncrementAction try_increment(const Target& target, RowTable::iterator row,
+                                IncrementCallback decide_increment);
 
   ShardEnvironment& environment_;
   DeadlockDetector& deadlock_detector_;
@@ -92,6 +100,7 @@ class Execution final : public ShardAccess {
   Timestamp snapshot_;
   TimeSlice time_slice_;
   bool is_canceled_ = false;
+  bool ignores_pending_increments_ = false;
   WaitQueue* current_queue_ = nullptr;
 };
 

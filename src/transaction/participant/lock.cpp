@@ -10,11 +10,11 @@ bool Lock::is_held_by(const ShardTransaction& transaction) const {
 
 bool Lock::is_compatible(const ShardTransaction& transaction, LockMode mode) const {
   return holders_.empty() || (holders_.size() == 1 && holders_.front() == &transaction) ||
-         (mode == LockMode::kShared && mode_ == LockMode::kShared);
+         (mode == mode_ && mode != LockMode::kExclusive);
 }
 
 void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
-  mode_ = holders_.empty() ? mode : std::max(mode_, mode);
+  mode_ = holders_.empty() || mode == mode_ ? mode : LockMode::kExclusive;
   if (!is_held_by(transaction)) holders_.push_back(&transaction);
 }
 

@@ -13,7 +13,8 @@ namespace tessera {
 struct ShardTransaction;
 class Lock;
 
-enum class LockMode : uint8_t { kShared, kExclusive };
+// kShared and kEscrow are each compatible only with themselves. Holding both is kExclusive.
+enum class LockMode : uint8_t { kShared, kEscrow, kExclusive };
 
 using TransactionList = absl::InlinedVector<ShardTransaction*, 1>;
 
@@ -54,6 +55,8 @@ class Lock {
   [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const;
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
+  [[nodiscard]] LockMode get_mode() const { return mode_; }
+  [[nodiscard]] const TransactionList& get_holders() const { return holders_; }
   [[nodiscard]] ShardTransaction* get_exclusive_holder() const {
     return mode_ == LockMode::kExclusive && !holders_.empty() ? holders_.front() : nullptr;
   }

@@ -30,9 +30,7 @@ bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_coun
   for (; max_row_count > 0 && !transaction.rows.empty(); --max_row_count) {
     const auto row = transaction.rows.back();
     transaction.rows.pop_back();
-    row->second.writes.clear();
-    row->second.lock.release_lock(transaction);
-    if (row->second.lock.is_free()) rows_.erase(row);
+    unlock_row(transaction, row);
   }
   if (!transaction.rows.empty()) return false;
   for (const auto& held : transaction.relation_locks) {
@@ -44,6 +42,23 @@ bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_coun
   return true;
 }
 
+void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterator row) {
+  auto& rows = transaction.rows;
+  rows.erase(std::prev(std::find(rows.rbegin(), rows.rend(), row).base()));
+  unlock_row(transaction, row);
+}
+
+void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
+  RowEntry& entry = row->second;
+  if (entry.escrow) {
+    entry.escrow->release_increments(transaction.id);
+    if (!entry.writes.empty()) entry.escrow.reset();
+  }
+  entry.writes.clear();
+  entry.lock.release_lock(transaction);
+  if (entry.lock.is_free()) rows_.erase(row);
+}
+
 RowTable::iterator LockTable::open_row(RelationId relation_id, std::string_view key) {
   const RowIdView row_id(relation_id, key);
   const auto next = rows_.lower_bound(row_id);
@@ -52,18 +67,20 @@ RowTable::iterator LockTable::open_row(RelationId relation_id, std::string_view 
 }
 
 std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
-    RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp) const {
+    RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp,
+    bool includes_increments) const {
   std::vector<ShardTransactionPointer> undecided;
   for (const KeyRange& range : ranges) {
     for (auto row = rows_.lower_bound(RowIdView(relation_id, range.start));
          row != rows_.end() && row->first.first == relation_id &&
          range.contains_key(row->first.second);
          ++row) {
-      if (row->second.writes.empty()) continue;
-      ShardTransaction* writer = row->second.lock.get_exclusive_holder();
-      if (writer->is_undecided() && writer->timestamp <= timestamp &&
-          (undecided.empty() || undecided.back().get() != writer)) {
-        undecided.push_back(writer->shared_from_this());
+      if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
+      for (ShardTransaction* writer : row->second.lock.get_holders()) {
+        if (writer->is_undecided() && writer->timestamp <= timestamp &&
+            (undecided.empty() || undecided.back().get() != writer)) {
+          undecided.push_back(writer->shared_from_this());
+        }
       }
     }
   }

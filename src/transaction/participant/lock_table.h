@@ -27,6 +27,9 @@ class LockTable {
   // true if none is left.
   bool release_locks(ShardTransaction& transaction, size_t max_row_count);
 
+  // Releases one row lock, under which the transaction has changed nothing, before its end.
+  void release_row_lock(ShardTransaction& transaction, RowTable::iterator row);
+
   RowTable& get_rows() { return rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);
@@ -35,12 +38,15 @@ class LockTable {
   // Return the undecided transactions with a timestamp at or below `timestamp` that wrote the given
   // rows, or changed the given relation. Empty `relation_ids` means all relations.
   [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_in_ranges(
-      RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp) const;
+      RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp,
+      bool includes_increments) const;
   [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_in_relations(
       std::span<const RelationId> relation_ids) const;
   [[nodiscard]] ShardTransactionPointer find_undecided_change(RelationId relation_id) const;
 
  private:
+  void unlock_row(const ShardTransaction& transaction, RowTable::iterator row);
+
   Transactions transactions_;
   RowTable rows_;
   absl::node_hash_map<RelationId, Lock> relation_locks_;

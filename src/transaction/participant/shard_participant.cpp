@@ -1,6 +1,7 @@
 #include "transaction/participant/shard_participant.h"
 
 #include "common/check.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -27,7 +28,10 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     row.set_is_lock_only(entry.writes.empty());
     if (!entry.writes.empty()) {
       if (const auto& value = entry.writes.back().value) row.set_value(*value);
+    } else if (entry.escrow) {
+      entry.escrow->encode_increment(transaction.id, row);
     }
+    row.set_has_escrow_lock(entry.lock.get_mode() == LockMode::kEscrow);
     byte_count += row.key().size() + row.value().size();
   }
   if (row_index == transaction.rows.size()) {
@@ -38,6 +42,17 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     }
   }
   return write_set.SerializeAsString();
+}
+
+void restore_increment(const IncrementMerger& merger, const proto::RowWrite& write,
+                       ShardTransaction& transaction, RowEntry& row) {
+  if (!row.escrow) {
+    row.escrow =
+        std::make_unique<EscrowRow>(merger.compute_committed_row(write.relation_id(), write.key()));
+  }
+  TESSERA_CHECK(row.escrow->add_pending_increment(transaction.id, 0, decode_row(write.increment())),
+                "transaction {} has two increments of one row", transaction.id);
+  transaction.has_increments = true;
 }
 
 proto::Verdict make_verdict(proto::Verdict::Status status, Timestamp commit_timestamp = 0) {
@@ -83,11 +98,16 @@ void ShardParticipant::restore_prepared(TransactionId id,
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
-      TESSERA_CHECK(row->second.lock.try_acquire(transaction, LockMode::kExclusive),
+      const LockMode mode = write.has_escrow_lock() ? LockMode::kEscrow : LockMode::kExclusive;
+      TESSERA_CHECK(row->second.lock.try_acquire(transaction, mode),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
       transaction.rows.push_back(row);
-      // Only the existence of the write matters: the log has the value.
-      if (!write.is_lock_only()) row->second.writes.emplace_back();
+      if (write.has_increment()) {
+        restore_increment(state_.get_increments(), write, transaction, row->second);
+      } else if (!write.is_lock_only()) {
+        // Only the existence of the write matters: the log has the value.
+        row->second.writes.emplace_back();
+      }
     }
     for (const proto::RelationLock& lock : write_set.relations()) {
       const LockMode mode = lock.has_new_version() ? LockMode::kExclusive : LockMode::kShared;
@@ -120,13 +140,15 @@ Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
 }
 
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
-                                        Timestamp timestamp, std::string write_set) {
+                                        Timestamp timestamp, std::string write_set,
+                                        bool has_increments) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   entry.Clear();
   entry.set_kind(kind);
   entry.set_transaction_id(id);
   entry.set_timestamp(timestamp);
   entry.set_write_set(std::move(write_set));
+  entry.set_has_increments(has_increments);
   return replica_.append_entry(entry.SerializeAsString());
 }
 
@@ -153,25 +175,28 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
     end_transaction(*transaction);
     co_return 0;
   }
-  co_await log_prepare(*transaction);
-  co_return transaction->timestamp;
+  co_return co_await log_prepare(*transaction);
 }
 
 // A transaction that loses its primary between two PREPARE entries has not voted, so the next
 // primary, which takes it for prepared, learns that it aborted.
-Task<> ShardParticipant::log_prepare(ShardTransaction& transaction) {
+Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction) {
   transaction.state = State::kPreparing;
-  transaction.timestamp = environment_.clock.generate_timestamp();
+  Timestamp timestamp = 0;
   size_t row_index = 0;
   do {
+    // Other increments of a chunk's rows can have committed since the previous chunk.
+    timestamp = environment_.clock.generate_timestamp();
+    if (transaction.chunk_count == 0) transaction.timestamp = timestamp;
     std::string chunk = encode_chunk(transaction, row_index, environment_.write_set_buffer);
     ++transaction.chunk_count;
-    co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id,
-                                             transaction.timestamp, std::move(chunk)));
+    co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp,
+                                             std::move(chunk), transaction.has_increments));
     if (transaction.state != State::kPreparing) throw make_unavailable_error(shard_id_);
   } while (row_index < transaction.rows.size());
   transaction.state = State::kPrepared;
   transaction.prepare_time = environment_.loop.get_time();
+  co_return timestamp;
 }
 
 Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log) {
@@ -198,7 +223,10 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
 
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
   transaction->state = State::kCommitting;
-  if (!is_chunked) transaction->timestamp = commit_timestamp;
+  if (!is_chunked) {
+    transaction->timestamp = commit_timestamp;
+    record_commit(*transaction, commit_timestamp);
+  }
   if (!co_await wait_until_applied(
           append_entry(proto::ShardEntry::COMMIT, id, commit_timestamp, std::move(write_set)))) {
     throw SqlError(SqlState::kTransactionResolutionUnknown,
@@ -217,6 +245,11 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
                                           Timestamp commit_timestamp) {
   if (commit_timestamp == 0) {
     if (transaction.state > State::kPrepared) return;
+    if (transaction.chunk_count > 0 && transaction.has_increments) {
+      transaction.state = State::kApplying;
+      environment_.loop.spawn_task(apply_outcome(transaction.shared_from_this(), 0));
+      return;
+    }
     if (transaction.chunk_count > 0) {
       append_entry(proto::ShardEntry::ABORT_PREPARED, transaction.id, 0);
     }
@@ -225,6 +258,9 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
     return;
   } else if (transaction.chunk_count > 1) {
     environment_.loop.spawn_task(apply_chunks(transaction.shared_from_this(), commit_timestamp));
+  } else if (transaction.has_increments) {
+    transaction.state = State::kApplying;
+    environment_.loop.spawn_task(apply_outcome(transaction.shared_from_this(), commit_timestamp));
   } else {
     // If this entry is lost, so is every later one, and the next primary asks the home shard.
     append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, commit_timestamp);
@@ -233,11 +269,37 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
   }
 }
 
+void ShardParticipant::record_commit(const ShardTransaction& transaction,
+                                     Timestamp commit_timestamp) {
+  if (!transaction.has_increments) return;
+  environment_.clock.observe_timestamp(commit_timestamp);
+  for (const auto& row : transaction.rows) {
+    if (row->second.escrow) row->second.escrow->record_commit(transaction.id);
+  }
+}
+
+Task<> ShardParticipant::apply_outcome(ShardTransactionPointer transaction,
+                                       Timestamp commit_timestamp) {
+  const auto self = shared_from_this();
+  const bool is_committed = commit_timestamp != 0;
+  if (is_committed) record_commit(*transaction, commit_timestamp);
+  co_await wait_until_applied(append_entry(
+      is_committed ? proto::ShardEntry::COMMIT_PREPARED : proto::ShardEntry::ABORT_PREPARED,
+      transaction->id, commit_timestamp, {}, /*has_increments=*/true));
+  if (is_stopped_) co_return;
+  if (is_committed) {
+    end_committed_transaction(*transaction, commit_timestamp);
+  } else {
+    end_transaction(*transaction);
+  }
+}
+
 // A few entries at a time, so that a large transaction neither floods the store nor stalls a loop.
 Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
                                       Timestamp commit_timestamp) {
   const auto self = shared_from_this();
   transaction->state = State::kApplying;
+  record_commit(*transaction, commit_timestamp);
   for (uint32_t index = 0; index < transaction->chunk_count; ++index) {
     while (environment_.chunk_count >= kMaxChunksInFlight || environment_.store.is_overloaded()) {
       co_await environment_.chunk_finished.wait_for_notification(

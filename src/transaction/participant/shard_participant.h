@@ -29,6 +29,9 @@ SqlError make_unavailable_error(ShardId shard_id);
 //    below its snapshot, no version at or below that snapshot can still appear.
 // 3. Locks are released only after the entry that ends the transaction has been appended, so a log
 //    never holds two prepared transactions that conflict.
+// 4. A transaction with logged increments ends only once its outcome has been applied, so every
+//    prepared increment of the IncrementMerger belongs to an undecided transaction. After the wait
+//    of invariant 2, the merger has therefore written all versions at or below the snapshot.
 class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
  public:
   // Takes the locks of the prepared transactions of `state`.
@@ -72,10 +75,15 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
   ShardTransactionPointer get_idle_transaction(TransactionId id);
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
-                        std::string write_set = {});
+                        std::string write_set = {}, bool has_increments = false);
   // Returns false if the primary stopped first.
   Task<bool> wait_until_applied(LogIndex index);
-  Task<> log_prepare(ShardTransaction& transaction);
+  // Returns the timestamp of the last entry.
+  Task<Timestamp> log_prepare(ShardTransaction& transaction);
+  // For a transaction with increments. `commit_timestamp` is 0 for an abort.
+  Task<> apply_outcome(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  // Call it just before appending the first entry that applies the transaction's writes.
+  void record_commit(const ShardTransaction& transaction, Timestamp commit_timestamp);
   Task<> apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp);
   void end_committed_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
   void end_transaction(ShardTransaction& transaction);

@@ -22,18 +22,16 @@ void ShardState::apply_entry(std::string_view payload) {
   switch (entry.kind()) {
     case proto::ShardEntry::COMMIT:
       decisions_.record_commit({id, entry.timestamp()});
-      apply_write_set(entry.write_set(), entry.timestamp());
+      apply_write_set(entry.write_set(), id, entry.timestamp());
       break;
-    case proto::ShardEntry::PREPARE: {
-      PreparedTransaction& prepared = prepared_transactions_[id];
-      prepared.prepare_timestamp = entry.timestamp();
-      prepared.write_sets.push_back(entry.write_set());
+    case proto::ShardEntry::PREPARE:
+      apply_prepare(entry);
       break;
-    }
     case proto::ShardEntry::COMMIT_PREPARED:
       apply_commit_prepared(id, entry.timestamp());
       break;
     case proto::ShardEntry::ABORT_PREPARED:
+      if (entry.has_increments()) abort_increments(id);
       prepared_transactions_.erase(id);
       break;
     case proto::ShardEntry::FENCE:
@@ -49,12 +47,34 @@ void ShardState::apply_entry(std::string_view payload) {
   }
 }
 
+void ShardState::apply_prepare(const proto::ShardEntry& entry) {
+  PreparedTransaction& prepared = prepared_transactions_[entry.transaction_id()];
+  if (prepared.write_sets.empty()) prepared.prepare_timestamp = entry.timestamp();
+  prepared.write_sets.push_back(entry.write_set());
+  if (!entry.has_increments()) return;
+  for (const proto::RowWrite& row : parse_write_set(entry.write_set()).rows()) {
+    if (row.has_increment()) {
+      increments_.prepare_increment(row, entry.transaction_id(), entry.timestamp());
+    }
+  }
+}
+
+void ShardState::abort_increments(TransactionId id) {
+  for (const std::string& bytes : prepared_transactions_.at(id).write_sets) {
+    for (const proto::RowWrite& row : parse_write_set(bytes).rows()) {
+      if (row.has_increment()) increments_.abort_increment(row, id);
+    }
+  }
+}
+
 void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timestamp) {
   const auto found = prepared_transactions_.find(id);
   TESSERA_CHECK(found != prepared_transactions_.end(), "transaction {} is not prepared on shard {}",
                 id, shard_id_);
   PreparedTransaction& prepared = found->second;
-  if (!prepared.is_applied_early) apply_write_set(prepared.write_sets.front(), commit_timestamp);
+  if (!prepared.is_applied_early) {
+    apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
+  }
   prepared.write_sets.pop_front();
   if (prepared.write_sets.empty()) prepared_transactions_.erase(found);
 }
@@ -62,15 +82,25 @@ void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timest
 void ShardState::apply_commit_early(TransactionId id, Timestamp commit_timestamp) {
   PreparedTransaction& prepared = prepared_transactions_.at(id);
   observe_timestamp(commit_timestamp);
-  apply_write_set(prepared.write_sets.front(), commit_timestamp);
+  apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
   prepared.is_applied_early = true;
 }
 
-void ShardState::apply_write_set(const std::string& bytes, Timestamp commit_timestamp) {
+const proto::WriteSet& ShardState::parse_write_set(const std::string& bytes) {
   proto::WriteSet& write_set = environment_.write_set_buffer;
   TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
+  return write_set;
+}
+
+void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
+                                 Timestamp commit_timestamp) {
+  const proto::WriteSet& write_set = parse_write_set(bytes);
   for (const proto::RowWrite& row : write_set.rows()) {
     if (row.is_lock_only()) continue;
+    if (row.has_increment()) {
+      increments_.commit_increment(row, id, commit_timestamp);
+      continue;
+    }
     environment_.store.write_version(
         {row.relation_id(), shard_id_}, row.key(), commit_timestamp,
         row.has_value() ? std::optional<std::string_view>(row.value()) : std::nullopt);
@@ -115,6 +145,7 @@ std::string ShardState::save_state() const {
     saved.mutable_write_sets()->Assign(prepared.write_sets.begin(), prepared.write_sets.end());
   }
   decisions_.save_state(state);
+  increments_.save_state(state);
   return state.SerializeAsString();
 }
 
@@ -138,6 +169,7 @@ void ShardState::restore_state(std::string_view bytes) {
         .write_sets = {saved.write_sets().begin(), saved.write_sets().end()}};
   }
   decisions_.restore_state(state);
+  increments_.restore_state(state);
 }
 
 }  // namespace tessera

@@ -9,6 +9,7 @@
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
 #include "transaction/participant/decision_log.h"
+#include "transaction/participant/increment_merger.h"
 
 namespace tessera {
 
@@ -50,12 +51,15 @@ class ShardState {
   };
 
   ShardState(ShardEnvironment& environment, ShardId shard_id)
-      : environment_(environment), shard_id_(shard_id), decisions_(environment.store, shard_id) {}
+      : environment_(environment),
+        shard_id_(shard_id),
+        decisions_(environment.store, shard_id),
+        increments_(environment.store, shard_id) {}
 
   void apply_entry(std::string_view payload);
-  // Makes the writes of a prepared transaction with one WriteSet visible before its
-  // COMMIT_PREPARED entry is applied. The decision must be durable on the home shard, which makes
-  // these writes part of every future of this shard.
+  // Makes the writes of a prepared transaction with one WriteSet and no increments visible before
+  // its COMMIT_PREPARED entry is applied. The decision must be durable on the home shard, which
+  // makes these writes part of every future of this shard.
   void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
   [[nodiscard]] std::string save_state() const;
   void restore_state(std::string_view bytes);
@@ -63,6 +67,7 @@ class ShardState {
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
   [[nodiscard]] Relation get_relation(RelationId relation_id) const;
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
+  [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
   [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
   get_prepared_transactions() const {
     return prepared_transactions_;
@@ -73,7 +78,11 @@ class ShardState {
 
  private:
   void observe_timestamp(Timestamp timestamp);
-  void apply_write_set(const std::string& bytes, Timestamp commit_timestamp);
+  // The result is valid until the next call.
+  const proto::WriteSet& parse_write_set(const std::string& bytes);
+  void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
+  void apply_prepare(const proto::ShardEntry& entry);
+  void abort_increments(TransactionId id);
   void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
 
   ShardEnvironment& environment_;
@@ -83,6 +92,7 @@ class ShardState {
   absl::btree_map<RelationId, Relation> relations_;
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
   DecisionLog decisions_;
+  IncrementMerger increments_;
 };
 
 }  // namespace tessera

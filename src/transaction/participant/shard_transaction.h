@@ -11,6 +11,7 @@
 
 #include "common/ids.h"
 #include "rpc/rpc_node.h"
+#include "transaction/participant/escrow_row.h"
 #include "transaction/participant/key_changes.h"
 #include "transaction/participant/lock.h"
 
@@ -35,6 +36,9 @@ struct RowEntry {
   Lock lock;
   // Oldest first, at most one per statement.
   absl::InlinedVector<Write, 1> writes;
+  // Null until the row is incremented, and after any other write ends. A write in `writes` includes
+  // its transaction's earlier increments, and replaces them.
+  std::unique_ptr<EscrowRow> escrow;
 };
 
 using RowId = std::pair<RelationId, std::string>;
@@ -58,7 +62,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
     kPrepared,
     // Its COMMIT entry is not durable.
     kCommitting,
-    // Committed, with chunks that have not been applied.
+    // Decided, with entries that must be applied before it ends.
     kApplying,
     kEnded,
   };
@@ -94,6 +98,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   uint64_t generated_key_count = 0;
   size_t written_byte_count = 0;
   bool has_writes = false;
+  bool has_increments = false;
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.
   bool is_resolving = false;

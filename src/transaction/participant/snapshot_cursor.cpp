@@ -74,16 +74,26 @@ std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& rang
       break;
     }
     if (!row->second.lock.is_held_by(*target_.transaction)) continue;
-    const auto* write = row->second.find_write_before(execution_.request_.command_id());
-    if (write == nullptr) continue;
+    const uint32_t command_id = execution_.request_.command_id();
+    const auto* write = row->second.find_write_before(command_id);
+    const Increment* total =
+        write == nullptr && row->second.escrow
+            ? row->second.escrow->find_total_before(target_.transaction->id, command_id)
+            : nullptr;
+    if (write == nullptr && total == nullptr) continue;
 
     while (has_stored_row() && stored_rows.get_key(stored_index) < key) copy_stored_row();
     if (own_row_count >= max_row_count ||
         (own_row_count > 0 && rows.get_byte_count() >= 2 * kBatchSize)) {
       return key;
     }
-    if (has_stored_row() && stored_rows.get_key(stored_index) == key) ++stored_index;
-    if (write->value) rows.append_row(key, *write->value);
+    if (has_stored_row() && stored_rows.get_key(stored_index) == key) {
+      if (total != nullptr) {
+        rows.append_row(key, add_to_encoded_row(stored_rows.get_value(stored_index), *total));
+      }
+      ++stored_index;
+    }
+    if (write != nullptr && write->value) rows.append_row(key, *write->value);
     ++own_row_count;
   }
   while (has_stored_row()) copy_stored_row();
