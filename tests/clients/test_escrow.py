@@ -1,0 +1,126 @@
+"""Escrow columns on real processes, with unmodified psql and pgbench."""
+
+import json
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import psycopg
+import pytest
+
+from local_cluster import REPOSITORY_ROOT, LocalCluster, run_tessera, wait_until
+
+WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "workload"
+SIZES = {"buyers": 500, "listings": 20, "sellers": 10}
+CLIENT_COUNT = 12
+
+
+def load_workload(cluster: LocalCluster) -> dict[str, str]:
+    """Returns the environment for workload/run."""
+    sizes = {name.upper(): str(value) for name, value in SIZES.items()}
+    environment = {**cluster.get_environment(), **sizes}
+    size_flags = [f"--{name}={value}" for name, value in SIZES.items()]
+    run_tessera("bench", "load", "--drop", "--escrow", *size_flags, env=environment)
+    return environment
+
+
+def run_audit(cluster: LocalCluster) -> tuple[int, ...]:
+    text = (WORKLOAD_DIRECTORY / "audit.sql").read_text()
+    with cluster.open_connection(1) as connection:
+        return connection.execute(text.replace(":sellers", str(SIZES["sellers"]))).fetchall()[0]
+
+
+@pytest.mark.parametrize(
+    ("protocol", "mix"),
+    [("simple", "marketplace"), ("prepared", "marketplace"), ("prepared", "transfer")],
+)
+def test_mix_has_no_deadlock_and_an_exact_audit(
+    shared_cluster: LocalCluster, protocol: str, mix: str
+) -> None:
+    with subprocess.Popen(
+        [WORKLOAD_DIRECTORY / "run", f"--client={CLIENT_COUNT}", "--time=2", "-M", protocol],
+        env={**load_workload(shared_cluster), "MIX": mix}, stdout=subprocess.PIPE, text=True,
+    ) as process:
+        while process.poll() is None:
+            assert run_audit(shared_cluster) == (0, 0)
+        report = process.communicate()[0]
+    assert process.returncode == 0, report
+    assert "actually processed: 0" not in report
+    assert "total number of retries: 0\n" in report
+    assert run_audit(shared_cluster) == (0, 0)
+
+
+def test_checkouts_of_one_listing_survive_a_crash_of_its_primary(cluster: LocalCluster) -> None:
+    environment = load_workload(cluster)
+    with cluster.open_connection() as connection, ThreadPoolExecutor() as executor:
+        [(primary_name,)] = connection.execute(
+            "SELECT primary_worker FROM tessera_shards"
+            " WHERE shard_id = get_shard_id_for_distribution_column('inventory', 1)"
+        )
+        run = executor.submit(
+            run_tessera, "bench", "run", "--mix=checkout", "--listings=1", "-c", CLIENT_COUNT,
+            "--warmup=0", "--duration=6", "--audit-interval=0.2", "--json", env=environment,
+        )
+        query = "SELECT 1 FROM inventory WHERE listing_id = 1 AND sold > 100"
+        wait_until(lambda: connection.execute(query).fetchall())
+        cluster.kill_nodes(primary_name)
+        report = json.loads(run.result().stdout)
+    assert report["passed"]
+    assert report["total"]["retries"] > 0
+
+
+def test_sell_out_stops_at_exactly_zero(shared_cluster: LocalCluster) -> None:
+    stock = 1000
+    load_workload(shared_cluster)
+    parameters = [shared_cluster.get_connection_parameters(index) for index in range(2)]
+
+    def buy_until_sold_out(seed: int) -> int:
+        """Returns the number of tickets bought when even a single one has been refused."""
+        generator = random.Random(seed)
+        ticket_count = 0
+        with psycopg.connect(**parameters[seed % 2]) as buyer:
+            while True:
+                quantity = generator.randint(1, 4)
+                try:
+                    buyer.execute(
+                        "UPDATE inventory SET available = available - %(n)s, sold = sold + %(n)s"
+                        " WHERE listing_id = 1", {"n": quantity},
+                    )
+                except psycopg.errors.CheckViolation as error:
+                    assert error.diag.constraint_name == "inventory_available_check"
+                    buyer.rollback()
+                    if quantity == 1:
+                        return ticket_count
+                    continue
+                if generator.random() < 0.3:
+                    buyer.rollback()
+                else:
+                    buyer.commit()
+                    ticket_count += quantity
+
+    with shared_cluster.open_connection() as connection:
+        connection.execute("UPDATE inventory SET available = %s", [stock])
+        with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+            assert sum(executor.map(buy_until_sold_out, range(CLIENT_COUNT))) == stock
+        query = "SELECT available, sold FROM inventory WHERE listing_id = 1"
+        assert connection.execute(query).fetchall() == [(0, stock)]
+
+
+def test_parameters_of_every_number_type_take_the_escrow_lock(shared_cluster: LocalCluster) -> None:
+    update = "UPDATE counters SET small = small + %s, large = large - %s, price = price + %s"
+    with shared_cluster.open_connection() as first, shared_cluster.open_connection(1) as second:
+        first.execute(
+            "CREATE TABLE counters (small smallint, large bigint, price numeric(8, 2));"
+            " INSERT INTO counters VALUES (0, 0, 0);"
+            " ALTER TABLE counters ALTER small SET (escrow = true), ALTER large SET (escrow = on),"
+            " ALTER price SET (escrow)"
+        )
+        plan = first.execute("EXPLAIN UPDATE counters SET small = small + 1").fetchall()
+        assert "Lock: escrow" in [line.strip() for line, in plan]
+        second.execute("SET lock_timeout = '5s'")
+        with first.transaction():
+            first.execute(update, [1, 2**40, Decimal("0.25")])
+            second.execute(update, ["2", 1, 3])
+        rows = second.execute("SELECT * FROM counters").fetchall()
+        assert rows == [(3, -(2**40) - 1, Decimal("3.25"))]
