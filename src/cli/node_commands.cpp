@@ -44,6 +44,7 @@ struct NodeArguments {
   std::string password_path;
   // Workers only.
   uint64_t cache_size_mib = 0;
+  uint64_t copy_rate_mib = ReplicationOptions().copy_bytes_per_second >> 20;
 };
 
 // These two return an error message or an empty string, as CLI11's validators do.
@@ -141,7 +142,9 @@ void serve_shards(const NodeArguments& arguments) {
       {.memory_budget = arguments.cache_size_mib << 20,
        .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
                                            RocksDbOptions().background_thread_count)});
-  const Worker worker(*runtime, *store, {.node = arguments.node});
+  const Worker worker(*runtime, *store,
+                      {.node = arguments.node,
+                       .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20}});
   serve_requests(*runtime, arguments);
 }
 
@@ -253,6 +256,10 @@ void add_worker_command(CLI::App& app) {
       .add_option("--cache-mib", arguments.cache_size_mib,
                   "Memory for the block cache and write buffers")
       ->check(CLI::Range(uint64_t{1}, kMaxCacheSizeMib));
+  command
+      .add_option("--copy-mib-per-second", arguments.copy_rate_mib,
+                  "Limit of the shard copies that this worker sends and receives")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 20));
 }
 
 }  // namespace

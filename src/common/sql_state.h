@@ -106,6 +106,8 @@ enum class SqlState : uint32_t {
   kStalePlan = encode_sqlstate("TS001"),
   // The receiver is not the shard's primary in the request's epoch, and the request had no effect.
   kNotPrimary = encode_sqlstate("TS002"),
+  // The shard is being handed to another primary, and the request had no effect.
+  kShardDraining = encode_sqlstate("TS003"),
 };
 
 // Returns the five-character code of `sqlstate`.

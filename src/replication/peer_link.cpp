@@ -139,7 +139,8 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
       }
       ++rejection;
     } else if (ShardPrimary* primary = append.replica->get_primary()) {
-      primary->handle_acknowledgement(append);
+      primary->handle_acknowledgement(
+          append, std::ranges::binary_search(response.backlogged_append_indexes(), index));
     }
   }
   for (int index = 0; index < response.votes_size(); ++index) {

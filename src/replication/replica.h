@@ -27,6 +27,8 @@ class Replica {
   // True if no other primary can have committed an entry by now, and every later primary's clock
   // will start above `timestamp`. Check it after reading and before answering. Cheap.
   virtual bool has_lease(Timestamp timestamp) = 0;
+  // Returns how long a new transaction must wait so that a move's target catches up; normally 0.
+  virtual Duration get_write_delay() = 0;
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes
@@ -51,6 +53,18 @@ class ShardStateMachine {
   // case start_primary follows, possibly with the same epoch, once it has a majority again and
   // has applied its whole log.
   virtual void stop_primary() = 0;
+
+  // A planned transfer uses the next four, only between start_primary and stop_primary. The
+  // defaults suit a state machine without transactions.
+  // Returns the age of the oldest transaction that a drain would have to wait for.
+  virtual Duration get_oldest_transaction_age() { return {}; }
+  // While draining, the shard admits no new transactions.
+  virtual void set_draining(bool /*is_draining*/) {}
+  // True if stop_primary would fail no transaction.
+  virtual bool is_drained() { return true; }
+  virtual void abort_unprepared_transactions() {}
+  // Precedes the deletion of the shard's rows. Afterwards nothing reads them from the store.
+  virtual Task<> detach_readers() { co_return; }
 };
 
 // What replication uses on one event loop. All of it outlives the ReplicationService.
@@ -61,6 +75,8 @@ struct ReplicationLoopContext {
   HybridClock& clock;
   // Called when this loop gets a replica of a shard. The replica owns the result.
   std::function<std::unique_ptr<ShardStateMachine>(ShardId, Replica&)> create_state_machine;
+  // Called when a ShardProgress has a change that the controller waits for.
+  std::function<void()> request_report = [] {};
 };
 
 struct ReplicationOptions {
@@ -70,6 +86,11 @@ struct ReplicationOptions {
   // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. A
   // replica that lags further catches up by a shard copy.
   size_t retained_entry_bytes = size_t{512} << 20;
+  // In addition, each loop keeps about this many bytes for the receivers of copies. A move slows
+  // the shard's writers to stay within it.
+  size_t catch_up_entry_bytes = size_t{512} << 20;
+  // Limits the sum of the shard copies that this worker sends and receives.
+  uint64_t copy_bytes_per_second = uint64_t{200} << 20;
 };
 
 // The replicas of one worker and the log that they share. It recovers them from the disk, then

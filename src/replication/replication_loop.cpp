@@ -28,6 +28,7 @@ constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
 
 ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
                                  ReplicationLoopContext context, SharedLog& shared_log,
+                                 CopyRateLimiter& copy_rate_limiter,
                                  const ReplicationOptions& options)
     : runtime_(runtime),
       loop_index_(loop_index),
@@ -35,9 +36,10 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       context_(std::move(context)),
       shared_log_(shared_log),
       retention_limit_(options.retained_entry_bytes / runtime.get_loop_count()),
+      catch_up_limit_(options.catch_up_entry_bytes),
       inherited_lease_bound_{get_time() + kLeaseGrantDuration, shared_log.get_recovered_ceiling()},
       log_writer_(shared_log, loop_index, [this] { request_flush(); }),
-      copier_(*this) {
+      copier_(*this, copy_rate_limiter) {
   shared_log.set_listener(loop_index, *this);
   context_.rpc_node.register_handler<proto::ReplicationRequest>(
       [this](proto::ReplicationRequest request, RpcCaller caller) {
@@ -197,9 +199,13 @@ void ReplicationLoop::handle_tick() {
     }
   }
   const bool is_removal_check_due = ++tick_count_ % kTicksPerRemovalCheck == 0;
-  for (ShardReplica* replica : replicas_) replica->handle_tick(now, is_removal_check_due);
+  size_t pinned_byte_count = 0;
+  for (ShardReplica* replica : replicas_) {
+    replica->handle_tick(now, is_removal_check_due);
+    pinned_byte_count += replica->get_pinned_byte_count();
+  }
+  memory_usage_.pinned_byte_count = pinned_byte_count;
   for (auto& [key, link] : links_) link.handle_tick(now);
-  copier_.expire_exports(now);
   if (!follower_apply_queue_.empty()) schedule_apply();
 }
 
@@ -263,11 +269,13 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
   proto::ReplicationResponse response;
   for (int index = 0; index < request.appends_size(); ++index) {
     proto::ShardAppend& append = *request.mutable_appends(index);
+    ShardReplica& replica = get_or_create_replica(append.shard_id());
     if (std::optional<proto::AppendRejection> rejection =
-            get_or_create_replica(append.shard_id())
-                .handle_append(append, request.sender_id(), session)) {
+            replica.handle_append(append, request.sender_id(), session)) {
       rejection->set_append_index(index);
       *response.add_rejections() = std::move(*rejection);
+    } else if (replica.is_backlogged()) {
+      response.add_backlogged_append_indexes(index);
     }
   }
   size_t fetched_byte_count = 0;
@@ -302,10 +310,15 @@ void ReplicationLoop::fill_report(LoopReport& report) {
   const ClusterMap& map = get_view().get_map();
   for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
     if (!owns_shard(shard_id)) continue;
-    const ShardReplica* replica = find_replica(shard_id);
+    ShardReplica* replica = find_replica(shard_id);
     if (replica != nullptr) {
       report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
-      if (replica->is_serving()) ++report.serving_shard_count;
+    }
+    if (replica != nullptr && replica->is_serving()) {
+      ++report.serving_shard_count;
+      if (auto progress = replica->get_primary()->create_progress_report()) {
+        report.shard_progress.push_back(std::move(*progress));
+      }
     }
     if (contains_node(map.shards[shard_id].replicas, get_local_node_id()) &&
         (replica == nullptr || replica->is_lagging())) {

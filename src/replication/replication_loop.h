@@ -22,7 +22,8 @@ namespace tessera {
 class ReplicationLoop final : public SharedLogListener {
  public:
   ReplicationLoop(Runtime& runtime, size_t loop_index, ReplicationLoopContext context,
-                  SharedLog& shared_log, const ReplicationOptions& options);
+                  SharedLog& shared_log, CopyRateLimiter& copy_rate_limiter,
+                  const ReplicationOptions& options);
   ~ReplicationLoop() override;
 
   void fill_report(LoopReport& report);
@@ -50,6 +51,7 @@ class ReplicationLoop final : public SharedLogListener {
   [[nodiscard]] ClusterView& get_view() const { return context_.cluster_view; }
   [[nodiscard]] Timestamp get_requested_ceiling() const { return requested_ceiling_; }
   [[nodiscard]] size_t get_retention_limit() const { return retention_limit_; }
+  [[nodiscard]] size_t get_catch_up_limit() const { return catch_up_limit_; }
   // Returns the epoch in the first cluster map.
   [[nodiscard]] Epoch get_initial_epoch(ShardId shard_id) const {
     return initial_epochs_[shard_id];
@@ -89,6 +91,7 @@ class ReplicationLoop final : public SharedLogListener {
   ReplicationLoopContext context_;
   SharedLog& shared_log_;
   const size_t retention_limit_;
+  const size_t catch_up_limit_;
   const LeaseBound inherited_lease_bound_;
   LogWriter log_writer_;
   ShardCopier copier_;

@@ -13,10 +13,10 @@ class WorkerReplicationService final : public ReplicationService {
  public:
   WorkerReplicationService(Runtime& runtime, std::vector<ReplicationLoopContext> loop_contexts,
                            const ReplicationOptions& options)
-      : shared_log_(runtime, options) {
+      : shared_log_(runtime, options), copy_rate_limiter_(options.copy_bytes_per_second) {
     for (ReplicationLoopContext& context : loop_contexts) {
       loops_.push_back(std::make_unique<ReplicationLoop>(runtime, loops_.size(), std::move(context),
-                                                         shared_log_, options));
+                                                         shared_log_, copy_rate_limiter_, options));
     }
   }
 
@@ -26,6 +26,7 @@ class WorkerReplicationService final : public ReplicationService {
 
  private:
   SharedLog shared_log_;
+  CopyRateLimiter copy_rate_limiter_;
   std::vector<std::unique_ptr<ReplicationLoop>> loops_;
 };
 

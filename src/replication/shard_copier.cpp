@@ -1,19 +1,35 @@
 #include "replication/shard_copier.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "replication/protocol_constants.h"
 #include "replication/replication_loop.h"
 #include "replication/shard_replica.h"
+#include "runtime/task_group.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kMaxConcurrentImports = 4;
 constexpr size_t kStatePartSize = size_t{1} << 20;
+// An export keeps table files on the disk.
 constexpr Duration kExportIdleTimeout = 60s;
+constexpr Duration kResumeTimeout = 10s;
 
 }  // namespace
+
+Task<> CopyRateLimiter::acquire_bytes(EventLoop& loop, size_t byte_count) {
+  const TimePoint now = loop.get_time();
+  Duration delay{};
+  {
+    const std::lock_guard lock(mutex_);
+    next_time_ = std::max(next_time_, now);
+    delay = next_time_ - now;
+    next_time_ += Duration(byte_count * Duration(1s).count() / bytes_per_second_);
+  }
+  if (delay > Duration::zero()) co_await loop.sleep_for(delay);
+}
 
 Task<> ShardCopier::acquire_import_slot() {
   while (import_count_ >= kMaxConcurrentImports) {
@@ -42,79 +58,164 @@ Task<> ShardCopier::flush_store() {
   }
 }
 
-Task<std::optional<std::pair<proto::LogBase, std::string>>> ShardCopier::import_shard(
-    PeerLink& source, ShardId shard_id, LogIndex commit_index, Epoch commit_epoch) {
-  MvccStore& store = loop_.get_store();
-  proto::ShardCopyRequest request;
-  request.set_version(kReplicationProtocolVersion);
-  request.set_receiver_id(source.get_node_id());
-  request.set_receiver_incarnation(source.get_incarnation());
-  request.set_shard_id(shard_id);
-  request.set_commit_index(commit_index);
-  request.set_commit_epoch(commit_epoch);
-  std::string state;
+Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
+    PeerLink& source, ShardReplica& replica, const proto::ShardCopyRequest& request) {
+  const Epoch epoch = replica.get_epoch();
+  std::optional<TimePoint> deadline;
   while (true) {
-    while (store.is_overloaded()) {
-      co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
-    }
-    const RpcResult<proto::ShardCopyResponse> result =
+    RpcResult<proto::ShardCopyResponse> result =
         co_await source.get_rpc_peer().call_method<proto::ShardCopyResponse>(request);
-    if (result.status != RpcStatus::kOk) {
-      spdlog::debug("could not copy shard {} from node {}: {}", shard_id, source.get_node_id(),
-                    result.error->message);
+    if (result.status == RpcStatus::kOk) {
+      co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), result.response.chunk().size());
+      co_return std::move(result.response);
+    }
+    spdlog::debug("could not copy shard {} from node {}: {}", request.shard_id(),
+                  source.get_node_id(), result.error->message);
+    if (!deadline) deadline = loop_.get_time() + kResumeTimeout;
+    // A takeover, or a new epoch, calls for another source.
+    if (result.status == RpcStatus::kRemoteError || loop_.get_time() >= *deadline ||
+        replica.is_appointed() || replica.get_epoch() != epoch) {
       co_return std::nullopt;
     }
-    const proto::ShardCopyResponse& response = result.response;
-    if (request.copy_id() == 0) co_await store.clear_shard(shard_id);
-    request.set_copy_id(response.copy_id());
-    state += response.state_part();
-    if (response.has_chunk()) co_await store.import_shard_chunk(shard_id, response.chunk());
-    if (response.is_finished()) co_return std::pair(response.base(), std::move(state));
+    co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
   }
 }
 
-void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
-  ShardReplica* replica = loop_.find_replica(request.shard_id());
-  if (replica != nullptr && request.copy_id() == 0) {
-    if (auto saved = replica->save_state_for_copy(request.commit_index(), request.commit_epoch())) {
-      return loop_.get_event_loop().spawn_task(
-          send_chunk(++last_copy_id_,
-                     {.exporter = loop_.get_store().export_shard(request.shard_id()),
-                      .base = std::move(saved->first),
-                      .state = std::move(saved->second)},
-                     caller));
-    }
-  } else if (auto node = exports_.extract(request.copy_id()); node && replica != nullptr) {
-    replica->extend_pin();
-    return loop_.get_event_loop().spawn_task(
-        send_chunk(request.copy_id(), std::move(node.mapped()), caller));
+Task<std::optional<std::pair<proto::LogBase, std::string>>> ShardCopier::import_shard(
+    PeerLink& source, ShardReplica& replica) {
+  MvccStore& store = loop_.get_store();
+  const ShardId shard_id = replica.get_shard_id();
+  proto::ShardCopyRequest request;
+  request.set_version(kReplicationProtocolVersion);
+  request.set_sender_id(loop_.get_local_node_id());
+  request.set_receiver_id(source.get_node_id());
+  request.set_receiver_incarnation(source.get_incarnation());
+  request.set_shard_id(shard_id);
+  request.set_copy_id(loop_.get_event_loop().generate_random());
+  request.set_commit_index(replica.get_commit_index());
+  request.set_commit_epoch(replica.get_log().get_epoch(replica.get_commit_index()));
+  co_await store.clear_shard(shard_id);
+  while (store.is_overloaded()) co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
+
+  std::string state;
+  bool was_placed = false;
+  std::optional<proto::ShardCopyResponse> part = co_await fetch_part(source, replica, request);
+  while (part) {
+    state += part->state_part();
+    if (part->is_finished()) co_return std::pair(part->base(), std::move(state));
+    // The move has been canceled if this worker has left the placement.
+    const bool is_placed =
+        contains_node(replica.get_placement().replicas, loop_.get_local_node_id());
+    if (std::exchange(was_placed, is_placed) && !is_placed) break;
+    request.set_part_index(request.part_index() + 1);
+    const std::string chunk = std::move(*part->mutable_chunk());
+    TaskGroup steps(loop_.get_event_loop());
+    steps.start_task(fetch_part(source, replica, request), part);
+    if (!chunk.empty()) steps.start_task(store.import_shard_chunk(shard_id, chunk));
+    co_await steps.wait_for_tasks();
   }
+  request.set_is_cancellation(true);
+  source.get_rpc_peer().send_message(request);
+  co_return std::nullopt;
+}
+
+void ShardCopier::refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
+  if (request.is_cancellation()) return;
   loop_.get_context().rpc_node.send_error(
       caller, SqlError(SqlState::kConnectionFailure, "copy {} of shard {} is not available",
                        request.copy_id(), request.shard_id()));
 }
 
-Task<> ShardCopier::send_chunk(uint64_t copy_id, Export shard_export, RpcCaller caller) {
-  proto::ShardCopyResponse response;
-  response.set_copy_id(copy_id);
-  *response.mutable_base() = shard_export.base;
-  response.set_state_part(shard_export.state.substr(shard_export.sent_state_size, kStatePartSize));
-  shard_export.sent_state_size += response.state_part().size();
-  if (shard_export.sent_state_size == shard_export.state.size()) {
-    if (std::optional<std::string> chunk = co_await shard_export.exporter->read_chunk()) {
-      response.set_chunk(std::move(*chunk));
-    } else {
-      response.set_is_finished(true);
+void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
+  if (const auto found = exports_.find(request.copy_id()); found != exports_.end()) {
+    Export& shard_export = *found->second;
+    if (shard_export.request.is_cancellation() ||
+        (request.part_index() < shard_export.request.part_index() && !request.is_cancellation())) {
+      return refuse_request(request, caller);
     }
+    shard_export.request = request;
+    if (!request.is_cancellation()) shard_export.caller = caller;
+    return shard_export.request_arrived.notify_all();
   }
-  loop_.get_context().rpc_node.send_response(caller, response);
-  if (response.is_finished()) co_return;
-  shard_export.expiry = loop_.get_time() + kExportIdleTimeout;
-  exports_.emplace(copy_id, std::move(shard_export));
+  ShardReplica* replica = loop_.find_replica(request.shard_id());
+  if (replica == nullptr || request.part_index() != 0 || request.is_cancellation()) {
+    return refuse_request(request, caller);
+  }
+  loop_.get_event_loop().spawn_task(serve_export(*replica, request, caller));
 }
 
-void ShardCopier::expire_exports(TimePoint now) {
-  std::erase_if(exports_, [now](const auto& entry) { return entry.second.expiry < now; });
+Task<> ShardCopier::serve_export(ShardReplica& replica, proto::ShardCopyRequest request,
+                                 RpcCaller caller) {
+  Export shard_export{.request = request, .caller = caller};
+  exports_.emplace(request.copy_id(), &shard_export);
+  const absl::Cleanup unregister_export = [&] { exports_.erase(request.copy_id()); };
+  co_await loop_.get_store().limit_buffered_writes(request.shard_id());
+  if (auto saved = replica.save_state_for_copy(request.commit_index(), request.commit_epoch())) {
+    shard_export.exporter = loop_.get_store().export_shard(request.shard_id());
+    std::tie(shard_export.base, shard_export.state) = std::move(*saved);
+    co_await send_parts(replica, shard_export);
+  }
+  if (shard_export.caller) refuse_request(request, *shard_export.caller);
+}
+
+Task<> ShardCopier::send_parts(ShardReplica& replica, Export& shard_export) {
+  uint64_t byte_count = 0;
+  const auto record_progress = [&] {
+    replica.get_catch_up_tracker().record_copy(
+        shard_export.request.sender_id(), shard_export.base.index(), byte_count,
+        shard_export.exporter->get_progress(), loop_.get_time());
+  };
+  record_progress();
+  proto::ShardCopyResponse sent_part;
+  uint64_t part_index = 0;
+  for (; !sent_part.is_finished(); ++part_index) {
+    proto::ShardCopyResponse part = co_await read_part(shard_export);
+    co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), part.chunk().size());
+    if (!co_await wait_for_request(shard_export, part_index, sent_part, kExportIdleTimeout)) {
+      co_return;
+    }
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+    loop_.get_context().rpc_node.send_response(*std::exchange(shard_export.caller, {}), part);
+    byte_count += part.state_part().size() + part.chunk().size();
+    record_progress();
+    sent_part = std::move(part);
+  }
+  shard_export.exporter.reset();
+  shard_export.state = std::string();
+  co_await wait_for_request(shard_export, part_index, sent_part, kResumeTimeout);
+}
+
+Task<proto::ShardCopyResponse> ShardCopier::read_part(Export& shard_export) {
+  proto::ShardCopyResponse part;
+  *part.mutable_base() = shard_export.base;
+  part.set_state_part(shard_export.state.substr(shard_export.sent_state_size, kStatePartSize));
+  shard_export.sent_state_size += part.state_part().size();
+  if (shard_export.sent_state_size < shard_export.state.size()) co_return part;
+  if (std::optional<std::string> chunk = co_await shard_export.exporter->read_chunk()) {
+    part.set_chunk(std::move(*chunk));
+  } else {
+    part.set_is_finished(true);
+  }
+  co_return part;
+}
+
+Task<bool> ShardCopier::wait_for_request(Export& shard_export, uint64_t part_index,
+                                         const proto::ShardCopyResponse& previous_part,
+                                         Duration timeout) {
+  const TimePoint deadline = loop_.get_time() + timeout;
+  while (!shard_export.request.is_cancellation()) {
+    if (const std::optional<RpcCaller> caller = shard_export.caller) {
+      if (shard_export.request.part_index() == part_index) co_return true;
+      if (shard_export.request.part_index() + 1 != part_index) break;
+      shard_export.caller.reset();
+      loop_.get_context().rpc_node.send_response(*caller, previous_part);
+    }
+    if (!co_await shard_export.request_arrived.wait_for_notification(loop_.get_event_loop(),
+                                                                     deadline)) {
+      break;
+    }
+  }
+  co_return false;
 }
 
 }  // namespace tessera

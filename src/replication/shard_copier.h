@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,33 +14,43 @@
 
 namespace tessera {
 
+// Limits the copy traffic of one worker. Thread-safe.
+class CopyRateLimiter {
+ public:
+  explicit CopyRateLimiter(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+  // Returns when `byte_count` more bytes may be transferred.
+  Task<> acquire_bytes(EventLoop& loop, size_t byte_count);
+
+ private:
+  const uint64_t bytes_per_second_;
+  std::mutex mutex_;
+  TimePoint next_time_ = TimePoint::min();
+};
+
 // Transfers whole shards between the stores of two workers, for one event loop. The receiver pulls
-// one chunk at a time, so it sets the pace. A copy contains committed state only, and is valid
-// whichever replica and epoch it comes from.
+// parts of about 1 MiB, so it sets the pace. While it imports one part, the next one travels and
+// the source reads a third. After a broken connection it asks for the same part again. A copy
+// contains committed state only, and is valid whichever replica and epoch it comes from.
 class ShardCopier {
  public:
-  explicit ShardCopier(ReplicationLoop& loop) : loop_(loop) {}
+  ShardCopier(ReplicationLoop& loop, CopyRateLimiter& rate_limiter)
+      : loop_(loop), rate_limiter_(rate_limiter) {}
 
   // ---- Receiver ----
 
   // Limits the number of concurrent imports.
   Task<> acquire_import_slot();
   void release_import_slot();
-  // Replaces the shard's data in the store by the source's, which includes the committed entry
-  // (`commit_index`, `commit_epoch`). Returns the state machine's state and its last entry, or
-  // nothing after a failure.
+  // Replaces the shard's data in the store by the source's, which includes the committed entries of
+  // `replica`. Returns the state machine's state and its last entry, or nothing after a failure.
   Task<std::optional<std::pair<proto::LogBase, std::string>>> import_shard(PeerLink& source,
-                                                                           ShardId shard_id,
-                                                                           LogIndex commit_index,
-                                                                           Epoch commit_epoch);
+                                                                           ShardReplica& replica);
   // Like MvccStore::flush_writes, but concurrent callers share one flush.
   Task<> flush_store();
 
   // ---- Source ----
 
   void handle_request(const proto::ShardCopyRequest& request, RpcCaller caller);
-  // Ends the exports whose receiver has stopped asking.
-  void expire_exports(TimePoint now);
 
  private:
   struct Export {
@@ -47,20 +58,32 @@ class ShardCopier {
     proto::LogBase base;
     std::string state;
     size_t sent_state_size = 0;
-    TimePoint expiry;
+    // The last request, and its caller until that has been answered.
+    proto::ShardCopyRequest request;
+    std::optional<RpcCaller> caller;
+    WaitQueue request_arrived;
   };
 
-  Task<> send_chunk(uint64_t copy_id, Export shard_export, RpcCaller caller);
+  // Returns nothing after a failure that repeating `request` does not overcome.
+  Task<std::optional<proto::ShardCopyResponse>> fetch_part(PeerLink& source, ShardReplica& replica,
+                                                           const proto::ShardCopyRequest& request);
+  Task<> serve_export(ShardReplica& replica, proto::ShardCopyRequest request, RpcCaller caller);
+  Task<> send_parts(ShardReplica& replica, Export& shard_export);
+  static Task<proto::ShardCopyResponse> read_part(Export& shard_export);
+  // Answers repeated requests with `previous_part`. Returns false if the receiver is gone.
+  Task<bool> wait_for_request(Export& shard_export, uint64_t part_index,
+                              const proto::ShardCopyResponse& previous_part, Duration timeout);
+  void refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller);
 
   ReplicationLoop& loop_;
+  CopyRateLimiter& rate_limiter_;
   size_t import_count_ = 0;
   WaitQueue import_finished_;
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
   WaitQueue flush_finished_;
-  uint64_t last_copy_id_ = 0;
-  // The exports that wait for their next request, by copy id.
-  std::map<uint64_t, Export> exports_;
+  // By copy id. Each belongs to its serve_export task.
+  std::map<uint64_t, Export*> exports_;
 };
 
 }  // namespace tessera

@@ -24,7 +24,11 @@ proto::LogBase ShardLog::describe_applied_entry() const {
 }
 
 void ShardLog::append_entry(proto::LogEntry&& entry) {
-  usage_.unapplied_byte_count += get_entry_size(entry);
+  const size_t size = get_entry_size(entry);
+  usage_.unapplied_byte_count += size;
+  recent_byte_count_ = recent_byte_count_ == 0
+                           ? size * kAveragedEntryCount
+                           : recent_byte_count_ - recent_byte_count_ / kAveragedEntryCount + size;
   if (!entry.members().empty()) membership_indexes_.push_back(get_last_index() + 1);
   entries_.push_back(std::move(entry));
 }

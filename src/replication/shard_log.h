@@ -22,6 +22,8 @@ inline bool contains_node(MemberList nodes, NodeId node_id) {
 struct LogMemoryUsage {
   size_t unapplied_byte_count = 0;
   size_t applied_byte_count = 0;
+  // The part of `applied_byte_count` that was kept for CatchUpTrackers at the last tick.
+  size_t pinned_byte_count = 0;
 };
 
 // The entries of one replica that are in memory: those after the base.
@@ -46,6 +48,10 @@ class ShardLog {
     return entries_[index - base_.index() - 1];
   }
   [[nodiscard]] size_t get_applied_byte_count() const { return applied_byte_count_; }
+  // Returns the average size of the last few hundred entries. Never 0.
+  [[nodiscard]] size_t get_average_entry_size() const {
+    return std::max<size_t>(1, recent_byte_count_ / kAveragedEntryCount);
+  }
 
   // Returns the membership in effect at `index`. It is empty before the first entry.
   [[nodiscard]] MemberList get_members(LogIndex index) const;
@@ -71,6 +77,8 @@ class ShardLog {
   static void reclaim_entries(EntryList& entries);
 
  private:
+  static constexpr size_t kAveragedEntryCount = 256;
+
   LogMemoryUsage& usage_;
   proto::LogBase base_;
   std::deque<proto::LogEntry> entries_;
@@ -78,6 +86,8 @@ class ShardLog {
   std::vector<LogIndex> membership_indexes_;
   LogIndex applied_index_ = 0;
   size_t applied_byte_count_ = 0;
+  // An exponential moving sum.
+  size_t recent_byte_count_ = 0;
 };
 
 // Returns the approximate memory use of `entry`.

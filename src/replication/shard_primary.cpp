@@ -65,6 +65,13 @@ void ShardPrimary::update_followers() {
       followers_.back().is_member = contains_node(members, node_id);
     }
   }
+  for (const Follower& previous : previous_followers) {
+    if (std::ranges::find(followers_, previous.stream_id, &Follower::stream_id) ==
+        followers_.end()) {
+      replica_.get_catch_up_tracker().remove_receiver(previous.node_id);
+    }
+  }
+  update_transfer_target();
 }
 
 void ShardPrimary::replicate_entries() {
@@ -131,9 +138,10 @@ void ShardPrimary::rewind_follower(Follower& follower, LogIndex next_index, Foll
   enqueue_follower(follower);
 }
 
-void ShardPrimary::handle_acknowledgement(const SentAppend& append) {
+void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_backlogged) {
   Follower* follower = find_follower(append);
   if (follower == nullptr) return;
+  follower->is_backlogged = is_backlogged;
   follower->is_attached = true;
   follower->match_index = std::max(follower->match_index, append.last_index);
   if (follower->mode == Follower::Mode::kProbeInFlight &&
@@ -172,14 +180,16 @@ void ShardPrimary::advance_commit_index() {
   absl::InlinedVector<LogIndex, 6> member_indexes;
   if (is_local_member_) member_indexes.push_back(local_index);
   replicated_index_ = local_index;
+  LogIndex learner_index = local_index;
   for (const Follower& follower : followers_) {
     if (follower.is_member) member_indexes.push_back(follower.match_index);
-    replicated_index_ = std::min(replicated_index_, follower.match_index);
+    LogIndex& minimum = follower.is_member ? replicated_index_ : learner_index;
+    minimum = std::min(minimum, follower.match_index);
   }
   std::ranges::sort(member_indexes, std::greater());
   const LogIndex majority_index = member_indexes[majority_size_ - 1];
   if (majority_index >= start_index_) replica_.raise_commit_index(majority_index);
-  replica_.set_replicated_index(replicated_index_);
+  replica_.set_replicated_index(std::min(replicated_index_, learner_index));
   start_serving_if_ready();
 }
 
@@ -226,6 +236,7 @@ void ShardPrimary::start_serving_if_ready() {
 }
 
 void ShardPrimary::stop_serving() {
+  cutover_.reset();
   if (std::exchange(is_serving_, false)) replica_.get_state_machine().stop_primary();
 }
 
@@ -234,7 +245,7 @@ void ShardPrimary::handle_tick(TimePoint now) {
     if (follower.link == nullptr) continue;
     follower.link->mark_used();
     if (follower.mode == Follower::Mode::kAwaitingCopy) follower.mode = Follower::Mode::kProbeDue;
-    if (follower.mode == Follower::Mode::kProbeDue ||
+    if (follower.mode == Follower::Mode::kProbeDue || follower.is_backlogged ||
         follower.sent_commit_index != replica_.get_commit_index() ||
         follower.sent_replicated_index != replicated_index_) {
       enqueue_follower(follower);
@@ -242,7 +253,14 @@ void ShardPrimary::handle_tick(TimePoint now) {
   }
   if (is_serving_ && !is_lease_granted(now - kLeaseLossTimeout, 0)) stop_serving();
   start_serving_if_ready();
-  if (is_serving_) change_membership();
+  if (!is_serving_) return;
+  if (unreported_membership_index_ > 0 &&
+      unreported_membership_index_ <= replica_.get_commit_index()) {
+    unreported_membership_index_ = 0;
+    loop_.get_context().request_report();
+  }
+  advance_move(now);
+  change_membership();
 }
 
 void ShardPrimary::change_membership() {
@@ -267,6 +285,7 @@ void ShardPrimary::change_membership() {
          follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
          follower->link->get_lease_expiry() > loop_.get_time())) {
       members.push_back(node_id);
+      unreported_membership_index_ = log_.get_last_index() + 1;
       return append_membership(members);
     }
   }
@@ -274,6 +293,7 @@ void ShardPrimary::change_membership() {
   if (has_learner) return;
   members.erase(std::ranges::find_if(
       members, [&](NodeId node_id) { return !contains_node(replicas, node_id); }));
+  unreported_membership_index_ = log_.get_last_index() + 1;
   append_membership(members);
 }
 

@@ -6,8 +6,10 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/cluster_client.h"
 #include "replication/lease.h"
 #include "replication/peer_link.h"
+#include "replication/shard_cutover.h"
 #include "replication/shard_log.h"
 
 namespace tessera {
@@ -40,7 +42,7 @@ class ShardPrimary {
   // from the log, to `entry_byte_count`.
   std::optional<SentAppend> add_append(PeerLink& link, proto::ReplicationRequest& request,
                                        size_t& entry_byte_count);
-  void handle_acknowledgement(const SentAppend& append);
+  void handle_acknowledgement(const SentAppend& append, bool is_backlogged);
   void handle_rejection(const SentAppend& append, const proto::AppendRejection& rejection);
   void handle_failure(const SentAppend& append);
 
@@ -51,6 +53,12 @@ class ShardPrimary {
   [[nodiscard]] Timestamp get_served_timestamp() const { return served_timestamp_; }
   // True if `node_id` is neither a follower nor in the committed membership.
   [[nodiscard]] bool is_replica_removed(NodeId node_id) const;
+  // True if `node_id` is a learner or the transfer target.
+  [[nodiscard]] bool is_move_target(NodeId node_id) const;
+  // True if the transfer target has synced every entry, and all of them are committed.
+  [[nodiscard]] bool has_target_whole_log() const;
+  // Returns nothing if the shard has reached its placement. Requires is_serving.
+  [[nodiscard]] std::optional<ShardProgress> create_progress_report() const;
 
  private:
   // One process of another replica.
@@ -72,6 +80,8 @@ class ShardPrimary {
     // The follower has answered an append of this epoch, so the lease of `link` covers this shard.
     bool is_attached = false;
     bool is_queued = false;
+    // It has many committed entries to apply, which a takeover would have to wait for.
+    bool is_backlogged = false;
     enum class Mode : uint8_t {
       kStreaming,
       // The next append has no entries, and tests whether the entry before `next_index` matches.
@@ -87,6 +97,10 @@ class ShardPrimary {
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
   [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
   void change_membership();
+  [[nodiscard]] const Follower* find_transfer_target() const;
+  // Makes `transfer_target_` that of the placement, and ends a cutover to another target.
+  void update_transfer_target();
+  void advance_move(TimePoint now);
 
   ReplicationLoop& loop_;
   ShardReplica& replica_;
@@ -100,7 +114,13 @@ class ShardPrimary {
   // The last membership entry removes a member. Once it has committed it is repeated, which logs
   // the commit index on every replica: a takeover after a restart then ignores the removed member.
   bool must_repeat_membership_ = false;
+  // The index up to which all members have synced the log.
   LogIndex replicated_index_ = 0;
+  // A change of the membership whose commit the controller has to learn of, or 0.
+  LogIndex unreported_membership_index_ = 0;
+  NodeId transfer_target_ = 0;
+  // Exists only while serving with a transfer target.
+  std::optional<ShardCutover> cutover_;
   bool is_serving_ = false;
   bool has_served_ = false;
   Timestamp served_timestamp_ = 0;

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kUnlimitedByteCount = std::numeric_limits<size_t>::max();
 // A loop with more unapplied bytes would delay a takeover, so its replicas count as lagging.
 constexpr size_t kLaggingBacklogBytes = size_t{16} << 20;
+// Applying this many entries delays a takeover by a few milliseconds.
+constexpr LogIndex kMaxBacklogEntryCount = 1000;
 
 }  // namespace
 
@@ -33,6 +35,19 @@ bool ShardReplica::is_lagging() const {
          !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
 }
 
+bool ShardReplica::is_backlogged() const {
+  return commit_index_ > log_.get_applied_index() + kMaxBacklogEntryCount;
+}
+
+size_t ShardReplica::get_pinned_byte_count() const {
+  return catch_up_tracker_.find_needed_index() ? log_.get_applied_byte_count() : 0;
+}
+
+Duration ShardReplica::get_write_delay() {
+  return catch_up_tracker_.is_limiting() ? catch_up_tracker_.get_write_delay(loop_.get_time())
+                                         : Duration::zero();
+}
+
 LogIndex ShardReplica::append_entry(std::string payload) {
   TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
   TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",
@@ -41,6 +56,7 @@ LogIndex ShardReplica::append_entry(std::string payload) {
   entry.set_payload(std::move(payload));
   const LogIndex index = append_local_entry(std::move(entry));
   primary_->replicate_entries();
+  if (catch_up_tracker_.is_limiting()) catch_up_tracker_.charge_entry(loop_.get_time());
   return index;
 }
 
@@ -83,6 +99,7 @@ void ShardReplica::raise_epoch(Epoch epoch) {
   if (epoch <= epoch_) return;
   if (primary_ != nullptr) {
     primary_->stop_serving();
+    catch_up_tracker_.remove_all_receivers();
     if (primary_->has_served()) {
       lease_history_.record_release(epoch_, primary_->get_served_timestamp());
     }
@@ -110,6 +127,15 @@ void ShardReplica::handle_map_change() {
 
 void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
   if (primary_ != nullptr) primary_->handle_tick(now);
+  if (catch_up_tracker_.find_needed_index() || catch_up_tracker_.is_limiting()) {
+    const size_t limit = loop_.get_catch_up_limit();
+    catch_up_tracker_.handle_tick(
+        now, limit - std::min(limit, loop_.get_memory_usage().pinned_byte_count),
+        [this](NodeId node_id) {
+          return primary_ != nullptr && primary_->is_move_target(node_id);
+        });
+    trim_log();
+  }
   if (takeover_ != nullptr) takeover_->handle_tick();
   advance_takeover();
   if (is_removal_check_due && !is_appointed() && !is_copying_ &&
@@ -272,13 +298,18 @@ void ShardReplica::set_replicated_index(LogIndex index) {
 }
 
 void ShardReplica::trim_log() {
-  const LogIndex applied_index = log_.get_applied_index();
-  log_.trim_entries(std::min(replicated_index_, applied_index));
+  const LogMemoryUsage& usage = loop_.get_memory_usage();
+  LogIndex max_index = log_.get_applied_index();
+  // Slowing the writers keeps the pinned entries near the limit. Far above it, the copy fails.
+  if (usage.pinned_byte_count / 2 <= loop_.get_catch_up_limit()) {
+    max_index = std::min(max_index, catch_up_tracker_.find_needed_index().value_or(max_index));
+  }
   // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
-  const size_t limit = loop_.get_retention_limit();
-  if (loop_.get_memory_usage().applied_byte_count <= (is_appointed() ? limit : limit / 2)) return;
-  const bool is_pinned = loop_.get_time() < pin_expiry_ && log_.get_applied_byte_count() <= limit;
-  log_.trim_entries(is_pinned ? std::min(pinned_index_, applied_index) : applied_index);
+  const size_t limit = loop_.get_retention_limit() / (is_appointed() ? 1 : 2);
+  const bool is_over_limit =
+      usage.applied_byte_count > limit + usage.pinned_byte_count ||
+      (usage.pinned_byte_count / 2 > loop_.get_catch_up_limit() && get_pinned_byte_count() > 0);
+  log_.trim_entries(is_over_limit ? max_index : std::min(replicated_index_, max_index));
 }
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/catch_up_tracker.h"
 #include "replication/lease.h"
 #include "replication/replica.h"
 #include "replication/shard_log.h"
@@ -30,6 +31,7 @@ class ShardReplica final : public Replica {
 
   LogIndex append_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
+  Duration get_write_delay() override;
 
   // ---- Durable state (shard_replica_storage.cpp) ----
 
@@ -46,8 +48,6 @@ class ShardReplica final : public Replica {
   // committed entry (`commit_index`, `commit_epoch`) yet.
   std::optional<std::pair<proto::LogBase, std::string>> save_state_for_copy(LogIndex commit_index,
                                                                             Epoch commit_epoch);
-  // Keeps the entries after that state for a while longer, for the receiver of the copy.
-  void extend_pin();
 
   // ---- Events ----
 
@@ -88,9 +88,13 @@ class ShardReplica final : public Replica {
   [[nodiscard]] bool is_appointed() const { return takeover_ != nullptr || primary_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return primary_ != nullptr && primary_->is_serving(); }
   [[nodiscard]] bool is_lagging() const;
+  [[nodiscard]] bool is_backlogged() const;
+  // Returns the size of the applied entries if other replicas are catching up from them, or 0.
+  [[nodiscard]] size_t get_pinned_byte_count() const;
   // Counts the appends and fences that this replica has handled.
   [[nodiscard]] uint64_t get_request_count() const { return request_count_; }
   ShardLog& get_log() { return log_; }
+  CatchUpTracker& get_catch_up_tracker() { return catch_up_tracker_; }
   ShardStateMachine& get_state_machine() { return *state_machine_; }
   ShardPrimary* get_primary() { return primary_.get(); }
 
@@ -120,8 +124,7 @@ class ShardReplica final : public Replica {
   uint64_t request_count_ = 0;
   // An append that ends below this index predates the deletion of this replica's data.
   LogIndex removal_index_ = 0;
-  LogIndex pinned_index_ = 0;
-  TimePoint pin_expiry_ = TimePoint::min();
+  CatchUpTracker catch_up_tracker_{log_};
 
   // The log has every entry that this worker has ever acknowledged and that can be committed. False
   // from the start of the process until a catch-up: the disk can be old or empty.

@@ -16,8 +16,6 @@ namespace {
 
 constexpr uint32_t kCheckpointVersion = 1;
 constexpr char kCheckpointKey[] = "checkpoint";
-// The time that the receiver of a copy has, after the last chunk, to flush and resume the log.
-constexpr Duration kPinDuration = 10s;
 
 }  // namespace
 
@@ -104,22 +102,20 @@ void ShardReplica::replay_record(proto::LogRecord record) {
 
 std::optional<std::pair<proto::LogBase, std::string>> ShardReplica::save_state_for_copy(
     LogIndex commit_index, Epoch commit_epoch) {
-  if (is_data_missing_) return std::nullopt;
+  if (is_data_missing_ || is_copying_) return std::nullopt;
   if (log_.contains_entry(commit_index, commit_epoch)) raise_commit_index(commit_index);
   if (log_.get_applied_index() < commit_index) return std::nullopt;
-  if (loop_.get_time() >= pin_expiry_) pinned_index_ = log_.get_applied_index();
-  extend_pin();
   return std::pair(log_.describe_applied_entry(), state_machine_->save_state());
 }
 
-void ShardReplica::extend_pin() { pin_expiry_ = loop_.get_time() + kPinDuration; }
-
+// The store keeps a prefix of its writes, so the checkpoint is durable before any later deletion.
 Task<> ShardReplica::mark_data_missing() {
-  if (std::exchange(is_data_missing_, true)) co_return;
+  if (is_data_missing_) co_return;
+  co_await state_machine_->detach_readers();
+  is_data_missing_ = true;
   state_machine_->restore_state({});
   needs_checkpoint_ = true;
   write_checkpoint();
-  co_await loop_.get_copier().flush_store();
 }
 
 void ShardReplica::start_copy(PeerLink& source) {
@@ -137,8 +133,7 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
   std::optional<std::pair<proto::LogBase, std::string>> copy;
   // In a later epoch the source is likely to be unreachable.
   if (epoch == epoch_) {
-    copy = co_await copier.import_shard(source, shard_id_, commit_index_,
-                                        log_.get_epoch(commit_index_));
+    copy = co_await copier.import_shard(source, *this);
   }
   copier.release_import_slot();
   if (copy) {
@@ -170,9 +165,11 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   is_copying_ = true;
   is_current_ = false;
   removal_index_ = removal_index;
+  co_await mark_data_missing();
   log_.install_base({});
   commit_index_ = 0;
-  co_await mark_data_missing();
+  needs_checkpoint_ = true;
+  write_checkpoint();
   co_await loop_.get_store().clear_shard(shard_id_);
   is_data_missing_ = false;
   needs_checkpoint_ = true;

@@ -24,6 +24,8 @@ namespace tessera {
 inline constexpr uint32_t kStorageFormatVersion = 1;
 inline constexpr char kValueTag = 1;
 inline constexpr size_t kTimestampSize = sizeof(Timestamp);
+// Above every key.
+inline constexpr std::string_view kKeySpaceEnd = "\xff";
 
 namespace key_format_internal {
 
@@ -60,6 +62,13 @@ inline bool is_engine_record_key(std::string_view key) {
 // Returns the prefix of the shard's row versions and kShardState records.
 inline std::string make_shard_prefix(ShardId shard_id) {
   return key_format_internal::make_prefix(key_format_internal::kShardSpace, shard_id);
+}
+
+// Returns the shard whose prefix `key` has, if any.
+inline std::optional<ShardId> find_shard_id(std::string_view key) {
+  using namespace key_format_internal;  // NOLINT(google-build-using-namespace)
+  if (key.size() < kKindOffset || key[0] != kShardSpace) return std::nullopt;
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(key.data() + 1));
 }
 
 inline std::string make_record_prefix(RecordSpace space, ShardId shard_id) {

@@ -16,6 +16,8 @@ class KeyValueCursor {
   virtual ~KeyValueCursor() = default;
   // Moves to the first key at or after `key`.
   virtual void seek_key(std::string_view key) = 0;
+  // Replaces CursorOptions::end_key, which must not be empty, from the next seek_key on.
+  virtual void set_end_key(std::string_view /*end_key*/) {}
   // Requires is_valid().
   virtual void move_next() = 0;
   [[nodiscard]] virtual bool is_valid() const = 0;
@@ -41,7 +43,8 @@ struct CursorOptions {
 class KeyValueBatch {
  public:
   virtual ~KeyValueBatch() = default;
-  // Deletes the entries of earlier batches from `start_key` up to, but excluding, `end_key`.
+  // Deletes the entries of earlier batches from `start_key` up to, but excluding, `end_key`. A
+  // large deletion starts a compaction that frees the space.
   virtual void delete_range(std::string_view start_key, std::string_view end_key) = 0;
   // Keys must be strictly ascending. An empty `value` deletes the entry.
   virtual void write_entry(std::string_view key, std::optional<std::string_view> value) = 0;
@@ -61,6 +64,11 @@ class KeyValueStore {
   virtual std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) = 0;
   // Lets compactions remove what a VersionFilter with `horizon` rejects.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
+  // Returns the approximate disk space of the entries from `start_key` up to `end_key`. Blocks.
+  virtual uint64_t estimate_size(std::string_view start_key, std::string_view end_key) = 0;
+  // Frees most of the range's disk space without reading it. The range then has arbitrary entries
+  // that it once had, until a batch deletes it. Open cursors are not affected. Blocks.
+  virtual void discard_range(std::string_view start_key, std::string_view end_key) = 0;
   // Compacts all entries now. Blocks.
   virtual void compact_entries() = 0;
   // True while compactions are behind.

@@ -1,6 +1,7 @@
 #include "storage/mvcc_store.h"
 
 #include <algorithm>
+#include <map>
 #include <stdexcept>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "storage/key_format.h"
 #include "storage/range_scan.h"
 #include "storage/shard_copy.h"
+#include "storage/shard_snapshot.h"
 #include "storage/storage.pb.h"
 #include "storage/write_pipeline.h"
 
@@ -22,6 +24,10 @@ constexpr size_t kMaxPoolScanKeyCount = 8192;
 // An open cursor keeps compacted files on the disk.
 constexpr Duration kCursorLifetime = 1s;
 constexpr Duration kOverloadPollInterval = 10ms;
+// Copying this much of a write buffer occupies the loop for a few milliseconds.
+constexpr size_t kMaxCopiedBufferSize = size_t{2} << 20;
+// Clearing a larger shard is worth a flush, after which its files can be removed unread.
+constexpr uint64_t kMinDiscardedSize = uint64_t{64} << 20;
 
 // Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
 std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
@@ -92,7 +98,7 @@ class BufferedMvccStore final : public MvccStore {
         })) {
       version = co_await read_row_on_pool(scratch_key_);
     }
-    check_snapshot(snapshot);
+    check_snapshot(snapshot, context_.horizon);
     co_return std::move(version).value_or(RowVersion{});
   }
 
@@ -136,28 +142,91 @@ class BufferedMvccStore final : public MvccStore {
     return create_shard_exporter(context_, loop_, shard_id, *pipeline_.get_oldest_buffer());
   }
 
+  std::shared_ptr<ShardSnapshot> create_shard_snapshot(ShardId shard_id) override {
+    return std::make_shared<ShardSnapshot>(context_, shard_id, *pipeline_.get_oldest_buffer());
+  }
+
+  Task<std::optional<std::string>> scan_shard_snapshot(ShardSnapshot& shard_snapshot,
+                                                       TableShard table, const KeyRange& range,
+                                                       Timestamp snapshot, size_t max_row_count,
+                                                       RowBuffer& rows) override {
+    return scan_range(make_table_prefix(table), range, snapshot, max_row_count, rows,
+                      &shard_snapshot);
+  }
+
+  Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) override {
+    std::vector<uint64_t> sizes;
+    co_await loop_.run_blocking(BlockingPool::kRead, [&context = context_, &shard_ids, &sizes] {
+      for (const ShardId shard_id : shard_ids) {
+        const std::string prefix = make_shard_prefix(shard_id);
+        sizes.push_back(context.access_store(
+            [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); }));
+      }
+    });
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      sizes[index] += count_buffered_bytes(shard_ids[index]);
+    }
+    co_return sizes;
+  }
+
+  Task<> limit_buffered_writes(ShardId shard_id) override {
+    // The second flush takes the writes that arrive during a long first one.
+    for (int count = 0; count < 2 && count_buffered_bytes(shard_id) > kMaxCopiedBufferSize;
+         ++count) {
+      co_await pipeline_.flush_writes();
+    }
+  }
+
   Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) override {
-    const bool continues_row =
-        write_shard_chunk(context_, shard_id, chunk, pipeline_.get_active_buffer());
-    pipeline_.seal_if_full();
-    // Reads prefer buffered versions, so these must not be older than stored ones.
-    if (continues_row) co_await pipeline_.flush_writes();
+    ShardImporter& importer =
+        importers_.try_emplace(shard_id, context_, loop_index_, pipeline_, shard_id).first->second;
+    co_await importer.write_chunk(chunk);
+    if (importer.is_finished()) {
+      importers_.erase(shard_id);
+      close_loop_cursors();
+    }
     while (is_overloaded()) co_await loop_.sleep_for(kOverloadPollInterval);
   }
 
   Task<> clear_shard(ShardId shard_id) override {
-    delete_prefix(make_shard_prefix(shard_id));
-    co_return;
+    importers_.erase(shard_id);
+    const std::string prefix = make_shard_prefix(shard_id);
+    const std::string end_key = get_prefix_end(prefix);
+    KeyValueStore& store = context_.key_value_store;
+    bool is_empty = count_buffered_bytes(shard_id) == 0;
+    uint64_t stored_size = 0;
+    co_await read_on_pool({.end_key = end_key}, [&](KeyValueCursor& cursor) {
+      cursor.seek_key(prefix);
+      is_empty &= !cursor.is_valid() || !cursor.get_key().starts_with(prefix);
+      stored_size = store.estimate_size(prefix, end_key);
+    });
+    // A needless range tombstone would keep the files of an import out of the lower levels.
+    if (is_empty) co_return;
+    if (stored_size >= std::min<uint64_t>(kMinDiscardedSize, store.get_write_buffer_budget())) {
+      co_await pipeline_.flush_writes();
+      co_await loop_.run_blocking(BlockingPool::kRead, [&] {
+        context_.access_store([&] { store.discard_range(prefix, end_key); });
+      });
+    }
+    delete_prefix(prefix);
   }
 
  private:
+  [[nodiscard]] size_t count_buffered_bytes(ShardId shard_id) const {
+    size_t byte_count = 0;
+    for (const WriteBuffer* buffer = pipeline_.get_oldest_buffer().get(); buffer != nullptr;
+         buffer = buffer->newer_buffer.get()) {
+      byte_count += buffer->get_shard_byte_count(shard_id);
+    }
+    return byte_count;
+  }
+
   void delete_prefix(const std::string& prefix) {
     pipeline_.get_active_buffer().delete_prefix(prefix);
     pipeline_.seal_if_full();
   }
 
-  void check_snapshot(Timestamp snapshot) const {
-    const Timestamp horizon = context_.horizon;
+  static void check_snapshot(Timestamp snapshot, Timestamp horizon) {
     if (snapshot >= horizon) return;
     throw SqlError(SqlState::kSnapshotTooOld, "snapshot too old")
         .with_detail(fmt::format("The snapshot is {}, and the garbage collection horizon is {}.",
@@ -170,8 +239,10 @@ class BufferedMvccStore final : public MvccStore {
   bool try_read_on_loop(bool is_point_lookup, const Function& read) {
     std::unique_ptr<KeyValueCursor>& cursor = is_point_lookup ? point_cursor_ : scan_cursor_;
     if (!cursor) {
-      cursor = context_.key_value_store.open_cursor(
-          {.may_block = false, .is_point_lookup = is_point_lookup, .writer_id = loop_index_});
+      cursor = context_.key_value_store.open_cursor({.may_block = false,
+                                                     .is_point_lookup = is_point_lookup,
+                                                     .end_key = kKeySpaceEnd,
+                                                     .writer_id = loop_index_});
       if (!std::exchange(has_cursor_timer_, true)) {
         loop_.start_timer(loop_.get_time() + kCursorLifetime, [this] {
           has_cursor_timer_ = false;
@@ -219,22 +290,42 @@ class BufferedMvccStore final : public MvccStore {
   Task<ScanResult> scan_round(const ScanRange& range, ScanLimits limits, bool is_first_round) {
     const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
     ScanResult result;
+    // Without a bound, the move past the last key would visit every range tombstone up to the next
+    // entry, and a dropped table leaves one for each shard.
+    const std::string end_key = get_prefix_end(range.prefix);
     const auto scan_store = [&](KeyValueCursor& cursor) {
+      cursor.set_end_key(end_key);
       result = scan_cursor(cursor, range, limits);
     };
     if (is_first_round) limits.max_key_count = std::min(limits.max_key_count, kMaxLoopScanKeyCount);
     if (!is_first_round || !try_read_on_loop(/*is_point_lookup=*/false, scan_store)) {
-      const std::string end_key = get_prefix_end(range.prefix);
       co_await read_on_pool({.end_key = end_key}, scan_store);
     }
-    if (range.snapshot) check_snapshot(*range.snapshot);
+    if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
     merge_buffers(*oldest_buffer, range, limits, result);
     co_return result;
   }
 
+  Task<ScanResult> scan_snapshot_round(ShardSnapshot& source, const ScanRange& range,
+                                       ScanLimits limits) {
+    if (range.snapshot) check_snapshot(*range.snapshot, source.horizon);
+    ScanResult result;
+    if (source.store_cursor) {
+      co_await loop_.run_blocking(BlockingPool::kRead, [&] {
+        const std::lock_guard lock(source.cursor_mutex);
+        result =
+            context_.access_store([&] { return scan_cursor(*source.store_cursor, range, limits); });
+      });
+    }
+    merge_buffers(source.buffered_writes, range, limits, result);
+    co_return result;
+  }
+
+  // Reads from `source` if it is not null.
   Task<std::optional<std::string>> scan_range(std::string prefix, const KeyRange& range,
                                               std::optional<Timestamp> snapshot,
-                                              size_t max_row_count, RowBuffer& rows) {
+                                              size_t max_row_count, RowBuffer& rows,
+                                              ShardSnapshot* source = nullptr) {
     const std::string single_key_end = range.is_single_key ? range.start + '\0' : "";
     ScanRange remainder{prefix, range.start, range.is_single_key ? single_key_end : range.end,
                         snapshot};
@@ -247,7 +338,9 @@ class BufferedMvccStore final : public MvccStore {
       const ScanLimits limits{
           std::min(std::max(max_row_count - row_count, min_key_count), kMaxPoolScanKeyCount),
           kMaxScanByteCount - byte_count};
-      ScanResult result = co_await scan_round(remainder, limits, round_index == 0);
+      ScanResult result =
+          co_await (source == nullptr ? scan_round(remainder, limits, round_index == 0)
+                                      : scan_snapshot_round(*source, remainder, limits));
       for (size_t index = 0; index < result.entries.get_row_count(); ++index) {
         const std::optional<std::string_view> value = get_payload(result.entries.get_value(index));
         if (!value) continue;
@@ -270,6 +363,7 @@ class BufferedMvccStore final : public MvccStore {
   EventLoop& loop_;
   const size_t loop_index_;
   WritePipeline pipeline_;
+  std::map<ShardId, ShardImporter> importers_;
   std::unique_ptr<KeyValueCursor> point_cursor_;
   std::unique_ptr<KeyValueCursor> scan_cursor_;
   bool has_cursor_timer_ = false;

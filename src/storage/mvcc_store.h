@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/key_range.h"
@@ -13,6 +14,7 @@
 namespace tessera {
 
 class KeyValueStore;
+class ShardSnapshot;
 
 // The rows of one relation on one shard.
 struct TableShard {
@@ -41,6 +43,8 @@ class ShardExporter {
   virtual ~ShardExporter() = default;
   // Returns the next chunk for import_shard_chunk, of about 1 MiB, or nothing at the end.
   virtual Task<std::optional<std::string>> read_chunk() = 0;
+  // Returns the estimated fraction of the shard that has been read.
+  [[nodiscard]] virtual double get_progress() const = 0;
 };
 
 // One event loop's access to the worker's multi-version rows. Not thread-safe. While the process
@@ -89,11 +93,23 @@ class MvccStore {
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
 
+  // Returns the approximate space that each shard takes, on the disk and in write buffers.
+  virtual Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) = 0;
+  // The next two methods copy the shard's buffered writes. This one flushes them if they are many.
+  virtual Task<> limit_buffered_writes(ShardId shard_id) = 0;
   virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;
-  // Takes an exporter's chunks in order, into an empty shard. Waits while the store is overloaded.
-  // Throws std::runtime_error if `chunk` is malformed or has another format version.
+  // The result keeps the shard's present rows readable after clear_shard.
+  virtual std::shared_ptr<ShardSnapshot> create_shard_snapshot(ShardId shard_id) = 0;
+  // Like scan_rows.
+  virtual Task<std::optional<std::string>> scan_shard_snapshot(
+      ShardSnapshot& shard_snapshot, TableShard table, const KeyRange& range, Timestamp snapshot,
+      size_t max_row_count, RowBuffer& rows) = 0;
+  // Takes an exporter's chunks in order, into an empty shard, which is readable after the last one.
+  // Waits while the store is overloaded. Throws std::runtime_error if `chunk` is malformed or has
+  // another format version.
   virtual Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
-  // Deletes the shard's rows and kShardState records.
+  // Deletes the shard's rows and kShardState records. A crash that keeps all earlier writes, but
+  // not this deletion, can leave any part of them.
   virtual Task<> clear_shard(ShardId shard_id) = 0;
 };
 

@@ -17,6 +17,7 @@
 #include <stdexcept>
 
 #include "common/corruption_error.h"
+#include "runtime/blocking_thread_pool.h"
 #include "storage/engine_context.h"
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
@@ -30,6 +31,10 @@ namespace {
 constexpr uint64_t kMaxSkippedEntryCount = 256;
 constexpr int kOverloadLevel0FileCount = 36;
 constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
+// A batch's deleted ranges are compacted at once if they have this size, and are at least
+// 1 / kMaxReclaimAmplification of what lies between the first and the last one.
+constexpr uint64_t kMinReclaimedSize = uint64_t{32} << 20;
+constexpr uint64_t kMaxReclaimAmplification = 4;
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return;
@@ -83,6 +88,10 @@ class RocksDbCursor final : public KeyValueCursor {
     }
     iterator_->Seek(key);
     load_entry();
+  }
+  void set_end_key(std::string_view end_key) override {
+    end_key_ = end_key;
+    upper_bound_ = end_key_;
   }
   void move_next() override {
     const NonBlockingReadScope scope(!may_block_);
@@ -216,6 +225,19 @@ class RocksDbStore final : public KeyValueStore {
   void raise_garbage_collection_horizon(Timestamp horizon) override {
     raise_atomic(horizon_, horizon);
   }
+  uint64_t estimate_size(std::string_view start_key, std::string_view end_key) override {
+    const rocksdb::Range range(start_key, end_key);
+    uint64_t size = 0;
+    check_status(database_->GetApproximateSizes(&range, 1, &size), "estimate a range's size");
+    return size;
+  }
+  void discard_range(std::string_view start_key, std::string_view end_key) override {
+    const rocksdb::Slice start(start_key);
+    const rocksdb::Slice end(end_key);
+    check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
+                                             &start, &end, /*include_end=*/false),
+                 "delete table files");
+  }
   void compact_entries() override {
     rocksdb::CompactRangeOptions options;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
@@ -238,8 +260,17 @@ class RocksDbStore final : public KeyValueStore {
       check_status(writer_.Open(path_), "create a table file");
     }
 
+    // Ingestion removes the file, so this only affects an abandoned batch.
+    ~Batch() override {
+      std::error_code ignored_error;
+      std::filesystem::remove(path_, ignored_error);
+    }
+
     void delete_range(std::string_view start_key, std::string_view end_key) override {
       check_status(writer_.DeleteRange(start_key, end_key), "write a table file");
+      if (deleted_end_.empty() || start_key < deleted_start_) deleted_start_ = start_key;
+      if (end_key > deleted_end_) deleted_end_ = end_key;
+      deleted_size_ += store_.estimate_size(start_key, end_key);
     }
     void write_entry(std::string_view key, std::optional<std::string_view> value) override {
       check_status(value ? writer_.Put(key, *value) : writer_.Delete(key), "write a table file");
@@ -251,12 +282,20 @@ class RocksDbStore final : public KeyValueStore {
       options.write_global_seqno = false;
       check_status(store_.database_->IngestExternalFile({path_}, options), "ingest a table file");
       store_.update_overload(*store_.database_);
+      if (deleted_size_ >= kMinReclaimedSize &&
+          deleted_size_ * kMaxReclaimAmplification >=
+              store_.estimate_size(deleted_start_, deleted_end_)) {
+        store_.reclaim_range(deleted_start_, deleted_end_);
+      }
     }
 
    private:
     RocksDbStore& store_;
     const std::string path_;
     rocksdb::SstFileWriter writer_;
+    std::string deleted_start_;
+    std::string deleted_end_;
+    uint64_t deleted_size_ = 0;
   };
 
   class FilterFactory final : public rocksdb::CompactionFilterFactory {
@@ -301,6 +340,23 @@ class RocksDbStore final : public KeyValueStore {
     check_status(background_status_, "compact RocksDB");
   }
 
+  // RocksDB does not count a range tombstone toward a level's size, so by itself it would keep the
+  // deleted entries until other writes push the tombstone down.
+  void reclaim_range(const std::string& start_key, const std::string& end_key) {
+    reclaim_thread_.submit_callback([this, start_key, end_key] {
+      rocksdb::CompactRangeOptions options;
+      options.exclusive_manual_compaction = false;
+      options.allow_write_stall = true;
+      options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kSkip;
+      const rocksdb::Slice start(start_key);
+      const rocksdb::Slice end(end_key);
+      const rocksdb::Status status = database_->CompactRange(options, &start, &end);
+      if (!status.ok() && !status.IsShutdownInProgress()) {
+        spdlog::warn("could not compact a deleted range: {}", status.ToString());
+      }
+    });
+  }
+
   // Properties take RocksDB's mutex, so event loops read only the cached result.
   void update_overload(rocksdb::DB& database) {
     const std::lock_guard lock(overload_mutex_);
@@ -327,6 +383,7 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;
+  BlockingThreadPool reclaim_thread_{"reclaim", 1};
 };
 
 }  // namespace

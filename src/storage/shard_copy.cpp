@@ -5,33 +5,29 @@
 #include <stdexcept>
 
 #include "storage/key_format.h"
-#include "storage/storage.pb.h"
+#include "storage/shard_snapshot.h"
 #include "storage/version_filter.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kChunkSize = size_t{1} << 20;
+// A smaller copy shares the table file of the loop's next flush.
+constexpr size_t kMaxBufferedImportSize = size_t{4} << 20;
+constexpr size_t kImportBatchSize = size_t{128} << 20;
 
 // The position of an export. It is shared with the thread that reads a chunk.
 class ChunkReader {
  public:
   ChunkReader(EngineContext& context, ShardId shard_id, const WriteBuffer& oldest_buffer)
-      : prefix_(make_shard_prefix(shard_id)),
-        store_cursor_(context.key_value_store.open_cursor({.end_key = get_prefix_end(prefix_)})),
-        horizon_(context.horizon) {
-    for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
-         buffer = buffer->newer_buffer.get()) {
-      copy_buffer(*buffer);
-    }
-  }
+      : store_(context.key_value_store), snapshot_(context, shard_id, oldest_buffer) {}
 
   // Blocks.
   std::optional<std::string> read_chunk() {
     const bool is_first_chunk = !std::exchange(has_started_, true);
     if (is_first_chunk) {
       buffer_cursor_.seek_key(prefix_);
-      if (store_cursor_) store_cursor_->seek_key(prefix_);
+      if (store_cursor_ != nullptr) store_cursor_->seek_key(prefix_);
     }
     KeyValueCursor* cursor = select_cursor();
     // Even an empty shard has one chunk, which carries the horizon.
@@ -39,7 +35,7 @@ class ChunkReader {
 
     proto::ShardChunk chunk;
     chunk.set_format_version(kStorageFormatVersion);
-    chunk.set_garbage_collection_horizon(horizon_);
+    chunk.set_garbage_collection_horizon(snapshot_.horizon);
     chunk.set_continues_row(cursor != nullptr && is_in_last_row(cursor->get_key()));
     // The importer may already have collected the tombstone, since it had no older versions there.
     if (chunk.continues_row() && !last_tombstone_key_.empty() &&
@@ -53,19 +49,23 @@ class ChunkReader {
       byte_count += append_entry(cursor->get_key(), cursor->get_value(), chunk);
       cursor->move_next();
     }
+    chunk.set_is_last(cursor == nullptr);
+    estimate_progress(cursor);
     return chunk.SerializeAsString();
   }
 
+  [[nodiscard]] double get_progress() const { return progress_; }
+
  private:
-  void copy_buffer(const WriteBuffer& buffer) {
-    buffer.for_each_deleted_prefix(prefix_, [&](const std::string& deleted_prefix) {
-      buffered_writes_.delete_prefix(deleted_prefix);
-      if (deleted_prefix == prefix_) store_cursor_.reset();
-    });
-    WriteBuffer::Cursor cursor(buffer);
-    for (cursor.seek_key(prefix_); is_in_shard(cursor); cursor.move_next()) {
-      buffered_writes_.write_entry(cursor.get_key(), get_payload(cursor.get_value()));
+  void estimate_progress(const KeyValueCursor* cursor) {
+    if (cursor == nullptr) {
+      progress_ = 1;
+      return;
     }
+    if (total_size_ == 0) total_size_ = store_.estimate_size(prefix_, get_prefix_end(prefix_)) + 1;
+    progress_ =
+        std::min(1.0, static_cast<double>(store_.estimate_size(prefix_, cursor->get_key())) /
+                          static_cast<double>(total_size_));
   }
 
   [[nodiscard]] bool is_in_shard(const KeyValueCursor& cursor) const {
@@ -79,11 +79,11 @@ class ChunkReader {
   // Returns the cursor that is at the next entry, or null at the end.
   KeyValueCursor* select_cursor() {
     const bool has_buffered_entry = buffer_cursor_.is_valid();
-    for (; store_cursor_ && is_in_shard(*store_cursor_); store_cursor_->move_next()) {
+    for (; store_cursor_ != nullptr && is_in_shard(*store_cursor_); store_cursor_->move_next()) {
       const std::string_view key = store_cursor_->get_key();
       const int order = has_buffered_entry ? key.compare(buffer_cursor_.get_key()) : -1;
       if (order > 0) break;
-      if (order < 0 && !buffered_writes_.has_deleted_prefix(key)) return store_cursor_.get();
+      if (order < 0 && !snapshot_.buffered_writes.has_deleted_prefix(key)) return store_cursor_;
     }
     return has_buffered_entry ? &buffer_cursor_ : nullptr;
   }
@@ -101,14 +101,14 @@ class ChunkReader {
     return key.size() + value.size();
   }
 
-  const std::string prefix_;
-  // Null if a buffered clear_shard has deleted the stored entries.
-  std::unique_ptr<KeyValueCursor> store_cursor_;
-  // Read after the cursor was opened, so it covers every collection that the cursor reflects.
-  const Timestamp horizon_;
-  VersionFilter filter_{horizon_, nullptr};
-  WriteBuffer buffered_writes_;
-  WriteBuffer::Cursor buffer_cursor_{buffered_writes_};
+  KeyValueStore& store_;
+  ShardSnapshot snapshot_;
+  const std::string& prefix_ = snapshot_.prefix;
+  KeyValueCursor* const store_cursor_ = snapshot_.store_cursor.get();
+  WriteBuffer::Cursor buffer_cursor_{snapshot_.buffered_writes};
+  VersionFilter filter_{snapshot_.horizon, nullptr};
+  uint64_t total_size_ = 0;
+  double progress_ = 0;
   std::string last_row_;
   std::string last_tombstone_key_;
   bool has_started_ = false;
@@ -125,26 +125,20 @@ class ChunkExporter final : public ShardExporter {
         BlockingPool::kRead, [&context = context_, reader = reader_, &chunk] {
           chunk = context.access_store([&] { return reader->read_chunk(); });
         });
+    progress_ = reader_->get_progress();
     co_return chunk;
   }
+
+  [[nodiscard]] double get_progress() const override { return progress_; }
 
  private:
   EngineContext& context_;
   EventLoop& loop_;
   std::shared_ptr<ChunkReader> reader_;
+  double progress_ = 0;
 };
 
-}  // namespace
-
-std::unique_ptr<ShardExporter> create_shard_exporter(EngineContext& context, EventLoop& loop,
-                                                     ShardId shard_id,
-                                                     const WriteBuffer& oldest_buffer) {
-  return std::make_unique<ChunkExporter>(
-      context, loop, std::make_shared<ChunkReader>(context, shard_id, oldest_buffer));
-}
-
-bool write_shard_chunk(EngineContext& context, ShardId shard_id, std::string_view chunk,
-                       WriteBuffer& buffer) {
+proto::ShardChunk parse_chunk(ShardId shard_id, std::string_view chunk) {
   proto::ShardChunk message;
   if (!message.ParseFromArray(chunk.data(), static_cast<int>(chunk.size())) ||
       message.keys_size() != message.values_size()) {
@@ -155,14 +149,69 @@ bool write_shard_chunk(EngineContext& context, ShardId shard_id, std::string_vie
                                          shard_id, message.format_version(),
                                          kStorageFormatVersion));
   }
-  raise_atomic(context.horizon, message.garbage_collection_horizon());
-  const std::string prefix = make_shard_prefix(shard_id);
-  std::string key;
-  for (int index = 0; index < message.keys_size(); ++index) {
-    buffer.write_entry(key.assign(prefix).append(message.keys(index)),
-                       get_payload(message.values(index)));
+  return message;
+}
+
+}  // namespace
+
+std::unique_ptr<ShardExporter> create_shard_exporter(EngineContext& context, EventLoop& loop,
+                                                     ShardId shard_id,
+                                                     const WriteBuffer& oldest_buffer) {
+  return std::make_unique<ChunkExporter>(
+      context, loop, std::make_shared<ChunkReader>(context, shard_id, oldest_buffer));
+}
+
+Task<> ShardImporter::write_chunk(std::string_view chunk) {
+  received_byte_count_ += chunk.size();
+  const size_t buffered_limit =
+      std::min(kMaxBufferedImportSize, context_.key_value_store.get_write_buffer_budget() / 16);
+  if (received_byte_count_ <= buffered_limit) {
+    // Reads prefer buffered versions, so these must not be older than stored ones.
+    if (write_to_buffer(parse_chunk(shard_id_, chunk))) co_await pipeline_.flush_writes();
+    co_return;
   }
-  return message.continues_row();
+  // The deletion of the shard's earlier contents, and the record of that, must come first.
+  if (!std::exchange(has_flushed_, true)) co_await pipeline_.flush_writes();
+  co_await context_.runtime.get_loop(loop_index_).run_blocking(BlockingPool::kRead, [this, chunk] {
+    const proto::ShardChunk message = parse_chunk(shard_id_, chunk);
+    context_.access_store([&] { write_to_batch(message); });
+  });
+}
+
+bool ShardImporter::write_to_buffer(const proto::ShardChunk& chunk) {
+  raise_atomic(context_.horizon, chunk.garbage_collection_horizon());
+  is_finished_ = chunk.is_last();
+  const std::string prefix = make_shard_prefix(shard_id_);
+  std::string key;
+  for (int index = 0; index < chunk.keys_size(); ++index) {
+    pipeline_.get_active_buffer().write_entry(key.assign(prefix).append(chunk.keys(index)),
+                                              get_payload(chunk.values(index)));
+  }
+  pipeline_.seal_if_full();
+  return chunk.continues_row();
+}
+
+void ShardImporter::write_to_batch(const proto::ShardChunk& chunk) {
+  raise_atomic(context_.horizon, chunk.garbage_collection_horizon());
+  is_finished_ = chunk.is_last();
+  const std::string prefix = make_shard_prefix(shard_id_);
+  std::string key;
+  for (int index = 0; index < chunk.keys_size(); ++index) {
+    key.assign(prefix).append(chunk.keys(index));
+    // A chunk can repeat a tombstone of its predecessor.
+    if (batch_ && key <= last_key_) continue;
+    if (!batch_) batch_ = context_.key_value_store.create_batch(loop_index_);
+    const std::string& value = chunk.values(index);
+    const bool is_deleted_record = value.empty() && !is_version_key(key);
+    batch_->write_entry(key,
+                        is_deleted_record ? std::nullopt : std::optional<std::string_view>(value));
+    batch_byte_count_ += key.size() + value.size();
+    last_key_.swap(key);
+  }
+  if (!batch_ || (!is_finished_ && batch_byte_count_ < kImportBatchSize)) return;
+  batch_->commit_batch();
+  batch_.reset();
+  batch_byte_count_ = 0;
 }
 
 }  // namespace tessera

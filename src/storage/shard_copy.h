@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "storage/engine_context.h"
 #include "storage/mvcc_store.h"
-#include "storage/write_buffer.h"
+#include "storage/storage.pb.h"
+#include "storage/write_pipeline.h"
 
 namespace tessera {
 
@@ -14,10 +16,36 @@ std::unique_ptr<ShardExporter> create_shard_exporter(EngineContext& context, Eve
                                                      ShardId shard_id,
                                                      const WriteBuffer& oldest_buffer);
 
-// Writes an exporter's `chunk` to `buffer` and raises the horizon to the exporter's. Throws
-// std::runtime_error, without writing, if the chunk is malformed or has another format version.
-// Returns true if the chunk has older versions of the previous chunk's last row.
-bool write_shard_chunk(EngineContext& context, ShardId shard_id, std::string_view chunk,
-                       WriteBuffer& buffer);
+// Writes an exporter's chunks to an empty shard, and raises the horizon to the exporter's. The
+// first few go to the write buffer. The others are already sorted, so they go directly into batches
+// of the store, on another thread. These overlap no other data, and so need little compaction.
+class ShardImporter {
+ public:
+  ShardImporter(EngineContext& context, size_t loop_index, WritePipeline& pipeline,
+                ShardId shard_id)
+      : context_(context), loop_index_(loop_index), pipeline_(pipeline), shard_id_(shard_id) {}
+
+  // Throws std::runtime_error, without writing, if the chunk is malformed or has another format
+  // version.
+  Task<> write_chunk(std::string_view chunk);
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+
+ private:
+  // Returns true if the chunk has older versions of the previous chunk's last row.
+  bool write_to_buffer(const proto::ShardChunk& chunk);
+  // Blocks.
+  void write_to_batch(const proto::ShardChunk& chunk);
+
+  EngineContext& context_;
+  const size_t loop_index_;
+  WritePipeline& pipeline_;
+  const ShardId shard_id_;
+  size_t received_byte_count_ = 0;
+  bool has_flushed_ = false;
+  bool is_finished_ = false;
+  std::unique_ptr<KeyValueBatch> batch_;
+  size_t batch_byte_count_ = 0;
+  std::string last_key_;
+};
 
 }  // namespace tessera

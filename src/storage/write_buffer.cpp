@@ -46,12 +46,21 @@ void WriteBuffer::write_entry(std::string_view key, std::optional<std::string_vi
   const auto position = entries_.insert(entry).first;
   position->data = entry.data;
   position->value_size = entry.value_size;
-  byte_count_ += key.size() + entry.value_size + kEntryOverhead;
+  const size_t size = key.size() + entry.value_size + kEntryOverhead;
+  byte_count_ += size;
+  if (const std::optional<ShardId> shard_id = find_shard_id(key)) {
+    if (*shard_id >= shard_byte_counts_.size()) shard_byte_counts_.resize(*shard_id + 1);
+    shard_byte_counts_[*shard_id] += size;
+  }
 }
 
 void WriteBuffer::delete_prefix(const std::string& prefix) {
   const std::string end_key = get_prefix_end(prefix);
   entries_.erase(entries_.lower_bound(Entry(prefix)), entries_.lower_bound(Entry(end_key)));
+  const std::optional<ShardId> shard_id = find_shard_id(prefix);
+  if (shard_id && *shard_id < shard_byte_counts_.size() && prefix == make_shard_prefix(*shard_id)) {
+    shard_byte_counts_[*shard_id] = 0;
+  }
   if (has_deleted_prefix(prefix)) return;
   deleted_prefixes_.erase(deleted_prefixes_.lower_bound(prefix),
                           deleted_prefixes_.lower_bound(end_key));

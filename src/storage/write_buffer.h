@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "storage/key_value_store.h"
 
@@ -72,6 +73,10 @@ class WriteBuffer {
 
   // Returns the approximate memory use, which is 0 only if nothing has been written.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  // Returns the part of it that the rows and kShardState records of `shard_id` have caused.
+  [[nodiscard]] size_t get_shard_byte_count(ShardId shard_id) const {
+    return shard_id < shard_byte_counts_.size() ? shard_byte_counts_[shard_id] : 0;
+  }
 
   // The buffer that took the writes after this one. A reader that holds a buffer therefore reaches
   // all later writes, even if their buffers are committed while it is suspended.
@@ -83,6 +88,7 @@ class WriteBuffer {
   // No element is a prefix of another.
   absl::btree_set<std::string> deleted_prefixes_;
   size_t byte_count_ = 0;
+  std::vector<size_t> shard_byte_counts_;
 };
 
 }  // namespace tessera

@@ -53,14 +53,16 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     MvccStore& store = parts.storage->get_store(index);
     WorkerLoop& loop =
         parts.loops.emplace_back(rpc_node, cluster_view, store, options.decision_retention);
-    loop_contexts.push_back({.rpc_node = rpc_node,
-                             .cluster_view = cluster_view,
-                             .store = store,
-                             .clock = loop.clock,
-                             .create_state_machine = [&loop](ShardId shard_id, Replica& replica) {
-                               return loop.participant.get_shards().create_state_machine(shard_id,
-                                                                                         replica);
-                             }});
+    loop_contexts.push_back(
+        {.rpc_node = rpc_node,
+         .cluster_view = cluster_view,
+         .store = store,
+         .clock = loop.clock,
+         .create_state_machine =
+             [&loop](ShardId shard_id, Replica& replica) {
+               return loop.participant.get_shards().create_state_machine(shard_id, replica);
+             },
+         .request_report = [&parts] { parts.cluster_client->request_heartbeat(); }});
     parts.cluster_client->add_reporter(
         index, [&parts, index](LoopReport& report) { parts.fill_report(index, report); });
   }

@@ -86,7 +86,13 @@ Task<> run_commit_protocol(DriverSession& session) {
     commit_timestamp = co_await resolve_commit(session);
   }
   session.observe_timestamp(commit_timestamp);
-  if (max_prepare_timestamp != 0) send_outcome(transaction, commit_timestamp);
+  if (max_prepare_timestamp == 0) co_return;
+  // A prepared transaction moves with its shard.
+  ClusterView& view = session.context.cluster_view;
+  for (auto& [shard_id, participant] : session.transaction.participants) {
+    participant.peer = &view.get_primary_peer(shard_id);
+  }
+  send_outcome(transaction, commit_timestamp);
 }
 
 Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, bool force_abort) {

@@ -30,17 +30,24 @@ class RetryPacer {
     const TimePoint now = context_.loop.get_time();
     if (deadline_ == TimePoint::max()) deadline_ = now + kUnavailableTimeout;
     if (now >= deadline_) co_return false;
-    co_await context_.cluster_view.wait_for_change(now + delay_);
-    delay_ = std::min(2 * delay_, kMaxDelay);
+    const TimePoint retry_time = now + delay_;
+    // A new primary serves within a few round trips of its appointment.
+    const bool has_map_changed = co_await context_.cluster_view.wait_for_change(retry_time);
+    delay_ = has_map_changed ? kMinDelay : std::min(delay_ + delay_ / 4, kMaxDelay);
+    // The time for which this process was paused does not count.
+    deadline_ += std::max(context_.loop.get_time(), retry_time) - retry_time;
     co_return true;
   }
+  // Call it when the shard has shown that it is available.
+  void restart_timeout() { deadline_ = TimePoint::max(); }
 
  private:
+  static constexpr Duration kMinDelay = 1ms;
   static constexpr Duration kMaxDelay = 32ms;
 
   DriverContext& context_;
   TimePoint deadline_ = TimePoint::max();
-  Duration delay_ = 1ms;
+  Duration delay_ = kMinDelay;
 };
 
 // Returns the 40001 error for a shard that could not be reached because of `cause`.

@@ -12,6 +12,10 @@ namespace {
 // DDL is a deadlock's victim only if the cycle has nothing else.
 constexpr uint64_t kOrdinaryVictimRank = uint64_t{1} << 63;
 
+bool is_refusal(const SqlError& error) {
+  return error.sqlstate == SqlState::kNotPrimary || error.sqlstate == SqlState::kShardDraining;
+}
+
 }  // namespace
 
 RequestStream::RequestStream(DriverSession& session, ShardRequest request,
@@ -26,18 +30,32 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
-  // Otherwise read_batch takes or checks the transaction's snapshot first.
-  if (session.statement.options.isolation_level == IsolationLevel::kReadCommitted ||
-      request_.program.empty() ||
-      (snapshot_ != 0 && session.transaction.missed_shard_ids.empty())) {
-    send_calls(std::exchange(request_.shards, {}));
-  }
+  needs_snapshot_ = session.statement.options.isolation_level != IsolationLevel::kReadCommitted &&
+                    !request_.program.empty() &&
+                    (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
+  // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
+  if (!needs_snapshot_ && !follows_refused_call()) send_calls(std::exchange(request_.shards, {}));
+}
+
+bool RequestStream::follows_unanswered_call() const {
+  return std::ranges::any_of(session_.streams, [this](const RequestStream* other) {
+    return other != this && other->request_.takes_locks &&
+           std::ranges::any_of(other->calls_, [](const auto& call) { return !call->result; });
+  });
+}
+
+bool RequestStream::follows_refused_call() const {
+  return std::ranges::any_of(session_.streams, [this](const RequestStream* other) {
+    return other != this && other->request_.takes_locks &&
+           (!other->request_.shards.empty() ||
+            std::ranges::any_of(other->calls_, &Call::is_refused));
+  });
 }
 
 RequestStream::~RequestStream() {
   session_.streams.erase(std::ranges::find(session_.streams, this));
   for (const CallPointer& call : calls_) {
-    call->wakeup = nullptr;
+    call->stream = nullptr;
     cancel_call(*call);
   }
 }
@@ -70,7 +88,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
             : ParticipantShard{.peer = &view.get_primary_peer(input.shard_id),
                                .epoch = view.get_map().shards[input.shard_id].epoch};
     CallPointer& call = groups.open_group(*participant.peer);
-    if (!call) call = std::make_shared<Call>(*participant.peer, &session_.wakeup);
+    if (!call) call = std::make_shared<Call>(*participant.peer, this);
     auto& shard = *call->request.add_shards();
     shard.set_shard_id(input.shard_id);
     shard.set_epoch(participant.epoch);
@@ -82,7 +100,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
     }
   }
 
-  can_commit_ = request_.takes_locks && request_.is_whole_statement &&
+  can_commit_ = request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
                 session_.statement.options.is_last_statement &&
                 transaction.participants.size() == 1 &&
                 transaction.participants.contains(get_home_shard(transaction.id));
@@ -105,6 +123,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_min_timestamp(session_.latest_timestamp);
   request.set_transaction_id(transaction.id);
   request.set_command_id(command_id_);
+  request.set_is_pipelined(follows_unanswered_call());
   if (!request_.takes_locks) return;
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
@@ -121,9 +140,26 @@ template <typename Request>
 void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
   call->peer.template start_call<proto::ExecuteResponse>(
       request, kNoTimeout, [call](RpcResult<proto::ExecuteResponse> result) {
-        call->result = std::move(result);
-        if (call->wakeup != nullptr) call->wakeup->notify_all();
+        if (call->stream != nullptr) call->stream->record_result(*call, std::move(result));
       });
+}
+
+// A shard's request count here is never below the number that the shard has accepted, so a primary
+// that finds the two equal has lost none.
+void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> result) {
+  call.is_refused = !call.has_received_batch && result.status != RpcStatus::kOk &&
+                    (result.status == RpcStatus::kNotDelivered || is_refusal(*result.error));
+  if (call.is_refused && request_.takes_locks &&
+      transaction_number_ == session_.transaction_number) {
+    auto& participants = session_.transaction.participants;
+    for (const auto& shard : call.request.shards()) {
+      if (--participants.at(shard.shard_id()).request_count == 0) {
+        participants.erase(shard.shard_id());
+      }
+    }
+  }
+  call.result = std::move(result);
+  session_.wakeup.notify_all();
 }
 
 Task<RequestStream::CallPointer> RequestStream::wait_for_result() {
@@ -145,7 +181,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   if (transaction_number_ != session_.transaction_number) {
     throw SqlError(SqlState::kInvalidCursorState, "the statement's transaction has ended");
   }
-  if (!request_.shards.empty()) {
+  if (std::exchange(needs_snapshot_, false)) {
     snapshot_ = co_await acquire_transaction_snapshot(session_);
     for (const ShardInput& shard : request_.shards) {
       if (std::ranges::binary_search(session_.transaction.missed_shard_ids, shard.shard_id)) {
@@ -155,8 +191,8 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
                        shard.shard_id);
       }
     }
-    send_calls(std::exchange(request_.shards, {}));
   }
+  if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty()) {
     const CallPointer call = co_await wait_for_result();
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
@@ -186,18 +222,14 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   co_return false;
 }
 
-bool RequestStream::can_resend(const Call& call, RpcStatus status, const SqlError& error) const {
+bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
   if (call.has_received_batch) return false;
-  const bool had_no_effect =
-      status == RpcStatus::kNotDelivered || error.sqlstate == SqlState::kNotPrimary;
-  if (!had_no_effect && (request_.takes_locks || status != RpcStatus::kOutcomeUnknown))
-    return false;
-  // Any other locking request to one of the shards depends on that primary.
-  const auto& participants = session_.transaction.participants;
-  return std::ranges::all_of(call.request.shards(), [&](const auto& shard) {
-    const auto participant = participants.find(shard.shard_id());
-    return (participant == participants.end() ? 0 : participant->second.request_count) ==
-           (request_.takes_locks ? 1 : 0);
+  // A worker answers 40001 instead of a refusal if it has lost the transaction's state.
+  if (status == RpcStatus::kRemoteError) return true;
+  if (request_.takes_locks && !call.is_refused) return false;
+  // Any other locking request to one of the shards depends on the unreachable primary.
+  return std::ranges::none_of(call.request.shards(), [&](const auto& shard) {
+    return session_.transaction.participants.contains(shard.shard_id());
   });
 }
 
@@ -211,19 +243,19 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw make_unknown_outcome_error(session_.transaction.id);
   }
   session_.throw_if_canceled();
-  if (status == RpcStatus::kRemoteError && error.sqlstate != SqlState::kNotPrimary) {
+  if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
     if (error.sqlstate == SqlState::kStalePlan) {
       session_.statement.stale_relation_id = request_.relation.relation_id;
     }
     throw SqlError(error);
   }
-  if (!can_resend(call, status, error) || !co_await retry_pacer_.wait_before_retry() ||
-      !can_resend(call, status, error)) {
+  if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
+  if (!can_resend(call, status) || !co_await retry_pacer_.wait_before_retry() ||
+      !can_resend(call, status)) {
     throw make_unreachable_error(first_shard_id, error);
   }
   std::vector<ShardInput> shards;
   for (auto& shard : *call.request.mutable_shards()) {
-    session_.transaction.participants.erase(shard.shard_id());
     shards.push_back({shard.shard_id(), std::move(*shard.mutable_input())});
   }
   send_calls(std::move(shards));

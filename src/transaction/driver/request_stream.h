@@ -31,9 +31,11 @@ class RequestStream final : public ShardStream {
   struct Call {
     RpcPeer& peer;
     // Null once the stream has dropped this call.
-    WaitQueue* wakeup = nullptr;
+    RequestStream* stream = nullptr;
     proto::ExecuteRequest request;
     bool has_received_batch = false;
+    // It certainly had no effect, and no longer counts in the transaction's participants.
+    bool is_refused = false;
     // Empty while an RPC is outstanding.
     std::optional<RpcResult<proto::ExecuteResponse>> result;
   };
@@ -43,11 +45,16 @@ class RequestStream final : public ShardStream {
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   template <typename Request>
   static void send_rpc(const CallPointer& call, const Request& request);
+  // Runs when the result arrives, because a pipelined stream is read only much later.
+  void record_result(Call& call, RpcResult<proto::ExecuteResponse> result);
+  // These two are true if another locking stream has such a call.
+  [[nodiscard]] bool follows_unanswered_call() const;
+  [[nodiscard]] bool follows_refused_call() const;
   static void cancel_call(const Call& call);
   Task<CallPointer> wait_for_result();
   // Sends the call's shards again, or throws.
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
-  [[nodiscard]] bool can_resend(const Call& call, RpcStatus status, const SqlError& error) const;
+  [[nodiscard]] bool can_resend(const Call& call, RpcStatus status) const;
 
   DriverSession& session_;
   ShardRequest request_;
@@ -58,6 +65,8 @@ class RequestStream final : public ShardStream {
   size_t shard_count_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
+  // The transaction's snapshot must be taken or checked before the request is sent.
+  bool needs_snapshot_ = false;
   absl::InlinedVector<CallPointer, 1> calls_;
   RetryPacer retry_pacer_;
 };

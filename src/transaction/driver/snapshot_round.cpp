@@ -31,6 +31,8 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
           std::ranges::copy(result.response.missed_shard_ids(),
                             std::back_inserter(round->missed_shard_ids));
+          std::ranges::copy(result.response.moved_shard_ids(),
+                            std::back_inserter(round->failed_shard_ids));
           if (result.status != RpcStatus::kOk) {
             std::ranges::copy(shard_ids, std::back_inserter(round->failed_shard_ids));
           }

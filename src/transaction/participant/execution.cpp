@@ -54,9 +54,43 @@ Task<> Execution::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
 
 void Execution::check_target(const Target& target) const {
   if (is_canceled_) throw SqlError(SqlState::kQueryCanceled, "canceling statement");
-  if (target.primary->is_stopped() ||
-      (target.transaction && target.transaction->state != ShardTransaction::State::kActive)) {
-    throw make_unavailable_error(target.primary->get_shard_id());
+  if (target.transaction) {
+    if (target.primary->is_stopped() ||
+        target.transaction->state != ShardTransaction::State::kActive) {
+      throw make_unavailable_error(target.primary->get_shard_id());
+    }
+  } else if (target.primary->is_stopped() && !target.is_settled) {
+    throw SqlError(SqlState::kNotPrimary, "shard {} lost its primary",
+                   target.primary->get_shard_id());
+  }
+}
+
+void Execution::check_draining(const Target& target) const {
+  if (target.primary->is_draining() && can_restart_ && targets_.size() == 1 &&
+      target.transaction->can_restart()) {
+    throw make_draining_error(target.primary->get_shard_id());
+  }
+}
+
+Task<> Execution::delay_writer(const Target& target) {
+  const Duration delay = target.primary->get_write_delay();
+  if (delay == Duration::zero() || target.primary->is_draining()) co_return;
+  co_await wait_on_queue(target.primary->get_drain_queue(), environment_.loop.get_time() + delay);
+  check_target(target);
+  check_draining(target);
+  target.transaction->start_time = environment_.loop.get_time();
+}
+
+Task<> Execution::settle_targets() {
+  const RelationId relation_id = request_.relation_id();
+  for (Target& target : targets_) {
+    if (target.transaction) continue;
+    check_target(target);
+    auto undecided = target.primary->get_locks().find_undecided_in_relations({&relation_id, 1});
+    std::erase_if(undecided, [&](const auto& other) { return other->timestamp > snapshot_; });
+    if (!undecided.empty()) co_await wait_until_ended(target, std::move(undecided));
+    if (!target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
+    target.is_settled = true;
   }
 }
 
@@ -65,15 +99,24 @@ Task<> Execution::yield_if_needed() {
   check_target(targets_.front());
 }
 
+Task<> Execution::confirm_lease(const Target& target) {
+  try {
+    co_await target.primary->wait_for_lease(snapshot_);
+  } catch (SqlError& error) {
+    if (!target.transaction) error.sqlstate = SqlState::kNotPrimary;
+    throw;
+  }
+}
+
 Task<> Execution::confirm_leases() {
   for (const Target& target : targets_) {
-    if (!target.primary->has_lease(snapshot_)) co_await target.primary->wait_for_lease(snapshot_);
+    if (!target.is_settled && !target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
   }
 }
 
 void Execution::check_relation_version(const Target& target) const {
   const RelationId relation_id = request_.relation_id();
-  ShardState::Relation relation = target.primary->get_state().get_relation(relation_id);
+  ShardState::Relation relation = target.primary->get_relation(relation_id);
   if (target.transaction) {
     const auto* lock = target.transaction->find_relation_lock(relation_id);
     if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
@@ -93,11 +136,16 @@ Task<> Execution::open_relation() {
   const RelationId relation_id = request_.relation_id();
   while (request_.takes_locks() && environment_.store.is_overloaded() && !is_canceled_) {
     co_await environment_.loop.sleep_for(kOverloadPollInterval);
+    check_draining(targets_.front());
   }
   for (const Target& target : targets_) {
     check_target(target);
     LockTable& locks = target.primary->get_locks();
     if (request_.takes_locks()) {
+      if (target.transaction->request_count == 1 &&
+          target.primary->get_write_delay() > Duration::zero()) {
+        co_await delay_writer(target);
+      }
       const LockMode mode =
           request_.has_new_relation_version() ? LockMode::kExclusive : LockMode::kShared;
       const auto record_lock = [&] {
@@ -115,6 +163,7 @@ Task<> Execution::open_relation() {
       target.transaction->has_writes = true;
     }
   }
+  if (!request_.takes_locks() && targets_.size() > 1 && snapshot_ != 0) co_await settle_targets();
 }
 
 Task<> Execution::wait_until_ended(const Target& target,
@@ -128,22 +177,30 @@ Task<> Execution::wait_until_ended(const Target& target,
   check_target(target);
 }
 
-Task<> Execution::stabilize_ranges(const Target& target, RelationId relation_id,
+Task<> Execution::stabilize_ranges(Target& target, RelationId relation_id,
                                    std::span<const KeyRange> ranges) {
+  // Only settle_targets covers ranges that were unknown when the target became settled.
+  if (targets_.size() == 1) target.is_settled = false;
   check_target(target);
+  if (target.is_settled) co_return;
   const LockTable& locks = target.primary->get_locks();
+  bool must_wait = true;
   if (snapshot_ == 0) {
     // A transaction that is prepared here can already be acknowledged, with a commit timestamp
     // above this clock. Applying its commit advances the clock.
     auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
                                                     !ignores_pending_increments_);
-    const bool must_wait = !undecided.empty();
+    must_wait = !undecided.empty();
     if (must_wait) co_await wait_until_ended(target, std::move(undecided));
     snapshot_ = environment_.generate_snapshot();
-    if (!must_wait) co_return;
   }
-  co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_,
-                                                                   !ignores_pending_increments_));
+  if (must_wait) {
+    co_await wait_until_ended(target, locks.find_undecided_in_ranges(relation_id, ranges, snapshot_,
+                                                                     !ignores_pending_increments_));
+  }
+  if (target.transaction || targets_.size() > 1) co_return;
+  if (!target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
+  target.is_settled = true;
 }
 
 std::unique_ptr<RowCursor> Execution::open_cursor(ShardId shard_id, RelationId relation_id,
@@ -192,6 +249,7 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
   Duration probe_interval = kFirstProbeDelay;
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
+    check_draining(target);
     co_await wait_on_queue(waiter.wakeup, std::min(probe_time, timeout_time));
     check_target(target);
     if (waiter.is_granted) co_return;

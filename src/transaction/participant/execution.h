@@ -21,6 +21,9 @@ class Execution final : public ShardAccess {
     std::shared_ptr<ShardParticipant> primary;
     // Null if the transaction has taken no lock on this shard.
     ShardTransactionPointer transaction;
+    // Only without `transaction`: the lease has covered the snapshot, and the store has every
+    // version at or below it that this request reads. The primary is no longer needed.
+    bool is_settled = false;
   };
   using Targets = absl::InlinedVector<Target, 1>;
 
@@ -34,6 +37,8 @@ class Execution final : public ShardAccess {
   // Returns when no shard can have had another primary while this request read from it.
   Task<> confirm_leases();
   void cancel_execution();
+  // Call it before sending a batch, after which the request cannot start again.
+  void forbid_restart() { can_restart_ = false; }
   // Waits for a notification of `queue`, or for cancel_execution.
   Task<> wait_on_queue(WaitQueue& queue, TimePoint deadline = TimePoint::max());
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }
@@ -65,11 +70,17 @@ class Execution final : public ShardAccess {
   Target& get_target(ShardId shard_id);
   // Throws if the request cannot continue. Required after every suspension.
   void check_target(const Target& target) const;
+  // Throws kShardDraining if the shard is draining and this request can start again elsewhere.
+  void check_draining(const Target& target) const;
+  Task<> confirm_lease(const Target& target);
+  // Slows a new transaction if the target of a move cannot keep up with the shard.
+  Task<> delay_writer(const Target& target);
+  // Settles all targets of a read before it starts, because it can reach one after that has moved.
+  Task<> settle_targets();
   void check_relation_version(const Target& target) const;
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
-  Task<> stabilize_ranges(const Target& target, RelationId relation_id,
-                          std::span<const KeyRange> ranges);
+  Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);
   // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
   // was skipped.
   Task<bool> acquire_lock(const Target& target, Lock& lock, LockMode mode,
@@ -101,6 +112,7 @@ class Execution final : public ShardAccess {
   TimeSlice time_slice_;
   bool is_canceled_ = false;
   bool ignores_pending_increments_ = false;
+  bool can_restart_ = true;
   WaitQueue* current_queue_ = nullptr;
 };
 

@@ -61,21 +61,34 @@ Execution::Targets ExecutionService::admit_request(const proto::ExecuteRequest& 
   for (const auto& shard : request.shards()) {
     auto primary = shards_.find_primary(shard.shard_id());
     if (!primary || primary->get_epoch() != shard.epoch()) {
+      if (shard.prior_request_count() > 0 && !request.is_pipelined()) {
+        throw make_unavailable_error(shard.shard_id());
+      }
       throw SqlError(SqlState::kNotPrimary, "shard {} has no primary of epoch {} here",
                      shard.shard_id(), shard.epoch());
     }
     auto transaction = primary->get_locks().find_transaction(request.transaction_id());
+    if (request.is_pipelined() &&
+        shard.prior_request_count() > (transaction ? transaction->request_count : 0)) {
+      throw SqlError(SqlState::kNotPrimary, "shard {} has refused an earlier request",
+                     shard.shard_id());
+    }
     if (shard.prior_request_count() != (transaction ? transaction->request_count : 0) ||
         (transaction && transaction->state != ShardTransaction::State::kActive)) {
       throw make_unavailable_error(shard.shard_id());
     }
+    if (primary->is_draining() && request.takes_locks() && !transaction) {
+      throw make_draining_error(shard.shard_id());
+    }
     targets.push_back({std::move(primary), std::move(transaction)});
   }
-  if (!request.takes_locks()) return targets;
-  for (auto& [primary, transaction] : targets) {
+  for (auto& [primary, transaction, is_settled] : targets) {
+    primary->load.count_request(request.takes_locks());
+    if (!request.takes_locks()) continue;
     if (!transaction) {
       transaction =
           primary->get_locks().add_transaction(request.transaction_id(), caller.connection_id);
+      transaction->start_time = rpc_node_.get_loop().get_time();
     }
     ++transaction->request_count;
     ++transaction->running_request_count;
@@ -104,11 +117,14 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
   }
+  const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
   if (request.takes_locks()) {
-    for (const auto& [primary, transaction] : execution.get_targets()) {
+    for (const auto& [primary, transaction, is_settled] : execution.get_targets()) {
       --transaction->running_request_count;
       // A statement that failed halfway must never commit.
-      if (failure && stream.has_started_program) primary->finish_transaction(*transaction, 0);
+      if (is_redirected || (failure && stream.has_started_program)) {
+        primary->finish_transaction(*transaction, 0);
+      }
     }
   }
 
@@ -123,7 +139,9 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {
-      co_await execution.confirm_leases();
+      if (!is_redirected) {
+        co_await execution.confirm_leases();
+      }
       rpc_node_.send_error(stream.caller, *failure);
     } else {
       co_await send_batch(stream, response);
@@ -147,6 +165,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   while (co_await program->produce_batch(*response.mutable_batch())) {
     co_await stream.execution.yield_if_needed();
     if (response.batch().empty()) continue;
+    stream.execution.forbid_restart();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
     co_await send_batch(stream, response);

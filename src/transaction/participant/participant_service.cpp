@@ -9,6 +9,7 @@ namespace {
 // fail over.
 constexpr Duration kInDoubtTimeout = 4s;
 constexpr Duration kInDoubtPollInterval = 100ms;
+constexpr Duration kLoadUpdateInterval = 1s;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   register_method(&ParticipantService::take_snapshot);
   register_method(&ParticipantService::prepare_shards);
   register_method(&ParticipantService::commit_on_home);
+  register_method(&ParticipantService::report_load);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller /*caller*/) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
@@ -32,6 +34,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
         rpc_node_.send_response(caller, list_activity());
       });
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
+  rpc_node.get_loop().spawn_task(update_load_rates());
 }
 
 template <typename Request, typename Response>
@@ -55,13 +58,40 @@ void ParticipantService::fill_report(LoopReport& report) {
   report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
 }
 
-std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id,
-                                                                  SqlState sqlstate) {
+std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id) {
   auto primary = shards_.find_primary(shard_id);
-  if (primary) return primary;
-  SqlError error = make_unavailable_error(shard_id);
-  error.sqlstate = sqlstate;
-  throw std::move(error);
+  if (!primary) throw make_unavailable_error(shard_id);
+  return primary;
+}
+
+Task<> ParticipantService::update_load_rates() {
+  EventLoop& loop = rpc_node_.get_loop();
+  while (true) {
+    co_await loop.sleep_for(kLoadUpdateInterval);
+    const TimePoint now = loop.get_time();
+    for (const auto& [shard_id, primary] : shards_.get_primaries()) primary->load.update_rates(now);
+  }
+}
+
+Task<proto::ShardLoadResponse> ParticipantService::report_load(
+    proto::ShardLoadRequest /*request*/) {
+  const TimePoint now = rpc_node_.get_loop().get_time();
+  proto::ShardLoadResponse response;
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    primary->load.update_rates(now);
+    shard_ids.push_back(shard_id);
+    auto& shard = *response.add_shards();
+    shard.set_shard_id(shard_id);
+    shard.set_reads_per_second(primary->load.get_reads_per_second());
+    shard.set_writes_per_second(primary->load.get_writes_per_second());
+  }
+  const std::vector<uint64_t> sizes =
+      co_await shards_.get_environment().store.estimate_shard_sizes(std::move(shard_ids));
+  for (int index = 0; index < response.shards_size(); ++index) {
+    response.mutable_shards(index)->set_size_bytes(sizes[index]);
+  }
+  co_return response;
 }
 
 // An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
@@ -73,15 +103,20 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
                                              request.relation_ids().end());
   std::vector<std::shared_ptr<ShardParticipant>> primaries;
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
+  proto::SnapshotResponse response;
   for (const ShardId shard_id : request.shard_ids()) {
-    primaries.push_back(get_primary(shard_id, SqlState::kNotPrimary));
+    auto primary = shards_.find_primary(shard_id);
+    if (!primary) {
+      response.add_moved_shard_ids(shard_id);
+      continue;
+    }
+    primaries.push_back(std::move(primary));
     if (request.is_announcement()) continue;
     for (auto& transaction :
          primaries.back()->get_locks().find_undecided_in_relations(relation_ids)) {
       undecided.emplace_back(shard_id, std::move(transaction));
     }
   }
-  proto::SnapshotResponse response;
   for (const auto& [shard_id, transaction] : undecided) {
     while (transaction->state != ShardTransaction::State::kEnded) {
       const TimePoint now = environment.loop.get_time();
@@ -112,15 +147,14 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
 
 Task<> ParticipantService::prepare_shard(TransactionId id, ShardId shard_id,
                                          proto::PrepareResponse& response) {
-  const Timestamp timestamp =
-      co_await get_primary(shard_id, SqlState::kSerializationFailure)->prepare_transaction(id);
+  const Timestamp timestamp = co_await get_primary(shard_id)->prepare_transaction(id);
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
 }
 
 Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequest request) {
   const TransactionId id = request.transaction_id();
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
-  const auto primary = get_primary(get_home_shard(id), SqlState::kSerializationFailure);
+  const auto primary = get_primary(get_home_shard(id));
   proto::CommitResponse response;
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit()));

@@ -25,8 +25,10 @@ class ParticipantService {
   template <typename Response>
   Task<> send_result(Task<Response> task, RpcCaller caller);
 
-  // Throws `sqlstate` unless this loop is the shard's primary.
-  std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id, SqlState sqlstate);
+  // Throws 40001 unless this loop is the shard's primary.
+  std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
+  Task<> update_load_rates();
+  Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
   Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
   Task<> prepare_shard(TransactionId id, ShardId shard_id, proto::PrepareResponse& response);

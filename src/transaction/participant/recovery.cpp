@@ -25,7 +25,8 @@ TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster
 Task<> TransactionRecovery::run_passes() {
   EventLoop& loop = rpc_node_.get_loop();
   while (true) {
-    co_await pass_requested_.wait_for_notification(loop, loop.get_time() + kPassInterval);
+    co_await shards_.get_recovery_queue().wait_for_notification(loop,
+                                                                loop.get_time() + kPassInterval);
     start_pass();
   }
 }

@@ -14,7 +14,7 @@ class TransactionRecovery {
   TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster_view, ShardSet& shards);
 
   // Looks for transactions to settle without waiting for the next periodic pass.
-  void request_pass() { pass_requested_.notify_all(); }
+  void request_pass() { shards_.get_recovery_queue().notify_all(); }
 
  private:
   struct InDoubt {
@@ -30,7 +30,6 @@ class TransactionRecovery {
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;
   ShardSet& shards_;
-  WaitQueue pass_requested_;
 };
 
 }  // namespace tessera

@@ -19,6 +19,7 @@ constexpr Duration kLeasePollInterval = 1ms;
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
+  write_set.set_has_key_changes(!transaction.key_changes.get_successors().empty());
   const size_t end_index = std::min(transaction.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
     const auto& [row_id, entry] = *transaction.rows[row_index];
@@ -73,12 +74,13 @@ SqlError make_unavailable_error(ShardId shard_id) {
 
 ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& state,
                                    Replica& replica, Epoch epoch)
-    : environment_(environment),
+    : load(environment.loop.get_time()),
+      environment_(environment),
       state_(state),
       replica_(replica),
       shard_id_(state.get_shard_id()),
       epoch_(epoch) {
-  key_changes_.mark_incomplete(state.get_max_timestamp());
+  key_changes_.mark_incomplete(state.get_key_change_timestamp());
   for (const auto& [id, prepared] : state.get_prepared_transactions()) {
     restore_prepared(id, prepared);
   }
@@ -96,6 +98,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
   proto::WriteSet& write_set = environment_.write_set_buffer;
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
+    transaction.has_unknown_key_changes |= write_set.has_key_changes();
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
       const LockMode mode = write.has_escrow_lock() ? LockMode::kEscrow : LockMode::kExclusive;
@@ -323,10 +326,7 @@ void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
 
 void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
                                                  Timestamp commit_timestamp) {
-  // A key change writes at least two rows.
-  if (transaction.is_restored && transaction.rows.size() > 1) {
-    key_changes_.mark_incomplete(commit_timestamp);
-  }
+  if (transaction.has_unknown_key_changes) key_changes_.mark_incomplete(commit_timestamp);
   key_changes_.add_changes(transaction.key_changes, commit_timestamp);
   end_transaction(transaction);
 }

@@ -7,6 +7,7 @@
 #include "replication/replica.h"
 #include "transaction/messages.pb.h"
 #include "transaction/participant/lock_table.h"
+#include "transaction/participant/shard_load.h"
 #include "transaction/participant/shard_state.h"
 
 namespace tessera {
@@ -16,6 +17,9 @@ inline constexpr Duration kOverloadPollInterval = 5ms;
 
 // Returns the 40001 error for a shard that cannot serve a transaction now.
 SqlError make_unavailable_error(ShardId shard_id);
+
+// Returns the error that makes the coordinator send a request again after a cutover.
+SqlError make_draining_error(ShardId shard_id);
 
 // One term of a replica as its shard's primary: the participant's side of two-phase commit.
 // Coroutines keep it alive through a shared_ptr, and check is_stopped after every suspension,
@@ -40,6 +44,25 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Ends every transaction. Logged ones continue on the next primary.
   void stop_primary();
   void report_applied(LogIndex index);
+
+  // These four implement the methods of ShardStateMachine for a planned transfer.
+  [[nodiscard]] Duration get_oldest_transaction_age() const;
+  void set_draining(bool is_draining);
+  [[nodiscard]] bool is_drained() const;
+  void abort_unprepared_transactions();
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // Notified when a drain starts.
+  WaitQueue& get_drain_queue() { return drain_started_; }
+  Duration get_write_delay() { return replica_.get_write_delay(); }
+
+  // A read at a settled snapshot continues after the primary has stopped. If the replica's rows are
+  // then deleted, it continues on `rows`, a snapshot of them.
+  void detach_from_replica(std::shared_ptr<ShardSnapshot> rows);
+  [[nodiscard]] ShardSnapshot* get_detached_rows() const { return detached_rows_.get(); }
+  [[nodiscard]] ShardState::Relation get_relation(RelationId relation_id) const;
+  // The reads from the store that are in progress.
+  uint32_t store_read_count = 0;
+  ShardLoad load;
 
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
@@ -95,6 +118,10 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   ShardId shard_id_;
   Epoch epoch_;
   bool is_stopped_ = false;
+  bool is_draining_ = false;
+  WaitQueue drain_started_;
+  std::shared_ptr<ShardSnapshot> detached_rows_;
+  ShardState::Relations detached_relations_;
   LogIndex applied_index_ = 0;
   WaitQueue applied_;
   LockTable locks_;

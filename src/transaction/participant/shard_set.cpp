@@ -26,11 +26,34 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   void start_primary(Epoch epoch) override {
     primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
     shards_.primaries_[state_.get_shard_id()] = primary_;
+    if (!state_.get_prepared_transactions().empty()) shards_.recovery_queue_.notify_all();
   }
 
   void stop_primary() override {
     shards_.primaries_.erase(state_.get_shard_id());
+    std::erase_if(stopped_primaries_, [](const auto& primary) { return primary.expired(); });
+    stopped_primaries_.push_back(primary_);
     std::exchange(primary_, nullptr)->stop_primary();
+  }
+
+  Duration get_oldest_transaction_age() override { return primary_->get_oldest_transaction_age(); }
+  void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
+  bool is_drained() override { return primary_->is_drained(); }
+  void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }
+
+  Task<> detach_readers() override {
+    ShardEnvironment& environment = shards_.environment_;
+    std::vector<std::shared_ptr<ShardParticipant>> primaries;
+    for (const auto& stopped : std::exchange(stopped_primaries_, {})) {
+      if (auto primary = stopped.lock()) primaries.push_back(std::move(primary));
+    }
+    if (primaries.empty()) co_return;
+    co_await environment.store.limit_buffered_writes(state_.get_shard_id());
+    const auto rows = environment.store.create_shard_snapshot(state_.get_shard_id());
+    for (const auto& primary : primaries) primary->detach_from_replica(rows);
+    for (const auto& primary : primaries) {
+      while (primary->store_read_count > 0) co_await environment.loop.sleep_for(1ms);
+    }
   }
 
  private:
@@ -42,6 +65,8 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   Replica& replica_;
   ShardState state_;
   std::shared_ptr<ShardParticipant> primary_;
+  // Earlier terms, which running reads keep alive.
+  std::vector<std::weak_ptr<ShardParticipant>> stopped_primaries_;
 };
 
 std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_id,

@@ -23,6 +23,8 @@ class ShardSet {
   [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
   // Returns null unless this loop is the shard's primary.
   [[nodiscard]] std::shared_ptr<ShardParticipant> find_primary(ShardId shard_id) const;
+  // Notified when prepared transactions have lost their coordinator's connection.
+  WaitQueue& get_recovery_queue() { return recovery_queue_; }
   // The highest id block of any transaction that a replica has applied.
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
 
@@ -31,6 +33,7 @@ class ShardSet {
 
   ShardEnvironment environment_;
   Primaries primaries_;
+  WaitQueue recovery_queue_;
   uint64_t max_id_block_ = 0;
 };
 

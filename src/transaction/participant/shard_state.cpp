@@ -95,6 +95,9 @@ const proto::WriteSet& ShardState::parse_write_set(const std::string& bytes) {
 void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
                                  Timestamp commit_timestamp) {
   const proto::WriteSet& write_set = parse_write_set(bytes);
+  if (write_set.has_key_changes()) {
+    key_change_timestamp_ = std::max(key_change_timestamp_, commit_timestamp);
+  }
   for (const proto::RowWrite& row : write_set.rows()) {
     if (row.is_lock_only()) continue;
     if (row.has_increment()) {
@@ -122,15 +125,11 @@ void ShardState::observe_timestamp(Timestamp timestamp) {
   environment_.clock.observe_timestamp(timestamp);
 }
 
-ShardState::Relation ShardState::get_relation(RelationId relation_id) const {
-  const auto found = relations_.find(relation_id);
-  return found == relations_.end() ? Relation{} : found->second;
-}
-
 std::string ShardState::save_state() const {
   proto::SavedShardState state;
   state.set_format_version(kShardStateFormatVersion);
   state.set_max_timestamp(max_timestamp_);
+  state.set_key_change_timestamp(key_change_timestamp_);
   state.set_max_id_block(max_id_block_);
   for (const auto& [relation_id, relation] : relations_) {
     auto& saved = *state.add_relations();
@@ -157,6 +156,7 @@ void ShardState::restore_state(std::string_view bytes) {
                 "shard {} has state format version {}, expected {}", shard_id_,
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
+  key_change_timestamp_ = state.key_change_timestamp();
   max_id_block_ = state.max_id_block();
   relations_.clear();
   for (const auto& saved : state.relations()) {

@@ -42,6 +42,8 @@ class ShardState {
     Timestamp creation_timestamp = 0;
   };
 
+  using Relations = absl::btree_map<RelationId, Relation>;
+
   struct PreparedTransaction {
     Timestamp prepare_timestamp = 0;
     // Serialized WriteSets that have not been applied.
@@ -65,7 +67,7 @@ class ShardState {
   void restore_state(std::string_view bytes);
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
-  [[nodiscard]] Relation get_relation(RelationId relation_id) const;
+  [[nodiscard]] const Relations& get_relations() const { return relations_; }
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
   [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
   [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
@@ -74,6 +76,8 @@ class ShardState {
   }
   // No row version of this shard is newer.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
+  // No update of a primary key on this shard is newer.
+  [[nodiscard]] Timestamp get_key_change_timestamp() const { return key_change_timestamp_; }
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
 
  private:
@@ -88,8 +92,9 @@ class ShardState {
   ShardEnvironment& environment_;
   ShardId shard_id_;
   Timestamp max_timestamp_ = 0;
+  Timestamp key_change_timestamp_ = 0;
   uint64_t max_id_block_ = 0;
-  absl::btree_map<RelationId, Relation> relations_;
+  Relations relations_;
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
   DecisionLog decisions_;
   IncrementMerger increments_;

@@ -77,6 +77,11 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   [[nodiscard]] bool is_undecided() const {
     return state != State::kActive && state != State::kEnded;
   }
+  // True if its only request is running and has changed nothing, so that it could start again on
+  // another primary.
+  [[nodiscard]] bool can_restart() const {
+    return request_count == 1 && running_request_count == 1 && rows.empty() && !has_writes;
+  }
   [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
     for (RelationLock& lock : relation_locks) {
       if (lock.relation_id == relation_id) return &lock;
@@ -99,13 +104,15 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   size_t written_byte_count = 0;
   bool has_writes = false;
   bool has_increments = false;
+  TimePoint start_time;
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.
   bool is_resolving = false;
   // The last attempt to ask the home shard got no answer.
   bool is_home_unavailable = false;
-  // It was read from the log, which does not record `key_changes`.
+  // It was read from the log, which records only that there were `key_changes`.
   bool is_restored = false;
+  bool has_unknown_key_changes = false;
   std::vector<RowTable::iterator> rows;
   PendingKeyChanges key_changes;
   absl::InlinedVector<RelationLock, 1> relation_locks;

@@ -1,5 +1,7 @@
 #include "transaction/participant/snapshot_cursor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace tessera {
 namespace {
 
@@ -44,6 +46,13 @@ Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange
                                                                   RowBuffer& rows) {
   MvccStore& store = execution_.environment_.store;
   const TableShard table{relation_id_, target_.primary->get_shard_id()};
+  ShardParticipant& primary = *target_.primary;
+  if (ShardSnapshot* detached_rows = primary.get_detached_rows()) {
+    co_return co_await store.scan_shard_snapshot(*detached_rows, table, range, execution_.snapshot_,
+                                                 max_row_count, rows);
+  }
+  ++primary.store_read_count;
+  const absl::Cleanup end_read = [&primary] { --primary.store_read_count; };
   if (!range.is_single_key) {
     co_return co_await store.scan_rows(table, range, execution_.snapshot_, max_row_count, rows);
   }

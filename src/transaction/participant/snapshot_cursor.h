@@ -10,7 +10,7 @@ namespace tessera {
 // transaction's earlier statements.
 class SnapshotCursor final : public RowCursor {
  public:
-  SnapshotCursor(Execution& execution, const Execution::Target& target, RelationId relation_id,
+  SnapshotCursor(Execution& execution, Execution::Target& target, RelationId relation_id,
                  std::vector<KeyRange> ranges)
       : execution_(execution),
         target_(target),
@@ -29,7 +29,7 @@ class SnapshotCursor final : public RowCursor {
                                               size_t max_row_count, RowBuffer& rows) const;
 
   Execution& execution_;
-  const Execution::Target& target_;
+  Execution::Target& target_;
   RelationId relation_id_;
   // The start of the current range advances as it is read.
   std::vector<KeyRange> ranges_;

@@ -23,7 +23,7 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
       }
     }
   } else if (const auto copy = frame.parse_request<proto::ShardCopyRequest>()) {
-    if (copy->copy_id() == 0) ++path_counts_["shard copy"];
+    if (copy->part_index() == 0) ++path_counts_["shard copy"];
   } else if (const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>()) {
     oldest_snapshots_[frame.source.get_name()] = heartbeat->oldest_snapshot();
   } else if (frame.is_request<proto::ResolveRequest>() &&

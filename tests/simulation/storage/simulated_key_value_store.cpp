@@ -30,6 +30,7 @@ class SimulatedCursor final : public KeyValueCursor {
     if (is_point_lookup_) end_key_ = get_prefix_end(remove_timestamp(key));
     position_ = entries_->lower_bound(key);
   }
+  void set_end_key(std::string_view end_key) override { end_key_ = end_key; }
   void move_next() override {
     TESSERA_CHECK(is_valid(), "move_next requires a valid cursor");
     simulate_cache_miss();
@@ -108,6 +109,22 @@ std::unique_ptr<KeyValueBatch> SimulatedKeyValueStore::create_batch(size_t /*wri
 
 void SimulatedKeyValueStore::raise_garbage_collection_horizon(Timestamp horizon) {
   horizon_ = std::max(horizon_, horizon);
+}
+
+uint64_t SimulatedKeyValueStore::estimate_size(std::string_view start_key,
+                                               std::string_view end_key) {
+  uint64_t size = 0;
+  for (auto entry = entries_->lower_bound(start_key);
+       entry != entries_->end() && entry->first < end_key; ++entry) {
+    size += entry->first.size() + entry->second.size();
+  }
+  return size;
+}
+
+void SimulatedKeyValueStore::discard_range(std::string_view start_key, std::string_view end_key) {
+  std::erase_if(get_mutable_entries(), [&](const auto& entry) {
+    return entry.first >= start_key && entry.first < end_key && random_() % 2 == 0;
+  });
 }
 
 void SimulatedKeyValueStore::compact_entries() { compact_subset(100); }

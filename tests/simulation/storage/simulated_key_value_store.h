@@ -27,6 +27,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override;
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override;
   void raise_garbage_collection_horizon(Timestamp horizon) override;
+  uint64_t estimate_size(std::string_view start_key, std::string_view end_key) override;
+  void discard_range(std::string_view start_key, std::string_view end_key) override;
   void compact_entries() override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }

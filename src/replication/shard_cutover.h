@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+class ReplicationLoop;
+class ShardReplica;
+
+// A serving primary's attempts to hand its shard to the placement's transfer target. An attempt
+// drains the shard, reports that, and ends when the controller's new epoch deposes the primary.
+// Safety never depends on it: the target's takeover is that of a failover.
+//
+// Writers pause during an attempt, so it has a timeout. That is short at first and grows, for
+// applications with longer transactions. In the end, the unprepared transactions are aborted.
+class ShardCutover {
+ public:
+  // The shard must be serving as long as this object exists.
+  ShardCutover(ReplicationLoop& loop, ShardReplica& replica) : loop_(loop), replica_(replica) {}
+  ShardCutover(const ShardCutover&) = delete;
+  ShardCutover& operator=(const ShardCutover&) = delete;
+  ~ShardCutover();
+
+  // Starts an attempt if one is due. Call it periodically while the target's lag is small.
+  void try_start(TimePoint now);
+  [[nodiscard]] bool is_drained() const { return phase_ == Phase::kDrained; }
+
+ private:
+  enum class Phase : uint8_t { kOpen, kDraining, kDrained };
+
+  void poll_attempt();
+  void end_attempt(Duration retry_delay);
+
+  ReplicationLoop& loop_;
+  ShardReplica& replica_;
+  Phase phase_ = Phase::kOpen;
+  // When the shard could first have been drained, if no drain has succeeded since.
+  std::optional<TimePoint> first_try_time_;
+  TimePoint next_attempt_time_ = TimePoint::min();
+  TimePoint attempt_start_time_;
+  Duration drain_timeout_{};
+  bool must_abort_ = false;
+  Duration appointment_retry_delay_{};
+  TimerId timer_id_ = 0;
+};
+
+}  // namespace tessera
