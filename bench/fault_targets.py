@@ -2,6 +2,7 @@
 """Measures recovery times on a local cluster while `tessera bench` runs the marketplace mix."""
 
 import argparse
+import itertools
 import json
 import os
 import resource
@@ -123,18 +124,21 @@ class FaultBenchmark:
     def run_load(self) -> Iterator[None]:
         """Runs the mix around the body, and requires an exact audit afterwards."""
         command = [
-            str(TESSERA_BINARY), "bench", "run", "--json", "--progress=0", "--warmup=0",
+            str(TESSERA_BINARY), "bench", "run", "--json", "--progress=1", "--warmup=0",
             f"--duration={self.arguments.load_seconds}", f"--clients={self.arguments.clients}",
             f"--rate={self.arguments.rate}", "-d", self.endpoints[0], "-d", self.endpoints[1],
         ]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
-            end_time = time.monotonic() + self.arguments.load_seconds
-            time.sleep(LOAD_WARMUP_SECONDS)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as load:
+            # The load prints one progress line per second, once its initial checks are done.
+            assert load.stderr is not None
+            progress_lines = (line for line in load.stderr if b" tps " in line)
+            last_line = list(itertools.islice(progress_lines, LOAD_WARMUP_SECONDS))[-1]
+            end_time = time.monotonic() + self.arguments.load_seconds - LOAD_WARMUP_SECONDS
             yield
             assert time.monotonic() < end_time, "the load ended early; raise --load-seconds"
             report = json.loads(load.communicate()[0])
         assert report["passed"], {key: report[key] for key in ("errors", "audit", "orders")}
-        print(f"  load: {report['total']['tps']:.0f} tps on average, audit exact", flush=True)
+        print(f"  load before the fault: {last_line.decode().strip()}; audit exact", flush=True)
 
     def open_transactions(
         self, stack: ExitStack, endpoint: str, home_worker: str, other_worker: str, count: int
