@@ -35,7 +35,12 @@ RegistrationStatus get_registration_status(const ClusterState& state,
   const auto entry = state.nodes.find(process.id());
   if (entry == state.nodes.end()) return RegistrationStatus::kRegistrable;
   const proto::ClusterNodeRecord& node = entry->second;
-  if (node.process_token() == process.process_token()) return RegistrationStatus::kRegistered;
+  if (node.process_token() == process.process_token()) {
+    // After a loss of metadata, an old heartbeat can have given the process a second incarnation.
+    const bool is_outdated =
+        process.incarnation() != 0 && process.incarnation() != node.incarnation();
+    return is_outdated ? RegistrationStatus::kRegistrable : RegistrationStatus::kRegistered;
+  }
   if (process.incarnation() == 0) {
     return heartbeat.replaced_incarnation() == node.incarnation()
                ? RegistrationStatus::kRegistrable

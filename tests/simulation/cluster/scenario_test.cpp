@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 
@@ -197,6 +198,28 @@ TEST(Scenario, WorkerWithASlowClockReadsAboveTheGarbageCollectionHorizon) {
     ASSERT_EQ(cluster.run_with_retries(make_balance_query(account)), "0");
     cluster.simulator.run_for(100ms);
   }
+}
+
+TEST(Scenario, WorkerKeepsItsIncarnationWhenTheMetadataLosesItsRegistration) {
+  ScenarioCluster cluster({.replica_count = 1});
+  SimulatedProcess& worker = *cluster.accounts[0].primary;
+  const MetadataRecords old_records = cluster.metadata.get_records();
+  worker.restart_process();
+  // The last heartbeat that the controller receives is the request for a registration.
+  bool is_blocked = false;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+    if (&frame.source == &worker && heartbeat && heartbeat->node().incarnation() != 0 &&
+        !std::exchange(is_blocked, true)) {
+      cluster.simulator.block_link(worker, frame.target);
+    }
+  });
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return is_blocked; }));
+  cluster.simulator.run_for(300ms);
+  cluster.metadata.restore_records(old_records);
+  cluster.simulator.run_for(2s);
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(cluster.accounts[0])), "");
 }
 
 TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {
