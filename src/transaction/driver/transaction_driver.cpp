@@ -60,7 +60,7 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
-    if (request.takes_locks) assign_id(request.shards.front().shard_id);
+    if (request.takes_locks) join_shards(request);
     return std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
   }
 
@@ -74,7 +74,7 @@ class SessionTransaction final : public DistributedTransaction {
     if (session_.transaction.id == 0 || session_.transaction.is_committed) co_return;
     session_.statement = {};
     try {
-      co_await open_home_shard();
+      if (home_request_) co_await finish_home_request();
     } catch (const SqlError&) {
       send_abort(session_.transaction);
       throw;
@@ -88,9 +88,12 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   Task<TransactionId> acquire_transaction_id() override {
-    assign_id(choose_random_shard());
+    if (session_.transaction.id == 0) {
+      assign_id(choose_random_shard());
+      start_home_request();
+    }
     session_.transaction.is_id_disclosed = true;
-    co_await open_home_shard();
+    co_await finish_home_request();
     co_return session_.transaction.id;
   }
 
@@ -146,25 +149,42 @@ class SessionTransaction final : public DistributedTransaction {
     session_index_.emplace(transaction.id, &session_);
   }
 
-  Task<> lock_shards(RelationVersion relation, std::optional<uint64_t> new_version,
+  // Assigns the id for a locking request. A reserved id can have its home on another shard.
+  void join_shards(const ShardRequest& request) {
+    if (session_.transaction.id != 0) return;
+    assign_id(request.shards.front().shard_id);
+    const ShardId home_shard = get_home_shard(session_.transaction.id);
+    if (std::ranges::count(request.shards, home_shard, &ShardInput::shard_id) == 0) {
+      start_home_request();
+    }
+  }
+
+  Task<> lock_shards(RelationVersion relation, uint64_t new_version,
                      std::span<const ShardId> shard_ids) {
     ShardRequest request{.relation = relation, .takes_locks = true};
     for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
-    assign_id(shard_ids.front());
+    join_shards(request);
     RequestStream stream(session_, std::move(request), new_version);
     std::string batch;
     co_await stream.read_batch(batch);
   }
 
   // The home shard takes a transaction that it does not know for aborted.
-  Task<> open_home_shard() {
-    const ShardId home_shard = get_home_shard(session_.transaction.id);
-    if (session_.transaction.participants.contains(home_shard)) co_return;
-    co_await lock_shards({}, std::nullopt, {&home_shard, 1});
+  void start_home_request() {
+    ShardRequest request{.shards = {{.shard_id = get_home_shard(session_.transaction.id)}},
+                         .takes_locks = true};
+    home_request_ = std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+  }
+
+  Task<> finish_home_request() {
+    const std::unique_ptr<RequestStream> stream = std::move(home_request_);
+    std::string batch;
+    if (stream) co_await stream->read_batch(batch);
   }
 
   void end_transaction() {
     TransactionRecord& transaction = session_.transaction;
+    home_request_.reset();
     if (transaction.id != 0) session_index_.erase(transaction.id);
     if (transaction.oldest_snapshot != 0) {
       auto& snapshots = session_.context.snapshots;
@@ -179,6 +199,8 @@ class SessionTransaction final : public DistributedTransaction {
   DriverSession session_;
   SessionIndex& session_index_;
   TimeSlice time_slice_;
+  // Introduces the transaction to a home shard that its statements have not used.
+  std::unique_ptr<RequestStream> home_request_;
   // The reserved id, which the transaction that reserved it does not use.
   TransactionId next_id_ = 0;
   bool is_next_id_usable_ = false;
@@ -203,6 +225,11 @@ class LoopTransactionDriver final : public TransactionDriver {
           const auto target = session_index_.find(probe.target_transaction_id());
           if (target == session_index_.end()) return;
           for (const RequestStream* stream : target->second->streams) stream->forward_probe(probe);
+        });
+    rpc_node.register_handler<proto::AbortNotice>(
+        [this](const proto::AbortNotice& notice, RpcCaller /*caller*/) {
+          const auto target = session_index_.find(notice.transaction_id());
+          if (target != session_index_.end()) send_abort(target->second->transaction);
         });
   }
 

@@ -68,13 +68,25 @@ Task<> TransactionRecovery::ask_home_shards(RpcPeer& peer, std::vector<InDoubt> 
   }
 }
 
+Task<proto::Verdict> TransactionRecovery::resolve_and_notify(ShardParticipant& home,
+                                                             TransactionId id, bool force_abort) {
+  const ShardTransactionPointer transaction = home.get_locks().find_transaction(id);
+  proto::Verdict verdict = co_await home.resolve_transaction(id, force_abort);
+  if (transaction && verdict.status() == proto::Verdict::ABORTED) {
+    proto::AbortNotice notice;
+    notice.set_transaction_id(id);
+    rpc_node_.send_to_connection(transaction->connection_id, notice);
+  }
+  co_return verdict;
+}
+
 Task<> TransactionRecovery::answer_request(proto::ResolveRequest request, RpcCaller caller) {
   proto::ResolveResponse response;
   TaskGroup lookups(rpc_node_.get_loop());
   for (const TransactionId id : request.transaction_ids()) {
     proto::Verdict& verdict = *response.add_verdicts();
     if (const auto primary = shards_.find_primary(get_home_shard(id))) {
-      lookups.start_task(primary->resolve_transaction(id, request.force_abort()), verdict);
+      lookups.start_task(resolve_and_notify(*primary, id, request.force_abort()), verdict);
     }
   }
   co_await lookups.wait_for_tasks();

@@ -26,6 +26,8 @@ class TransactionRecovery {
   void start_pass();
   static Task<> ask_home_shards(RpcPeer& peer, std::vector<InDoubt> batch);
   Task<> answer_request(proto::ResolveRequest request, RpcCaller caller);
+  Task<proto::Verdict> resolve_and_notify(ShardParticipant& home, TransactionId id,
+                                          bool force_abort);
 
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;
