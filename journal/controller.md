@@ -45,6 +45,7 @@ passed because the test workers remembered them across restarts. A real worker r
 only after its first map. After a restart of every process on an empty etcd, the controller would
 have issued epoch 1 and id block 1 again before hearing of them. Workers now save the highest
 counters in a one-sector file before they install a map, at the cost of one sync per map change.
+(Since shards can move, that file holds the whole map: see rebalancing.md.)
 
 This still depends on a worker that saw the lost changes reporting within 1.5 s of the election. A
 later report is also acted on, but values issued in between can be repeats.

@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "cli/admin_command.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster/cluster_command.h"
 #include "cli/node_commands.h"
@@ -14,6 +15,7 @@ int main(int argc, char** argv) try {
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   tessera::add_cluster_command(app);
+  tessera::add_admin_command(app);
   tessera::add_bench_command(app);
   tessera::add_node_commands(app);
   try {

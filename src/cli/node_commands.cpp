@@ -39,12 +39,14 @@ struct NodeArguments {
   // Controllers only.
   std::vector<std::string> etcd_addresses = {"127.0.0.1:2379"};
   BootstrapOptions bootstrap;
+  uint32_t replacement_delay_seconds = ControllerOptions().replacement_delay / 1s;
   // Coordinators only.
   CoordinatorOptions coordinator{.sql_listen_address = "127.0.0.1:5433"};
   std::string password_path;
   // Workers only.
   uint64_t cache_size_mib = 0;
   uint64_t copy_rate_mib = ReplicationOptions().copy_bytes_per_second >> 20;
+  uint32_t decision_retention_seconds = WorkerOptions().decision_retention / 1s;
 };
 
 // These two return an error message or an empty string, as CLI11's validators do.
@@ -113,7 +115,8 @@ void run_controller(const NodeArguments& arguments) {
                               {.name = arguments.node.name,
                                .cluster_name = arguments.node.cluster_name,
                                .listen_address = arguments.node.listen_address,
-                               .bootstrap = arguments.bootstrap});
+                               .bootstrap = arguments.bootstrap,
+                               .replacement_delay = arguments.replacement_delay_seconds * 1s});
   serve_requests(*runtime, arguments);
 }
 
@@ -144,7 +147,8 @@ void serve_shards(const NodeArguments& arguments) {
                                            RocksDbOptions().background_thread_count)});
   const Worker worker(*runtime, *store,
                       {.node = arguments.node,
-                       .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20}});
+                       .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
+                       .decision_retention = arguments.decision_retention_seconds * 1s});
   serve_requests(*runtime, arguments);
 }
 
@@ -233,6 +237,11 @@ void add_controller_command(CLI::App& app) {
       ->check(CLI::Range(1U, kMaxShardCount));
   command.add_option("--replicas", bootstrap.replica_count, "Replicas per shard of a new cluster")
       ->check(CLI::Range(1U, kMaxReplicaCount));
+  command
+      .add_option(
+          "--replacement-delay", arguments.replacement_delay_seconds,
+          "Seconds of silence after which a worker's replicas are recreated on other workers")
+      ->check(CLI::Range(1U, kMaxDurationSeconds));
 }
 
 void add_coordinator_command(CLI::App& app) {
@@ -260,6 +269,10 @@ void add_worker_command(CLI::App& app) {
       .add_option("--copy-mib-per-second", arguments.copy_rate_mib,
                   "Limit of the shard copies that this worker sends and receives")
       ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 20));
+  command
+      .add_option("--decision-retention", arguments.decision_retention_seconds,
+                  "Seconds for which the outcome of a transaction can be looked up")
+      ->check(CLI::Range(1U, kMaxDurationSeconds));
 }
 
 }  // namespace

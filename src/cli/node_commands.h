@@ -5,6 +5,8 @@
 
 namespace tessera {
 
+// About 31 years.
+inline constexpr uint32_t kMaxDurationSeconds = 1'000'000'000;
 inline constexpr uint32_t kMaxThreadCount = 256;
 inline constexpr uint64_t kMaxCacheSizeMib = uint64_t{1} << 24;
 

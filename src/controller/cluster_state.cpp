@@ -7,15 +7,22 @@
 #include <stdexcept>
 
 #include "controller/controller_records.pb.h"
+#include "metadata/admin_client.h"
 
 namespace tessera {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 // Records share a fixed number of keys, so that any change is one atomic write.
 constexpr size_t kNodeBucketCount = 64;
 constexpr size_t kShardsPerBucket = 256;
-constexpr size_t kBucketCount = kNodeBucketCount + kMaxShardCount / kShardsPerBucket;
+constexpr size_t kFirstMoveBucket = kNodeBucketCount + kMaxShardCount / kShardsPerBucket;
+// Moves run roughly in the order of their ids, so a change touches few of their buckets.
+constexpr size_t kMovesPerBucket = 128;
+constexpr size_t kMoveBucketCount = 24;
+constexpr size_t kOperationBucketCount = 4;
+constexpr size_t kFirstOperationBucket = kFirstMoveBucket + kMoveBucketCount;
+constexpr size_t kBucketCount = kFirstOperationBucket + kOperationBucketCount;
 static_assert(kBucketCount + 2 <= kMaxMetadataWriteCount, "the header and leader keys must fit");
 
 template <typename Message>
@@ -55,6 +62,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   delta.set_base_version(base_version);
   delta.set_version(state.version);
   delta.set_shard_count(state.shards.size());
+  delta.set_cluster_id(state.cluster_id);
   for (const auto& [id, node] : state.nodes) {
     if (node.version() > base_version) *delta.add_nodes() = node;
   }
@@ -64,19 +72,20 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   return delta;
 }
 
-std::map<std::string, std::string> encode_state_change(const ClusterState& state,
-                                                       const std::string& key_prefix) {
+std::map<std::string, std::string> encode_state(const ClusterState& state,
+                                                const std::string& key_prefix) {
   std::array<proto::ClusterRecordBucket, kBucketCount> buckets;
-  std::array<bool, kBucketCount> is_changed{};
-  for (const auto& [id, node] : state.nodes) {
-    const size_t index = id % kNodeBucketCount;
-    *buckets[index].add_nodes() = node;
-    is_changed[index] |= node.version() == state.version;
-  }
+  for (const auto& [id, node] : state.nodes) *buckets[id % kNodeBucketCount].add_nodes() = node;
   for (const proto::ClusterShardRecord& shard : state.shards) {
-    const size_t index = kNodeBucketCount + shard.id() / kShardsPerBucket;
-    *buckets[index].add_shards() = shard;
-    is_changed[index] |= shard.version() == state.version;
+    *buckets[kNodeBucketCount + shard.id() / kShardsPerBucket].add_shards() = shard;
+  }
+  const auto add_move = [&buckets](const proto::ShardMove& move) {
+    *buckets[kFirstMoveBucket + move.id() / kMovesPerBucket % kMoveBucketCount].add_moves() = move;
+  };
+  for (const auto& [shard_id, move] : state.active_moves) add_move(move);
+  std::ranges::for_each(state.finished_moves, add_move);
+  for (const auto& [token, operation] : state.operations) {
+    *buckets[kFirstOperationBucket + token % kOperationBucketCount].add_operations() = operation;
   }
 
   proto::ClusterHeaderRecord header;
@@ -85,10 +94,12 @@ std::map<std::string, std::string> encode_state_change(const ClusterState& state
   header.set_max_epoch(state.max_epoch);
   header.set_max_id_block(state.max_id_block);
   header.set_shard_count(state.shards.size());
+  header.set_cluster_id(state.cluster_id);
+  header.set_max_move_id(state.max_move_id);
+  header.set_max_operation_id(state.max_operation_id);
   std::map<std::string, std::string> values = {{key_prefix + "header", header.SerializeAsString()}};
   for (size_t index = 0; index < kBucketCount; ++index) {
-    if (!is_changed[index]) continue;
-    values[fmt::format("{}bucket/{:02}", key_prefix, index)] = buckets[index].SerializeAsString();
+    values[fmt::format("{}bucket/{:03}", key_prefix, index)] = buckets[index].SerializeAsString();
   }
   return values;
 }
@@ -107,14 +118,25 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
 
   ClusterState state{.version = header.map_version(),
                      .max_epoch = header.max_epoch(),
-                     .max_id_block = header.max_id_block()};
+                     .max_id_block = header.max_id_block(),
+                     .cluster_id = header.cluster_id(),
+                     .max_move_id = header.max_move_id(),
+                     .max_operation_id = header.max_operation_id()};
   // Bucket keys sort by index, so the shards arrive in id order.
   for (const auto& [key, record] : records) {
     if (key == header_key) continue;
     const auto bucket = parse_record<proto::ClusterRecordBucket>(key, record);
     for (const proto::ClusterNodeRecord& node : bucket.nodes()) state.nodes[node.id()] = node;
     state.shards.insert(state.shards.end(), bucket.shards().begin(), bucket.shards().end());
+    for (const proto::ShardMove& move : bucket.moves()) {
+      (is_move_finished(move) ? state.finished_moves.emplace_back()
+                              : state.active_moves[move.shard_id()]) = move;
+    }
+    for (const proto::AdminOperation& operation : bucket.operations()) {
+      state.operations[operation.request().token()] = operation;
+    }
   }
+  std::ranges::sort(state.finished_moves, {}, &proto::ShardMove::end_time);
   if (state.shards.size() != header.shard_count()) {
     throw std::runtime_error(fmt::format("metadata has {} shard records; expected {}",
                                          state.shards.size(), header.shard_count()));

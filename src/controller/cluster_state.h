@@ -1,16 +1,19 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "metadata/admin.pb.h"
 #include "metadata/heartbeat.h"
 #include "metadata/metadata_store.h"
 
 namespace tessera {
 
-// The controller's durable state. A change increments `version` and stores it in each record that
-// it modifies, which determines both the keys to write and the delta to send.
+// The controller's durable state. A change increments `version` and stores it in each node and
+// shard record that it modifies, which determines the delta to send.
 struct ClusterState {
   uint64_t version = 0;
   // Epochs come from one counter, so that one number per worker reveals outdated metadata.
@@ -19,7 +22,20 @@ struct ClusterState {
   std::map<NodeId, proto::ClusterNodeRecord> nodes;
   // Indexed by ShardId. Empty until the shards have been placed.
   std::vector<proto::ClusterShardRecord> shards;
+  uint64_t cluster_id = 0;
+
+  std::map<ShardId, proto::ShardMove> active_moves;
+  // The most recent ones, in the order in which they finished.
+  std::deque<proto::ShardMove> finished_moves;
+  uint64_t max_move_id = 0;
+  // By token: the unfinished and the most recent ones.
+  std::map<uint64_t, proto::AdminOperation> operations;
+  uint64_t max_operation_id = 0;
 };
+
+inline std::span<const NodeId> get_replicas(const proto::ClusterShardRecord& shard) {
+  return {shard.replicas().data(), static_cast<size_t>(shard.replicas_size())};
+}
 
 enum class RegistrationStatus : uint8_t {
   // The state records this process.
@@ -39,10 +55,10 @@ RegistrationStatus get_registration_status(const ClusterState& state,
 // Returns the records of `state` that changed after `base_version`.
 proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_version);
 
-// Returns the values to write for the change that produced state.version. They fit one
-// MetadataTransaction. Keys start with `key_prefix`.
-std::map<std::string, std::string> encode_state_change(const ClusterState& state,
-                                                       const std::string& key_prefix);
+// Returns the stored form of `state`, which has few enough keys for one MetadataTransaction. They
+// start with `key_prefix`, and are the same for every state.
+std::map<std::string, std::string> encode_state(const ClusterState& state,
+                                                const std::string& key_prefix);
 
 // `records` are those below `key_prefix`. Throws std::runtime_error if they are malformed or have
 // an unknown format version.

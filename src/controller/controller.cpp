@@ -5,8 +5,10 @@
 #include <optional>
 #include <stdexcept>
 
+#include "controller/admin_service.h"
 #include "controller/cluster_state.h"
 #include "controller/leader_election.h"
+#include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
 #include "controller/state_planner.h"
 #include "rpc/rpc_node.h"
@@ -30,12 +32,19 @@ std::string find_rejection_reason(const ClusterState& state,
   if (process.ByteSizeLong() > kMaxNodeRecordSize) {
     return fmt::format("its name, address and zone take more than {} bytes", kMaxNodeRecordSize);
   }
+  if (heartbeat.cluster_id() != 0 && state.cluster_id != 0 &&
+      heartbeat.cluster_id() != state.cluster_id) {
+    return "it belongs to another cluster of the same name";
+  }
   const auto entry = state.nodes.find(process.id());
   if (entry == state.nodes.end()) {
     if (state.nodes.size() < kMaxNodeCount) return "";
     return fmt::format("the cluster has reached its limit of {} nodes", kMaxNodeCount);
   }
   const proto::ClusterNodeRecord& node = entry->second;
+  if (node.is_removed() && node.process_token() == process.process_token()) {
+    return "it has been removed from the cluster";
+  }
   if (node.name() != process.name()) {
     return fmt::format(R"(the names "{}" and "{}" have the same node id; choose another name)",
                        process.name(), node.name());
@@ -79,7 +88,11 @@ class Controller::Service {
         election_(loop_, store, fmt::format("tessera/{}/leader", options.cluster_name),
                   options.name),
         rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
-        rpc_node_(rpc_server_->get_node(0)) {
+        rpc_node_(rpc_server_->get_node(0)),
+        admin_service_(
+            rpc_node_, state_, monitor_,
+            [this] { return is_leader() && monitor_.has_initial_reports(state_); },
+            [this] { request_change(); }) {
     rpc_node_.register_handler<proto::NodeHeartbeatRequest>(
         [this](const proto::NodeHeartbeatRequest& heartbeat, RpcCaller caller) {
           rpc_node_.send_response(caller, handle_heartbeat(heartbeat, caller.connection_id));
@@ -116,6 +129,8 @@ class Controller::Service {
         runtime_.terminate_process(error.what());
         co_return;
       }
+      stored_values_.clear();
+      for (const auto& [key, record] : *records) stored_values_[key] = record.value;
       has_state_ = true;
       co_await reconcile_state();
       spdlog::warn("a write of {} to the metadata store failed", options_.name);
@@ -126,17 +141,31 @@ class Controller::Service {
   Task<> reconcile_state() {
     while (true) {
       is_change_requested_ = false;
-      std::optional<ClusterState> next = plan_next_state(state_, monitor_, options_.bootstrap);
-      if (next.has_value()) {
-        if (!co_await election_.write_as_leader(encode_state_change(*next, state_prefix_))) break;
-        publish_state(std::move(*next));
-      } else if (election_.needs_renewal()) {
-        if (!co_await election_.write_as_leader({})) break;
-      }
+      AdminService::Batch batch = admin_service_.take_batch();
+      const bool is_written = co_await write_next_state(batch.operations);
+      admin_service_.answer_batch(batch);
+      if (!is_written) break;
       if (is_change_requested_) continue;
       co_await change_requested_.wait_for_notification(loop_,
                                                        loop_.get_time() + kMonitorTickInterval);
     }
+  }
+
+  // Returns false if a write fails.
+  Task<bool> write_next_state(std::span<PendingOperation> pending_operations) {
+    StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time());
+    plan_state_change(change, options_, pending_operations);
+    if (!change.is_changed) {
+      if (!election_.needs_renewal()) co_return true;
+      co_return co_await election_.write_as_leader({});
+    }
+    std::map<std::string, std::string> values = encode_state(change.next, state_prefix_);
+    std::erase_if(
+        values, [this](const auto& entry) { return stored_values_[entry.first] == entry.second; });
+    if (!co_await election_.write_as_leader(values)) co_return false;
+    for (auto& [key, value] : values) stored_values_[key] = std::move(value);
+    publish_state(std::move(change.next));
+    co_return true;
   }
 
   // Plans the next state without waiting for the next tick.
@@ -151,7 +180,7 @@ class Controller::Service {
     const proto::ClusterMapDelta delta = build_map_delta(state_, previous_version);
     for (const auto& [id, node] : state_.nodes) {
       const ConnectionId connection_id = monitor_.get_connection(node);
-      if (connection_id == 0) continue;
+      if (connection_id == 0 || node.is_removed()) continue;
       if (node.incarnation() == state_.version) {
         rpc_node_.send_to_connection(connection_id, build_map_delta(state_, 0));
       } else {
@@ -183,6 +212,10 @@ class Controller::Service {
       response.set_incarnation_to_replace(state_.nodes.at(heartbeat.node().id()).incarnation());
       return response;
     }
+    if (knows_newer_map(state_, heartbeat) && !heartbeat.has_newest_map()) {
+      response.set_needs_newest_map(true);
+      return response;
+    }
     monitor_.record_heartbeat(heartbeat, connection_id);
     // A drained shard accepts no writes until its next primary is appointed.
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
@@ -203,6 +236,8 @@ class Controller::Service {
   LeaderElection election_;
   // Always a state that was durable in the store.
   ClusterState state_;
+  // The stored form of `state_`.
+  std::map<std::string, std::string> stored_values_;
   bool has_state_ = false;
   NodeMonitor monitor_;
   Timestamp horizon_ = 0;
@@ -210,6 +245,7 @@ class Controller::Service {
   WaitQueue change_requested_;
   std::unique_ptr<RpcServer> rpc_server_;
   RpcNode& rpc_node_;
+  AdminService admin_service_;
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata_store,

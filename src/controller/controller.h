@@ -26,13 +26,15 @@ struct ControllerOptions {
   // "host:port". Workers and coordinators list it in NodeOptions::controller_addresses.
   std::string listen_address;
   BootstrapOptions bootstrap;
+  // The replicas of a worker that has been silent for this long are recreated on other workers.
+  Duration replacement_delay = 5min;
 };
 
 // Throws std::runtime_error, naming the value, unless `options` describes a possible cluster.
 void validate_bootstrap_options(const BootstrapOptions& options);
 
-// The controller role: registers nodes, places shards and appoints their primaries. One of a
-// cluster's controllers is the leader; the others are standbys. It runs on loop 0 and keeps no
+// The controller role: registers nodes, places and moves shards, and appoints their primaries. One
+// of a cluster's controllers is the leader; the others are standbys. It runs on loop 0 and keeps no
 // files. Runtime describes when it is constructed and destroyed.
 class Controller {
  public:

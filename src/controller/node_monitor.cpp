@@ -63,9 +63,12 @@ ConnectionId NodeMonitor::get_connection(const proto::ClusterNodeRecord& node) c
 }
 
 bool NodeMonitor::has_initial_reports(const ClusterState& state) const {
-  return time_ >= kFailureTimeout || std::ranges::all_of(state.nodes, [this](const auto& entry) {
-           return !entry.second.is_alive() || statuses_.contains(entry.first);
-         });
+  if (time_ >= kFailureTimeout) return true;
+  // The metadata is lost, so the nodes that have yet to report are unknown.
+  if (state.shards.empty() && maxima_.epoch > 0) return false;
+  return std::ranges::all_of(state.nodes, [this](const auto& entry) {
+    return !entry.second.is_alive() || statuses_.contains(entry.first);
+  });
 }
 
 bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
@@ -96,6 +99,22 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
+bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
+                             const proto::ClusterShardRecord& shard) const {
+  return is_responsive(primary) && has_reported_on(primary, shard.version()) &&
+         std::ranges::count(find_status(primary)->heartbeat.unserved_shards(), shard.id()) == 0;
+}
+
+Duration NodeMonitor::get_silence(const proto::ClusterNodeRecord& node) const {
+  const auto entry = statuses_.find(node.id());
+  return entry == statuses_.end() ? time_ : time_ - entry->second.heartbeat_time;
+}
+
+uint64_t NodeMonitor::get_free_byte_count(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status == nullptr ? 0 : status->heartbeat.free_byte_count();
+}
+
 const proto::ShardProgressReport* NodeMonitor::find_progress(
     const proto::ClusterNodeRecord& primary, const proto::ClusterShardRecord& shard) const {
   if (!has_reported_on(primary, shard.version())) return nullptr;
@@ -109,6 +128,7 @@ Timestamp NodeMonitor::compute_garbage_collection_horizon(const ClusterState& st
   Timestamp oldest_snapshot = kMaxTimestamp;
   bool has_worker_clock = false;
   for (const auto& [id, node] : state.nodes) {
+    if (node.is_removed()) continue;
     const auto entry = statuses_.find(id);
     if (entry == statuses_.end()) {
       if (time_ < kSnapshotReportLifetime) return 0;
@@ -132,7 +152,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   std::map<NodeId, uint32_t> primary_counts;
   for (const proto::ClusterShardRecord& shard : state.shards) ++primary_counts[shard.primary()];
   for (const auto& [id, node] : state.nodes) {
-    if (!is_responsive(node)) continue;
+    if (node.is_removed() || !is_responsive(node)) continue;
     const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
     if (state.shards.empty() || heartbeat.map_version() != state.version) continue;
     response.add_ready_nodes(node.name());

@@ -45,6 +45,13 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
+  // True if the responsive `primary` has reported that it serves this version of `shard`.
+  [[nodiscard]] bool is_serving(const proto::ClusterNodeRecord& primary,
+                                const proto::ClusterShardRecord& shard) const;
+  // Returns the time since the last heartbeat of any process of `node`, or since the election.
+  [[nodiscard]] Duration get_silence(const proto::ClusterNodeRecord& node) const;
+  // Returns 0 if `node` has not reported.
+  [[nodiscard]] uint64_t get_free_byte_count(const proto::ClusterNodeRecord& node) const;
   // Returns the report of `primary` on this version of `shard`, or null.
   [[nodiscard]] const proto::ShardProgressReport* find_progress(
       const proto::ClusterNodeRecord& primary, const proto::ClusterShardRecord& shard) const;

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/metadata_recovery.h"
+#include "controller/move_creation.h"
+#include "controller/move_planner.h"
 #include "controller/placement.h"
 
 namespace tessera {
@@ -12,69 +15,50 @@ namespace {
 
 // A preferred primary gets its shard back after it has been caught up for this long.
 constexpr Duration kFailbackDelay = 3s;
-// When the metadata is outdated, the counters skip this far past the reported maxima, to cover
-// values that were issued to nodes that have not reported.
-constexpr uint64_t kCounterMargin = 1024;
+// Transfers that return shards from one primary to their preferred ones. Transactions that span
+// several draining shards delay all of them, so few drain at a time.
+constexpr int kMaxConcurrentFailbackCount = 16;
 
 class StatePlanner {
  public:
-  StatePlanner(const ClusterState& state, const NodeMonitor& monitor)
-      : previous_(state), next_(state), monitor_(monitor) {
-    ++next_.version;
-  }
+  explicit StatePlanner(StateChange& change)
+      : change_(change), next_(change.next), monitor_(change.monitor) {}
 
-  std::optional<ClusterState> plan_change(const BootstrapOptions& bootstrap) && {
-    recover_outdated_counters();
+  void plan_change(const ControllerOptions& options, std::span<PendingOperation> operations) {
+    is_outdated_ = recover_outdated_metadata(change_);
     register_nodes();
     update_liveness();
     if (next_.shards.empty()) {
-      place_initial_shards(bootstrap);
+      place_initial_shards(options.bootstrap);
     } else {
       appoint_primaries();
     }
+    for (PendingOperation& operation : operations) start_operation(change_, operation);
+    if (next_.shards.empty()) return;
+    plan_evacuations(change_, options.replacement_delay);
+    advance_moves(change_);
+    advance_operations(change_);
+    update_transfer_targets();
     // Ids wait for the placement: by then the workers have reported the blocks in their data.
-    if (!next_.shards.empty()) allocate_id_blocks();
-    if (!is_changed_) return std::nullopt;
-    return std::move(next_);
+    allocate_id_blocks();
   }
 
  private:
-  template <typename Record>
-  void mark_changed(Record& record) {
-    record.set_version(next_.version);
-    is_changed_ = true;
-  }
-
-  // Nodes only learn values that were durable, so a higher report proves that the store lost
-  // writes. Every record is then sent again, and every shard gets a new epoch.
-  void recover_outdated_counters() {
-    const ReportedMaxima& maxima = monitor_.get_reported_maxima();
-    is_outdated_ = maxima.map_version > previous_.version || maxima.epoch > previous_.max_epoch ||
-                   maxima.id_block > previous_.max_id_block;
-    if (!is_outdated_) return;
-    spdlog::warn(
-        "the metadata is outdated: it has version {}, epoch {} and id block {}; "
-        "nodes report {}, {} and {}",
-        previous_.version, previous_.max_epoch, previous_.max_id_block, maxima.map_version,
-        maxima.epoch, maxima.id_block);
-    next_.version = std::max(previous_.version, maxima.map_version) + kCounterMargin;
-    next_.max_epoch = std::max(previous_.max_epoch, maxima.epoch) + kCounterMargin;
-    next_.max_id_block = std::max(previous_.max_id_block, maxima.id_block) + kCounterMargin;
-    is_changed_ = true;
-    for (auto& [id, node] : next_.nodes) mark_changed(node);
-  }
-
   void register_nodes() {
     for (const proto::NodeHeartbeatRequest* heartbeat : monitor_.get_heartbeats()) {
       const proto::ClusterNodeRecord& process = heartbeat->node();
-      if (get_registration_status(previous_, *heartbeat) != RegistrationStatus::kRegistrable)
+      if (get_registration_status(next_, *heartbeat) != RegistrationStatus::kRegistrable ||
+          !monitor_.is_alive(process)) {
         continue;
+      }
       proto::ClusterNodeRecord& node = next_.nodes[process.id()];
+      const bool is_draining = node.is_draining();
       node = process;
+      node.set_is_draining(is_draining);
       // A process that already has an incarnation is missing from outdated metadata.
       if (node.incarnation() == 0) node.set_incarnation(next_.version);
       node.set_is_alive(true);
-      mark_changed(node);
+      change_.mark_changed(node);
       spdlog::info("registering {} at {} with incarnation {}", node.name(), node.rpc_address(),
                    node.incarnation());
     }
@@ -82,27 +66,26 @@ class StatePlanner {
 
   void update_liveness() {
     for (auto& [id, node] : next_.nodes) {
-      if (node.is_alive() == monitor_.is_alive(node)) continue;
+      if (node.is_removed() || node.is_alive() == monitor_.is_alive(node)) continue;
       node.set_is_alive(!node.is_alive());
-      mark_changed(node);
+      change_.mark_changed(node);
       spdlog::info("{} {}", node.name(),
                    node.is_alive() ? "is alive again" : "has stopped sending heartbeats");
     }
   }
 
   void place_initial_shards(const BootstrapOptions& bootstrap) {
-    // If the metadata was lost, the original placement is reproduced from the workers with data.
-    const bool has_existing_data = monitor_.get_reported_maxima().epoch > 0;
+    // A node has the map of an existing cluster, and the placement is recovered from it.
+    if (monitor_.get_reported_maxima().epoch > 0) return;
     std::vector<NodeInfo> workers;
-    for (const proto::NodeHeartbeatRequest* heartbeat : monitor_.get_heartbeats()) {
-      const auto entry = next_.nodes.find(heartbeat->node().id());
-      if (entry == next_.nodes.end() || (has_existing_data && heartbeat->max_epoch() == 0))
-        continue;
-      const auto& [id, node] = *entry;
+    uint64_t cluster_id = 0;
+    for (const auto& [id, node] : next_.nodes) {
       if (get_node_role(node) != NodeRole::kWorker || !monitor_.is_responsive(node)) continue;
       workers.push_back({.id = id, .name = node.name(), .zone = node.zone()});
+      cluster_id ^= node.process_token();
     }
     if (workers.size() < bootstrap.worker_count) return;
+    next_.cluster_id = cluster_id;
     std::ranges::sort(workers, {}, &NodeInfo::name);
     workers.resize(bootstrap.worker_count);
     spdlog::info("placing {} shards with {} replicas on {} workers", bootstrap.shard_count,
@@ -112,6 +95,7 @@ class StatePlanner {
       proto::ClusterShardRecord& shard = next_.shards.emplace_back();
       shard.set_id(next_.shards.size() - 1);
       shard.mutable_replicas()->Add(replicas.begin(), replicas.end());
+      shard.set_replicas_version(next_.version);
       start_epoch(shard, replicas.front());
     }
   }
@@ -121,10 +105,7 @@ class StatePlanner {
     size_t appointment_count = 0;
     for (proto::ClusterShardRecord& shard : next_.shards) {
       const NodeId primary = choose_primary(shard);
-      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_) {
-        update_transfer_target(shard);
-        continue;
-      }
+      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_) continue;
       --primary_counts_[shard.primary()];
       ++primary_counts_[primary];
       start_epoch(shard, primary);
@@ -135,15 +116,27 @@ class StatePlanner {
     }
   }
 
-  void update_transfer_target(proto::ClusterShardRecord& shard) {
-    const NodeId preferred = shard.replicas(0);
-    const bool is_ready = preferred == shard.transfer_target()
-                              ? monitor_.is_responsive(next_.nodes.at(preferred))
-                              : is_caught_up(preferred, shard, kFailbackDelay);
-    const NodeId target = preferred != shard.primary() && is_ready ? preferred : 0;
-    if (target == shard.transfer_target()) return;
-    shard.set_transfer_target(target);
-    mark_changed(shard);
+  void update_transfer_targets() {
+    std::map<NodeId, int> transfer_counts;
+    for (const proto::ClusterShardRecord& shard : next_.shards) {
+      if (shard.transfer_target() != 0) ++transfer_counts[shard.primary()];
+    }
+    for (proto::ClusterShardRecord& shard : next_.shards) {
+      const auto move = next_.active_moves.find(shard.id());
+      const bool is_moving =
+          move != next_.active_moves.end() && move->second.phase() != proto::ShardMove::QUEUED;
+      NodeId target =
+          is_moving ? choose_move_primary(change_, move->second, shard) : shard.replicas(0);
+      if (target == shard.primary() || !monitor_.is_responsive(next_.nodes.at(target))) target = 0;
+      if (target != 0 && target != shard.transfer_target() && !is_moving &&
+          (!is_caught_up(target, shard, kFailbackDelay) ||
+           ++transfer_counts[shard.primary()] > kMaxConcurrentFailbackCount)) {
+        target = 0;
+      }
+      if (target == shard.transfer_target()) continue;
+      shard.set_transfer_target(target);
+      change_.mark_changed(shard);
+    }
   }
 
   // True if the primary has drained the shard, or does not serve it and so has nothing to drain.
@@ -164,21 +157,30 @@ class StatePlanner {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive();
     const bool is_primary_intact = is_primary_alive && !has_restarted_primary(shard);
     const NodeId preferred = shard.replicas(0);
-    if (is_primary_intact && shard.primary() == preferred) return preferred;
+    if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();
 
-    std::vector<NodeId> candidates;
-    for (const NodeId id : shard.replicas()) {
-      if (monitor_.is_responsive(next_.nodes.at(id))) candidates.push_back(id);
-    }
+    // The replicas that a move is still copying to probably cannot vote yet.
+    const auto move = next_.active_moves.find(shard.id());
+    const bool is_copying =
+        move != next_.active_moves.end() && move->second.phase() == proto::ShardMove::COPYING;
+    const std::span<const NodeId> replicas = get_replicas(shard);
+    const auto old_replicas = replicas.first(replicas.size() - shard.added_replica_count());
+    const auto is_responsive = [&](NodeId id) {
+      return monitor_.is_responsive(next_.nodes.at(id));
+    };
+    const auto has_majority = [&](std::span<const NodeId> ids) {
+      return std::ranges::count_if(ids, is_responsive) * 2 > std::ssize(ids);
+    };
     // Without a majority a new primary could not serve, and the old one may still reach its peers.
-    if (std::ssize(candidates) * 2 <= shard.replicas_size()) return shard.primary();
+    if (!has_majority(old_replicas) && !has_majority(replicas)) return shard.primary();
     if (is_primary_intact) {
       return is_ready_for_transfer(shard) ? shard.transfer_target() : shard.primary();
     }
     if (is_caught_up(preferred, shard, kFailbackDelay)) return preferred;
 
-    const NodeId best = std::ranges::min(candidates, {}, [&](NodeId id) {
-      return std::tuple(!is_caught_up(id, shard, 0s), primary_counts_[id]);
+    const NodeId best = std::ranges::min(replicas, {}, [&](NodeId id) {
+      return std::tuple(!is_responsive(id), is_copying && std::ranges::count(old_replicas, id) == 0,
+                        !is_caught_up(id, shard, 0s), primary_counts_[id]);
     });
     // A restarted primary keeps the shard only if no other replica is known to be caught up.
     return is_primary_alive && !is_caught_up(best, shard, 0s) ? shard.primary() : best;
@@ -195,7 +197,7 @@ class StatePlanner {
     shard.set_primary(primary);
     shard.clear_transfer_target();
     shard.set_primary_incarnation(next_.nodes.at(primary).incarnation());
-    mark_changed(shard);
+    change_.mark_changed(shard);
   }
 
   void allocate_id_blocks() {
@@ -208,27 +210,26 @@ class StatePlanner {
       // A recorded block that the process has not received yet answers its request.
       if (node.id_block() > heartbeat->node().id_block()) continue;
       node.set_id_block(++next_.max_id_block);
-      mark_changed(node);
+      change_.mark_changed(node);
     }
   }
 
-  const ClusterState& previous_;
-  ClusterState next_;
+  StateChange& change_;
+  ClusterState& next_;
   const NodeMonitor& monitor_;
   std::map<NodeId, int> primary_counts_;
   // The epoch of all appointments in this change, or 0 before the first.
   Epoch epoch_ = 0;
   bool is_outdated_ = false;
-  bool is_changed_ = false;
 };
 
 }  // namespace
 
-std::optional<ClusterState> plan_next_state(const ClusterState& state, const NodeMonitor& monitor,
-                                            const BootstrapOptions& bootstrap) {
+void plan_state_change(StateChange& change, const ControllerOptions& options,
+                       std::span<PendingOperation> pending_operations) {
   // No counter is used before the nodes have had the chance to show that it is outdated.
-  if (!monitor.has_initial_reports(state)) return std::nullopt;
-  return StatePlanner(state, monitor).plan_change(bootstrap);
+  if (!change.monitor.has_initial_reports(change.previous)) return;
+  StatePlanner(change).plan_change(options, pending_operations);
 }
 
 }  // namespace tessera

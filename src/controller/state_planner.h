@@ -1,17 +1,17 @@
 #pragma once
 
-#include <optional>
+#include <span>
 
-#include "controller/cluster_state.h"
+#include "controller/admin_operations.h"
 #include "controller/controller.h"
-#include "controller/node_monitor.h"
+#include "controller/state_change.h"
 
 namespace tessera {
 
-// Returns the successor of `state` that the heartbeats in `monitor` call for, or nullopt if nothing
-// needs to change. It covers registration, liveness, the initial placement, the appointment of
-// primaries, id blocks, and recovery from outdated metadata. It performs no I/O.
-std::optional<ClusterState> plan_next_state(const ClusterState& state, const NodeMonitor& monitor,
-                                            const BootstrapOptions& bootstrap);
+// Makes the changes that the heartbeats and `pending_operations` call for: recovery from outdated
+// metadata, registration, liveness, the initial placement, moves, the appointment of primaries and
+// id blocks. It performs no I/O.
+void plan_state_change(StateChange& change, const ControllerOptions& options,
+                       std::span<PendingOperation> pending_operations);
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/ddl.h"
+#include "metadata/admin_client.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
 
@@ -139,6 +140,35 @@ Task<Value> sleep_for_seconds(Call call) {
   co_return make_void();
 }
 
+// The arguments are a shard id, a node name, or both in that order. A rebalance returns its number
+// of moves. Cancellation of the statement ends only the wait.
+template <proto::AdminRequest::Kind kKind>
+Task<Value> run_admin_function(Call call) {
+  constexpr Duration kMapPollInterval = 5ms;
+  proto::AdminRequest request;
+  request.set_kind(kKind);
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    if (call.function.argument_types[index] == TypeId::kText) {
+      request.set_node_name(std::string(call.get_text(index)));
+    } else {
+      request.set_shard_id(call.arguments[index].get_integer());
+    }
+  }
+  LoopContext& loop = call.session.loop;
+  SessionTransaction& transaction = call.session.transaction;
+  const proto::AdminResponse response = co_await run_admin_request(
+      loop.rpc_node, request,
+      {.controller_addresses = loop.options.node.controller_addresses,
+       .sleep_for = std::bind_front(&SessionTransaction::sleep_for, &transaction)});
+  // The session's next statement sees the result in tessera_shards and tessera_nodes.
+  while (loop.cluster_view.get_map().version < response.map_version()) {
+    co_await transaction.sleep_for(kMapPollInterval);
+  }
+  co_return kKind == proto::AdminRequest::REBALANCE
+      ? Value::from_integer(response.operation().move_count())
+      : make_void();
+}
+
 Task<Value> get_current_setting(Call call) {
   const SessionSettings& settings = call.session.settings;
   if (call.arguments[1].get_bool() && !settings.find_setting(call.get_text(0))) co_return Value();
@@ -222,6 +252,27 @@ FunctionTable::FunctionTable() {
     add_function("tessera_resolve_xact", {type}, kText, kVolatile,
                  resolve_transaction_status<true>);
   }
+
+  using proto::AdminRequest;
+  add_function("tessera_move_shard", {kInt8, kText}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::MOVE_SHARD>)
+      .argument_names = {"shard_id", "worker_name"};
+  add_function("tessera_cancel_move", {kInt8}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::CANCEL_MOVE>)
+      .argument_names = {"shard_id"};
+  add_function("tessera_cancel_all_moves", {}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::CANCEL_ALL_MOVES>);
+  add_function("tessera_rebalance", {}, kInt8, kVolatile,
+               run_admin_function<AdminRequest::REBALANCE>);
+  add_function("tessera_drain_worker", {kText}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::DRAIN_WORKER>)
+      .argument_names = {"worker_name"};
+  add_function("tessera_activate_worker", {kText}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::ACTIVATE_WORKER>)
+      .argument_names = {"worker_name"};
+  add_function("tessera_remove_node", {kText}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::REMOVE_NODE>)
+      .argument_names = {"node_name"};
 
   add_function("pg_sleep", {kFloat8}, kVoid, kVolatile, sleep_for_seconds);
   add_function("current_setting", {kText, kBool}, kText, kStable, get_current_setting)

@@ -5,11 +5,16 @@
 #include <algorithm>
 
 #include "coordinator/buffered_rows.h"
+#include "metadata/admin_client.h"
+#include "transaction/shard_loads.h"
+#include "types/time_zone.h"
 
 namespace tessera {
 namespace {
 
 constexpr RelationId kFirstVirtualRelationId = 1000;
+// Short, because tessera_shards is also read to watch a failover.
+constexpr Duration kLoadTimeout = 500ms;
 
 using RowLister = Task<std::vector<Row>> (*)(LoopContext& loop);
 
@@ -30,12 +35,15 @@ Task<std::vector<Row>> list_nodes(LoopContext& loop) {
     rows.push_back({make_bigint(node_id), Value::from_string(node.name),
                     Value::from_string(format_role(node.role)),
                     Value::from_string(node.rpc_address), Value::from_string(node.zone),
-                    Value::from_integer(node.loop_count), Value::from_bool(node.is_alive)});
+                    Value::from_integer(node.loop_count), Value::from_bool(node.is_alive),
+                    Value::from_bool(node.is_draining)});
   }
   co_return rows;
 }
 
 Task<std::vector<Row>> list_shards(LoopContext& loop) {
+  const ShardLoadSamples loads =
+      co_await fetch_shard_loads(loop.rpc_node, loop.cluster_view.get_map(), kLoadTimeout);
   const ClusterMap& cluster_map = loop.cluster_view.get_map();
   const auto get_node_name = [&](NodeId node_id) {
     const auto node = cluster_map.nodes.find(node_id);
@@ -48,8 +56,57 @@ Task<std::vector<Row>> list_shards(LoopContext& loop) {
         absl::StrJoin(shard.replicas, ",", [&](std::string* output, NodeId node_id) {
           *output += format_value(get_node_name(node_id), TypeId::kText);
         });
+    const std::optional<ShardLoadSample>& load = loads[rows.size()];
     rows.push_back({make_bigint(rows.size()), get_node_name(shard.primary),
-                    Value::from_string('{' + replica_names + '}'), make_bigint(shard.epoch)});
+                    Value::from_string('{' + replica_names + '}'), make_bigint(shard.epoch),
+                    load ? make_bigint(load->size_bytes) : Value(),
+                    load ? Value::from_float(load->reads_per_second) : Value(),
+                    load ? Value::from_float(load->writes_per_second) : Value()});
+  }
+  co_return rows;
+}
+
+Task<proto::AdminResponse> fetch_moves(LoopContext& loop, proto::AdminRequest::Kind kind) {
+  proto::AdminRequest request;
+  request.set_kind(kind);
+  return run_admin_request(
+      loop.rpc_node, request,
+      {.controller_addresses = loop.options.node.controller_addresses, .leader_timeout = 10s});
+}
+
+Task<std::vector<Row>> list_moves(LoopContext& loop) {
+  const proto::AdminResponse response = co_await fetch_moves(loop, proto::AdminRequest::LIST_MOVES);
+  const auto make_time = [](uint64_t nanoseconds) {
+    if (nanoseconds == 0) return Value();
+    return Value::from_integer(
+        convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(nanoseconds)));
+  };
+  std::vector<Row> rows;
+  const auto node_names = index_node_names(response);
+  for (const proto::ShardMove& move : response.moves()) {
+    const MoveDescription text = describe_move(move, node_names);
+    rows.push_back({make_bigint(move.id()), make_bigint(move.shard_id()),
+                    Value::from_string(text.source), Value::from_string(text.target),
+                    Value::from_string(text.new_primary), Value::from_string(text.reason),
+                    Value::from_string(text.phase), make_bigint(move.size_bytes()),
+                    make_bigint(move.copied_byte_count()), make_bigint(move.lag_entry_count()),
+                    make_time(move.start_time()), make_time(move.end_time()),
+                    move.error().empty() ? Value() : Value::from_string(move.error())});
+  }
+  co_return rows;
+}
+
+Task<std::vector<Row>> list_planned_moves(LoopContext& loop) {
+  const proto::AdminResponse response =
+      co_await fetch_moves(loop, proto::AdminRequest::PLAN_REBALANCE);
+  std::vector<Row> rows;
+  const auto node_names = index_node_names(response);
+  for (const proto::ShardMove& move : response.moves()) {
+    const MoveDescription text = describe_move(move, node_names);
+    rows.push_back({make_bigint(move.shard_id()), Value::from_string(text.source),
+                    Value::from_string(text.target), Value::from_string(text.new_primary),
+                    make_bigint(subtract_nodes(move.new_replicas(), move.old_replicas()).size()),
+                    make_bigint(move.size_bytes())});
   }
   co_return rows;
 }
@@ -88,12 +145,37 @@ class VirtualSchema {
                {"address", kText},
                {"zone", kText},
                {"thread_count", kInt4},
-               {"is_alive", kBool}});
+               {"is_alive", kBool},
+               {"is_draining", kBool}});
     add_table("tessera_shards", list_shards,
               {{"shard_id", kInt8},
                {"primary_worker", kText},
                {"replica_workers", kText},
-               {"epoch", kInt8}});
+               {"epoch", kInt8},
+               {"size_bytes", kInt8},
+               {"reads_per_second", kFloat8},
+               {"writes_per_second", kFloat8}});
+    add_table("tessera_moves", list_moves,
+              {{"move_id", kInt8},
+               {"shard_id", kInt8},
+               {"source_workers", kText},
+               {"target_workers", kText},
+               {"new_primary_worker", kText},
+               {"reason", kText},
+               {"phase", kText},
+               {"size_bytes", kInt8},
+               {"copied_bytes", kInt8},
+               {"lag_entries", kInt8},
+               {"started_at", kTimestamptz},
+               {"finished_at", kTimestamptz},
+               {"error", kText}});
+    add_table("tessera_rebalance_plan", list_planned_moves,
+              {{"shard_id", kInt8},
+               {"source_workers", kText},
+               {"target_workers", kText},
+               {"new_primary_worker", kText},
+               {"copy_count", kInt8},
+               {"size_bytes", kInt8}});
     add_table("tessera_prepared_xacts", list_prepared_transactions,
               {{"xact_id", kInt8},
                {"shard_id", kInt8},

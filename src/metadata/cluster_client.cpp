@@ -7,9 +7,9 @@
 #include <deque>
 #include <optional>
 
-#include "metadata/counter_file.h"
 #include "metadata/heartbeat.h"
 #include "metadata/id_block_allocator.h"
+#include "metadata/map_file.h"
 
 namespace tessera {
 namespace {
@@ -18,10 +18,13 @@ constexpr Duration kHeartbeatTimeout = 2s;
 // Heartbeats go to every controller once the leader has not answered for this long.
 constexpr Duration kLeaderSilenceTimeout = 500ms;
 constexpr Duration kMissingLeaderLogInterval = 5s;
+constexpr Duration kFreeSpaceInterval = 1s;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
   request.set_serving_shard_count(request.serving_shard_count() + report.serving_shard_count);
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
+  request.mutable_unserved_shards()->Add(report.unserved_shards.begin(),
+                                         report.unserved_shards.end());
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
@@ -58,7 +61,11 @@ class HeartbeatClient final : public ClusterClient {
     node_.set_process_token(loop_.generate_random());
     rpc_node_.register_handler<proto::ClusterMapDelta>(
         [this](const proto::ClusterMapDelta& delta, RpcCaller) { receive_delta(delta); });
-    if (role == NodeRole::kWorker) counters_ = load_counters(runtime.get_file_system());
+    if (role == NodeRole::kWorker) {
+      newest_map_ = map_file_.emplace(runtime.get_file_system()).load_map();
+      free_byte_count_ = runtime.get_file_system().get_free_byte_count();
+      loop_.spawn_task(measure_free_space());
+    }
     loop_.spawn_task(send_heartbeats());
     loop_.spawn_task(install_maps());
   }
@@ -106,10 +113,14 @@ class HeartbeatClient final : public ClusterClient {
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
     request_.set_map_version(installed_version_);
-    request_.set_max_map_version(counters_.map_version);
-    request_.set_max_epoch(counters_.epoch);
+    request_.set_max_map_version(newest_map_.map().version());
+    request_.set_cluster_id(newest_map_.map().cluster_id());
+    if (std::exchange(is_newest_map_needed_, false))
+      *request_.mutable_newest_map() = newest_map_.map();
+    request_.set_free_byte_count(free_byte_count_);
+    request_.set_max_epoch(newest_map_.max_epoch());
     request_.set_needs_id_block(needs_id_block());
-    request_.set_max_id_block(counters_.id_block);
+    request_.set_max_id_block(newest_map_.max_id_block());
     request_.set_oldest_snapshot(kMaxTimestamp);
     // Callbacks run in FIFO order, so each loop has `installed_version_` when it reports.
     missing_report_count_ = loops_.size();
@@ -168,6 +179,10 @@ class HeartbeatClient final : public ClusterClient {
     leader_response_time_ = loop_.get_time();
     horizon_ = response.garbage_collection_horizon();
     if (response.has_delta()) receive_delta(response.delta());
+    if (response.needs_newest_map()) {
+      is_newest_map_needed_ = true;
+      wake_sender();
+    }
     if (response.incarnation_to_replace() != 0) {
       replaced_incarnation_ = response.incarnation_to_replace();
       wake_sender();
@@ -178,6 +193,11 @@ class HeartbeatClient final : public ClusterClient {
   // first map is at least as recent as the start of the process.
   void receive_delta(const proto::ClusterMapDelta& delta) {
     if (delta.version() <= map_->version || delta.base_version() > map_->version) return;
+    // The replicas of an older placement may have deleted their data, and would start a new shard.
+    if (has_older_placement(delta, newest_map_.map())) {
+      is_newest_map_needed_ = true;
+      return;
+    }
     for (const proto::ClusterNodeRecord& node : delta.nodes()) {
       if (node.id() == node_.id() && node.process_token() == node_.process_token()) {
         receive_own_record(node);
@@ -188,18 +208,19 @@ class HeartbeatClient final : public ClusterClient {
     auto map = std::make_shared<ClusterMap>(*map_);
     apply_map_delta(delta, *map);
     map_ = std::move(map);
-    observe_counters(delta);
+    merge_map_delta(delta, newest_map_);
     map_received_.notify_all();
   }
 
-  void observe_counters(const proto::ClusterMapDelta& delta) {
-    counters_.map_version = std::max(counters_.map_version, delta.version());
-    for (const proto::ClusterNodeRecord& node : delta.nodes()) {
-      counters_.id_block = std::max(counters_.id_block, node.id_block());
-    }
-    for (const proto::ClusterShardRecord& shard : delta.shards()) {
-      if (std::ranges::count(shard.replicas(), node_.id()) == 0) continue;
-      counters_.epoch = std::max(counters_.epoch, shard.epoch());
+  Task<> measure_free_space() {
+    while (true) {
+      co_await loop_.sleep_for(kFreeSpaceInterval);
+      const auto byte_count = std::make_shared<uint64_t>();
+      co_await loop_.run_blocking(BlockingPool::kRead,
+                                  [&file_system = runtime_.get_file_system(), byte_count] {
+                                    *byte_count = file_system.get_free_byte_count();
+                                  });
+      free_byte_count_ = *byte_count;
     }
   }
 
@@ -211,7 +232,7 @@ class HeartbeatClient final : public ClusterClient {
       const std::shared_ptr<const ClusterMap> map = map_;
       const bool lacks_first_id_block = needs_id_block() && node_.id_block() == 0;
       if (!map->shards.empty() && !lacks_first_id_block) {
-        if (get_node_role(node_) == NodeRole::kWorker && !co_await try_save_counters()) co_return;
+        if (map_file_ && !co_await try_save_map(*map_file_)) co_return;
         for (size_t index = 0; index < loops_.size(); ++index) {
           runtime_.get_loop(index).post_callback(
               [&view = loops_[index].view, map, node_id = node_.id(),
@@ -222,16 +243,14 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
 
-  Task<bool> try_save_counters() {
+  Task<bool> try_save_map(MapFile& map_file) {
     try {
-      co_await loop_.run_blocking(
-          BlockingPool::kLog, [&file_system = runtime_.get_file_system(), counters = counters_] {
-            save_counters(file_system, counters);
-          });
+      co_await loop_.run_blocking(BlockingPool::kLog, [&map_file, saved_map = newest_map_] {
+        map_file.save_map(saved_map);
+      });
       co_return true;
     } catch (const std::runtime_error& error) {
-      runtime_.terminate_process(
-          fmt::format("could not save the map's counters: {}", error.what()));
+      runtime_.terminate_process(fmt::format("could not save the cluster map: {}", error.what()));
       co_return false;
     }
   }
@@ -259,7 +278,12 @@ class HeartbeatClient final : public ClusterClient {
   uint64_t replaced_incarnation_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   uint64_t installed_version_ = 0;
-  ObservedCounters counters_;
+  // Equal to `map_` once that is set, and until then the map that the previous process saved.
+  proto::SavedClusterMap newest_map_;
+  bool is_newest_map_needed_ = false;
+  // Workers only.
+  std::optional<MapFile> map_file_;
+  uint64_t free_byte_count_ = 0;
   WaitQueue map_received_;
 
   std::optional<size_t> leader_index_;

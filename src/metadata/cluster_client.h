@@ -41,6 +41,8 @@ struct ShardProgress {
 struct LoopReport {
   // Workers: the shards whose primary is here and serves requests in its appointed epoch.
   uint32_t serving_shard_count = 0;
+  // Workers: the other shards whose primary is here.
+  std::vector<ShardId> unserved_shards;
   // Workers: replicas that have not caught up with their primary.
   std::vector<ShardId> lagging_shards;
   // Workers: the highest epoch of any replica, and the highest id block of any applied transaction.

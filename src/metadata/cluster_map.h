@@ -23,6 +23,8 @@ struct NodeInfo {
   uint64_t incarnation = 0;
   // The controller's opinion, from heartbeats. Safety never depends on it.
   bool is_alive = false;
+  // The worker gets no new replicas, and its replicas are moved to other workers.
+  bool is_draining = false;
 };
 
 struct ShardPlacement {

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tessera {
 
@@ -13,6 +14,10 @@ NodeId derive_node_id(std::string_view name) {
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.version = delta.version();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
+    if (node.is_removed()) {
+      map.nodes.erase(node.id());
+      continue;
+    }
     map.nodes[node.id()] = {.id = node.id(),
                             .name = node.name(),
                             .role = get_node_role(node),
@@ -20,7 +25,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .zone = node.zone(),
                             .loop_count = node.loop_count(),
                             .incarnation = node.incarnation(),
-                            .is_alive = node.is_alive()};
+                            .is_alive = node.is_alive(),
+                            .is_draining = node.is_draining()};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
   for (const proto::ClusterShardRecord& shard : delta.shards()) {
@@ -29,6 +35,35 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                                  .primary_incarnation = shard.primary_incarnation(),
                                  .replicas = {shard.replicas().begin(), shard.replicas().end()},
                                  .transfer_target = shard.transfer_target()};
+  }
+}
+
+bool has_older_placement(const proto::ClusterMapDelta& delta,
+                         const proto::ClusterMapDelta& whole_map) {
+  return std::ranges::any_of(delta.shards(), [&](const proto::ClusterShardRecord& shard) {
+    const int index = static_cast<int>(shard.id());
+    return index < whole_map.shards_size() &&
+           shard.replicas_version() < whole_map.shards(index).replicas_version();
+  });
+}
+
+void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap& saved_map) {
+  proto::ClusterMapDelta& map = *saved_map.mutable_map();
+  map.set_version(delta.version());
+  map.set_shard_count(delta.shard_count());
+  map.set_cluster_id(delta.cluster_id());
+  auto& nodes = *map.mutable_nodes();
+  if (delta.base_version() == 0) nodes.Clear();
+  for (const proto::ClusterNodeRecord& node : delta.nodes()) {
+    const auto position = std::ranges::find(nodes, node.id(), &proto::ClusterNodeRecord::id);
+    if (position != nodes.end()) nodes.erase(position);
+    if (!node.is_removed()) *nodes.Add() = node;
+    saved_map.set_max_id_block(std::max(saved_map.max_id_block(), node.id_block()));
+  }
+  while (std::cmp_less(map.shards_size(), delta.shard_count())) map.add_shards();
+  for (const proto::ClusterShardRecord& shard : delta.shards()) {
+    *map.mutable_shards(static_cast<int>(shard.id())) = shard;
+    saved_map.set_max_epoch(std::max(saved_map.max_epoch(), shard.epoch()));
   }
 }
 

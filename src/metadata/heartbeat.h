@@ -23,5 +23,11 @@ inline NodeRole get_node_role(const proto::ClusterNodeRecord& node) {
 
 // Requires delta.base_version() <= map.version.
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map);
+// The same for the stored form.
+void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap& saved_map);
+
+// True if `delta` would revert a shard of `whole_map` to earlier replicas.
+bool has_older_placement(const proto::ClusterMapDelta& delta,
+                         const proto::ClusterMapDelta& whole_map);
 
 }  // namespace tessera

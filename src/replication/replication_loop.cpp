@@ -320,6 +320,10 @@ void ReplicationLoop::fill_report(LoopReport& report) {
         report.shard_progress.push_back(std::move(*progress));
       }
     }
+    if (map.shards[shard_id].primary == get_local_node_id() &&
+        (replica == nullptr || !replica->is_serving())) {
+      report.unserved_shards.push_back(shard_id);
+    }
     if (contains_node(map.shards[shard_id].replicas, get_local_node_id()) &&
         (replica == nullptr || replica->is_lagging())) {
       report.lagging_shards.push_back(shard_id);

@@ -213,7 +213,8 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
     lease_history_.attach_session(session);
     const LogIndex last_index = append.previous_index() + append.entries_size();
     const bool is_accepted = accept_entries(append, sender_id);
-    is_behind_ = !is_accepted || last_index < append.commit_index();
+    // A delayed append must not leave the replica of an idle shard marked as behind.
+    is_behind_ = commit_index_ < append.commit_index();
     if (is_accepted) {
       is_current_ |= append.completes_catch_up() && last_index >= removal_index_;
       set_replicated_index(append.replicated_index());

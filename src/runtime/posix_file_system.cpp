@@ -119,6 +119,11 @@ class PosixFileSystem : public FileSystem {
     run_system_call("remove", full_path, [&] { return ::unlink(full_path.c_str()); });
   }
   void sync_directory(const std::string& path) override { sync_directory_entries(root_ / path); }
+  uint64_t get_free_byte_count() override {
+    std::error_code error;
+    const fs::space_info space = fs::space(root_, error);
+    return error ? 0 : space.available;
+  }
 
  private:
   const fs::path root_;

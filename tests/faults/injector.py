@@ -14,6 +14,7 @@ from pathlib import Path
 
 from faults.history import Fault
 from faults.namespace_cluster import NamespaceCluster
+from faults.shard_mover import ShardMover
 from local_cluster import LocalCluster, wait_until
 
 MAX_OVERLAP_SECONDS = 2.5
@@ -29,6 +30,7 @@ class FaultInjector:
         # Copies of data directories by worker name, taken while the worker was stopped.
         self.backups: dict[str, Path] = {}
         self.stopped_nodes: set[str] = set()
+        self.shard_mover = ShardMover(cluster, seed)
 
     def get_names(self, *roles: str) -> list[str]:
         return [name for name, node in self.nodes.items() if node["role"] in roles]
@@ -142,6 +144,7 @@ class FaultInjector:
             "three_workers": (self.choose_nodes("worker", 3), "refusal"),
             "all_workers": (self.get_names("worker"), "refusal"),
             "all_nodes": (list(self.nodes), ""),
+            "shards": ([], "available"),
         }[target]
 
     def inject_fault(self, fault_name: str) -> Fault:
@@ -160,6 +163,8 @@ class FaultInjector:
             "wipe": self.wipe_nodes,
             "back_up": self.back_up_workers,
             "restore": self.restore_workers,
+            # The moves continue until ShardMover.restore_placement, across later faults.
+            "move": lambda _: self.shard_mover.start_moves(),
             "isolate": self.isolate_nodes,
             "drop_outbound": self.drop_outbound_packets,
             "drop_inbound": self.drop_inbound_packets,

@@ -56,6 +56,7 @@ NETWORK_FAULTS = [
         "worker_and_coordinator", "worker_and_control_plane", "worker_and_peers", "two_workers"
     )
 ]
+MOVE_FAULT = "move:shards"
 CLUSTER_SETTINGS = {"workers": 4, "shards": 32, "threads": 2}
 MAX_FAULT_SECONDS = 4.0
 MAX_HEALTHY_SECONDS = 1.5
@@ -171,14 +172,18 @@ class FaultRunner:
         write_record(faults_file, fault)
         is_recovered = self.wait_for_recovery(fault.healed_time)
         print_fault(fault)
+        self.injector.shard_mover.restore_placement()
         return is_recovered
 
     def run_faults(self, fault_names: Iterable[str]) -> tuple[History, list[Violation]]:
         with self.faults_path.open("w") as faults_file, self.run_recorder():
             assert self.wait_for_recovery(time.monotonic()), "no progress before the first fault"
-            for fault_name in fault_names:
-                if not self.run_fault(fault_name, faults_file):
-                    break
+            try:
+                for fault_name in fault_names:
+                    if not self.run_fault(fault_name, faults_file):
+                        break
+            finally:
+                self.injector.shard_mover.stop_moves()
         self.check_for_crashes()
         history = read_history([self.history_path, self.faults_path])
         return history, self.violations + check_history(history)
@@ -237,11 +242,12 @@ def main() -> None:
                         help="draw from these faults only, such as kill:worker")
     parser.add_argument("--overlap", type=int, default=1,
                         help="number of faults to inject before each wait for recovery")
+    parser.add_argument("--moves", action="store_true", help="move shards during every fault")
     for setting, default in CLUSTER_SETTINGS.items():
         parser.add_argument(f"--{setting}", type=int, default=default)
     arguments = parser.parse_args()
     fault_names = arguments.faults or [
-        *PROCESS_FAULTS, *2 * DISK_FAULTS,
+        *PROCESS_FAULTS, MOVE_FAULT, *2 * DISK_FAULTS,
         *(NETWORK_FAULTS + STALE_MAJORITY_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
     ]
     directory = arguments.directory.resolve()
@@ -252,10 +258,11 @@ def main() -> None:
         if arguments.partitions
         else LocalCluster(directory, **settings)
     )
+    faults = draw_faults(fault_names, arguments.seed, arguments.duration, arguments.overlap)
+    if arguments.moves:
+        faults = (f"{MOVE_FAULT}+{name.removesuffix(BRIEF_SUFFIX)}" for name in faults)
     with run_cluster(cluster):
-        history, violations = FaultRunner(cluster, arguments.seed).run_faults(
-            draw_faults(fault_names, arguments.seed, arguments.duration, arguments.overlap)
-        )
+        history, violations = FaultRunner(cluster, arguments.seed).run_faults(faults)
     print(format_report(history, violations))
     if not violations:
         shutil.rmtree(directory)

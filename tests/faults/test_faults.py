@@ -10,14 +10,16 @@ from faults.runner import FaultRunner, run_cluster
 from local_cluster import LocalCluster
 
 
-def check_faults(cluster: LocalCluster, seed: int, fault_names: list[str]) -> None:
-    history, violations = FaultRunner(cluster, seed).run_faults(fault_names)
+def check_faults(cluster: LocalCluster, seed: int, fault_names: list[str]) -> FaultRunner:
+    runner = FaultRunner(cluster, seed)
+    history, violations = runner.run_faults(fault_names)
     assert not violations, format_report(history, violations)
     assert len(history.faults) == len(fault_names)
     for kind in ("list_block", "list_append", "list_read", "transfer", "audit", "lookup"):
         outcomes = {transaction.outcome for transaction in history.find_transactions(kind)}
         assert COMMITTED in outcomes, f"no {kind} transaction committed"
     assert count_sqlstates(history)["40P01"] > 0, "the workload caused no deadlock"
+    return runner
 
 
 def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
@@ -34,6 +36,15 @@ def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
         "wipe:etcd_member:brief",
         "kill:all_nodes",
     ])
+
+
+def test_moves_with_crashes(cluster: LocalCluster) -> None:
+    runner = check_faults(cluster, seed=3, fault_names=[
+        "move:shards",
+        "move:shards+kill:worker_and_coordinator+kill:all_controllers",
+        "move:shards+wipe:all_etcd+pause:worker",
+    ])
+    assert runner.injector.shard_mover.completed_moves
 
 
 def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:

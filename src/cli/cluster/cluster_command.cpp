@@ -148,6 +148,12 @@ void add_start_flags(CLI::App& start, ClusterArguments& arguments) {
            "Overrides --threads for coordinators", kMaxThreadCount);
   add_flag("--cache-mib", settings.cache_size_mib,
            "Cache size per worker (default: a share of the memory)", kMaxCacheSizeMib);
+  add_flag("--replacement-delay", settings.replacement_delay_seconds,
+           "Seconds until a silent worker's replicas are recreated on others (default 300)",
+           kMaxDurationSeconds);
+  add_flag("--decision-retention", settings.decision_retention_seconds,
+           "Seconds for which the outcome of a transaction can be looked up (default 86400)",
+           kMaxDurationSeconds);
   add_flag("--timeout", arguments.timeout_seconds, "Seconds to wait for the cluster", UINT32_MAX);
 }
 

@@ -14,13 +14,16 @@
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
 #include "controller/controller.h"
+#include "worker/worker.h"
 
 namespace tessera {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, internal_port, http_port, sql_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, initial_worker_count,
                                    shard_count, replica_count, worker_thread_count,
-                                   coordinator_thread_count, cache_size_mib, is_initialized, nodes)
+                                   coordinator_thread_count, cache_size_mib,
+                                   replacement_delay_seconds, decision_retention_seconds,
+                                   is_initialized, nodes)
 
 namespace {
 
@@ -49,8 +52,10 @@ void add_nodes(ClusterLayout& layout, std::string_view role, size_t node_count) 
     reserved_ports.insert({node.internal_port, node.http_port, node.sql_port});
   }
   PortAllocator ports(layout.port, std::move(reserved_ports));
-  for (size_t index = layout.find_nodes(role).size(); index < node_count; ++index) {
-    LocalNode node{.name = fmt::format("{}-{}", role, index + 1),
+  for (size_t index = 0; layout.find_nodes(role).size() < node_count; ++index) {
+    const std::string name = fmt::format("{}-{}", role, index + 1);
+    if (std::ranges::count(layout.nodes, name, &LocalNode::name) > 0) continue;
+    LocalNode node{.name = name,
                    .role = std::string(role),
                    .internal_port = ports.allocate_port(),
                    .http_port = ports.allocate_port()};
@@ -83,7 +88,11 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
       .coordinator_thread_count = settings.coordinator_thread_count.value_or(
           std::max(remaining_core_count / coordinator_count, 1U)),
       .cache_size_mib = settings.cache_size_mib.value_or(
-          std::max(get_available_memory_mib() / 4 / size.worker_count, kMinDefaultCacheSizeMib))};
+          std::max(get_available_memory_mib() / 4 / size.worker_count, kMinDefaultCacheSizeMib)),
+      .replacement_delay_seconds =
+          settings.replacement_delay_seconds.value_or(ControllerOptions().replacement_delay / 1s),
+      .decision_retention_seconds =
+          settings.decision_retention_seconds.value_or(WorkerOptions().decision_retention / 1s)};
   add_nodes(layout, kEtcdRole, kEtcdMemberCount);
   add_nodes(layout, kControllerRole, kControllerCount);
   add_nodes(layout, kCoordinatorRole, coordinator_count);
@@ -149,6 +158,10 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
   check_setting(layout, "--threads or --coordinator-threads", settings.coordinator_thread_count,
                 layout.coordinator_thread_count);
   check_setting(layout, "--cache-mib", settings.cache_size_mib, layout.cache_size_mib);
+  check_setting(layout, "--replacement-delay", settings.replacement_delay_seconds,
+                layout.replacement_delay_seconds);
+  check_setting(layout, "--decision-retention", settings.decision_retention_seconds,
+                layout.decision_retention_seconds);
   extend_role(layout, kCoordinatorRole, settings.coordinator_count);
   extend_role(layout, kWorkerRole, settings.worker_count);
   return layout;

@@ -36,6 +36,8 @@ struct ClusterSettings {
   std::optional<uint32_t> worker_thread_count;
   std::optional<uint32_t> coordinator_thread_count;
   std::optional<uint64_t> cache_size_mib;
+  std::optional<uint32_t> replacement_delay_seconds;
+  std::optional<uint32_t> decision_retention_seconds;
 };
 
 // The nodes, settings and files of a local cluster, as recorded in its directory.
@@ -50,6 +52,8 @@ struct ClusterLayout {
   uint32_t worker_thread_count = 0;
   uint32_t coordinator_thread_count = 0;
   uint64_t cache_size_mib = 0;
+  uint32_t replacement_delay_seconds = 0;
+  uint32_t decision_retention_seconds = 0;
   // True once the cluster has accepted writes.
   bool is_initialized = false;
   std::vector<LocalNode> nodes;

@@ -73,12 +73,14 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
     add_flag("--workers", layout.initial_worker_count);
     add_flag("--shards", layout.shard_count);
     add_flag("--replicas", layout.replica_count);
+    add_flag("--replacement-delay", layout.replacement_delay_seconds);
     return command;
   }
   add_flag("--controllers", join_addresses(layout, kControllerRole, &LocalNode::internal_port));
   if (node.role == kWorkerRole) {
     add_flag("--threads", layout.worker_thread_count);
     add_flag("--cache-mib", layout.cache_size_mib);
+    add_flag("--decision-retention", layout.decision_retention_seconds);
   } else {
     add_flag("--threads", layout.coordinator_thread_count);
     add_flag("--sql-listen", format_loopback_address(node.sql_port));

@@ -187,7 +187,7 @@ void FaultInjector::replace_disk() {
 
 void FaultInjector::restore_metadata() {
   if (saved_metadata_) {
-    cluster_.metadata.restore_records(*saved_metadata_);
+    cluster_.metadata.restore_records(draw_below(3) == 0 ? MetadataRecords() : *saved_metadata_);
   } else {
     saved_metadata_ = cluster_.metadata.get_records();
   }

@@ -10,6 +10,7 @@
 
 #include "simulation/cluster/append_workload.h"
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/move_workload.h"
 #include "simulation/cluster/recovery_check.h"
 
 namespace tessera {
@@ -93,12 +94,17 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkloa
                             get_remaining_time());
 }
 
-RunResult run_seed(uint64_t seed) {
+RunResult run_seed(uint64_t seed, bool has_moves = false) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   RunResult result;
   std::mt19937_64 random(seed);
-  SimulatedCluster cluster(seed, draw_shape(random));
+  ClusterShape shape = draw_shape(random);
+  if (has_moves) {
+    shape.spare_worker_count = 1 + random() % 3;
+    if (random() % 2 == 0) shape.replacement_delay = 3s;
+  }
+  SimulatedCluster cluster(seed, shape);
   Simulator& simulator = cluster.simulator;
   AppendWorkload workload(
       cluster, static_cast<int>(3 + random() % 12),
@@ -106,6 +112,7 @@ RunResult run_seed(uint64_t seed) {
   MessageTap tap(simulator);
   const TrafficMonitor monitor(tap);
   FaultInjector faults(cluster, tap);
+  MoveWorkload moves(cluster, tap);
   PathCounts restart_counts;
   count_restart_paths(cluster, restart_counts);
 
@@ -113,11 +120,14 @@ RunResult run_seed(uint64_t seed) {
     SqlClient& setup_client = open_client(cluster);
     simulator.run_task(setup_client.get_loop(), workload.create_tables(setup_client));
     workload.start_clients(static_cast<int>(2 + random() % 3));
+    if (has_moves) moves.start_clients();
     // Garbage collection starts after 12 s.
     faults.run_with_faults(random() % 4 == 0 ? 40s : 20s);
+    moves.stop_clients();
     const Duration heal_time = simulator.get_elapsed_time();
     result.violations = check_recovery(cluster, workload);
     result.recovery_time = simulator.get_elapsed_time() - heal_time;
+    if (has_moves && result.violations.empty()) result.violations = moves.check_final_state();
     if (result.violations.empty()) result.violations = find_leaks(cluster, monitor);
   } catch (const std::exception& error) {
     result.violations.emplace_back(error.what());
@@ -125,6 +135,7 @@ RunResult run_seed(uint64_t seed) {
   result.trace_hash = simulator.get_trace_hash();
   result.path_counts = monitor.get_path_counts();
   result.path_counts["acknowledged append"] = count_commits(workload.get_history());
+  add_counts(moves.get_outcome_counts(), "", result.path_counts);
   add_counts(restart_counts, "", result.path_counts);
   add_counts(workload.get_error_counts(), "error ", result.path_counts);
   add_counts(faults.get_fault_counts(), "fault: ", result.path_counts);
@@ -132,17 +143,18 @@ RunResult run_seed(uint64_t seed) {
   return result;
 }
 
-TEST(RandomFaults, KeepEveryPromise) {
+// The default number of seeds, or more, must take each of `expected_paths`.
+void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths) {
   const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
   const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", kDefaultSeedCount);
   PathCounts totals;
   Duration max_recovery_time{};
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     fmt::print(stderr, "seed {}\n", seed);
-    const RunResult result = run_seed(seed);
+    const RunResult result = run_seed(seed, has_moves);
     EXPECT_THAT(result.violations, testing::IsEmpty())
         << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
-    if (HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
+    if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
     add_counts(result.path_counts, "", totals);
     max_recovery_time = std::max(max_recovery_time, result.recovery_time);
   }
@@ -150,18 +162,29 @@ TEST(RandomFaults, KeepEveryPromise) {
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
 
   if (seed_count < kDefaultSeedCount) return;
-  for (const char* name :
-       {"error 08007", "error 40P01", "fence", "restored and committed", "restored and aborted",
-        "chunked commit", "shard copy", "expired decisions", "crash after checkpoint",
-        "crash after garbage collection"}) {
+  for (const char* name : expected_paths) {
     EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';
   }
+}
+
+TEST(RandomFaults, KeepEveryPromise) {
+  run_seeds(/*has_moves=*/false,
+            {"error 08007", "error 40P01", "fence", "restored and committed",
+             "restored and aborted", "chunked commit", "shard copy", "expired decisions",
+             "crash after checkpoint", "crash after garbage collection"});
+}
+
+TEST(RandomFaults, KeepEveryPromiseWhileShardsMove) {
+  run_seeds(/*has_moves=*/true,
+            {"move for request: done", "move for request: canceled", "move for rebalance: done",
+             "move for drain: done", "move for replacement: done", "tessera_remove_node 00000"});
 }
 
 TEST(RandomFaults, RepeatExactlyFromTheSeed) {
   const uint64_t first_hash = run_seed(1).trace_hash;
   EXPECT_NE(run_seed(2).trace_hash, first_hash);
   EXPECT_EQ(run_seed(1).trace_hash, first_hash);
+  EXPECT_EQ(run_seed(1, true).trace_hash, run_seed(1, true).trace_hash);
 }
 
 }  // namespace

@@ -19,6 +19,10 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const ClusterShape& cluster_sh
   for (int index = 0; index < kControllerCount; ++index) add_controller();
   for (uint32_t index = 0; index < shape.worker_count; ++index) add_worker();
   for (uint32_t index = 0; index < shape.coordinator_count; ++index) add_coordinator();
+  if (shape.spare_worker_count == 0) return;
+  // The shards are placed by then.
+  simulator.run_for(1s);
+  for (uint32_t index = 0; index < shape.spare_worker_count; ++index) add_worker();
 }
 
 NodeOptions SimulatedCluster::make_node_options(const std::string& name) const {
@@ -40,7 +44,10 @@ SimulatedProcess& SimulatedCluster::add_process(const std::string& name, size_t 
 
 void SimulatedCluster::record_termination(const SimulatedProcess& process,
                                           std::string_view reason) {
-  if (reason.empty() || reason.find("injected") != std::string_view::npos) return;
+  if (reason.empty() || reason.find("injected") != std::string_view::npos ||
+      reason.ends_with("removed from the cluster")) {
+    return;
+  }
   unexpected_terminations.push_back(fmt::format("{} terminated: {}", process.get_name(), reason));
 }
 
@@ -60,7 +67,8 @@ void SimulatedCluster::add_controller() {
                                   .listen_address = get_address(name),
                                   .bootstrap = {.worker_count = shape.worker_count,
                                                 .shard_count = shape.shard_count,
-                                                .replica_count = shape.replica_count}};
+                                                .replica_count = shape.replica_count},
+                                  .replacement_delay = shape.replacement_delay};
   controllers.push_back(&add_process(name, 1));
   controllers.back()->start_role([this, options](SimulatedProcess& process) {
     auto& store =

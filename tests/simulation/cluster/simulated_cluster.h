@@ -15,12 +15,15 @@ namespace tessera {
 
 struct ClusterShape {
   uint32_t worker_count = 3;
+  // Further workers, which start without shards.
+  uint32_t spare_worker_count = 0;
   uint32_t coordinator_count = 2;
   uint32_t shard_count = 8;
   uint32_t replica_count = 3;
   uint32_t loop_count = 1;
   Duration decision_retention = 24h;
   size_t retained_entry_bytes = size_t{512} << 20;
+  Duration replacement_delay = 5min;
   SimulatorOptions simulator;
 };
 
@@ -56,7 +59,8 @@ class SimulatedCluster {
   std::deque<CoordinatorNode> coordinators;
   // Called whenever a coordinator starts again.
   std::function<void(CoordinatorNode&)> on_coordinator_restart;
-  // The reasons for which processes have terminated themselves, other than injected disk failures.
+  // The reasons for which processes have terminated themselves, other than injected disk failures
+  // and their removal.
   std::vector<std::string> unexpected_terminations;
 
  private:

@@ -29,7 +29,10 @@ class SimulatedDisk : public FileSystem {
   void rename_file(const std::string& source_path, const std::string& target_path) override;
   void remove_file(const std::string& path) override;
   void sync_directory(const std::string& path) override;
+  uint64_t get_free_byte_count() override { return free_byte_count_; }
 
+  // Only changes the result of get_free_byte_count.
+  void set_free_byte_count(uint64_t byte_count) { free_byte_count_ = byte_count; }
   // Keeps a random subset of the unsynced sectors and directory operations.
   void simulate_power_loss();
   // The image includes unsynced data.
@@ -75,6 +78,7 @@ class SimulatedDisk : public FileSystem {
   double sync_failure_probability_ = 0;
   bool is_frozen_ = false;
   uint64_t sync_count_ = 0;
+  uint64_t free_byte_count_ = uint64_t{1} << 40;
 };
 
 }  // namespace tessera

@@ -274,7 +274,7 @@ TEST_F(ControllerTest, ExitsOnAnUnknownMetadataFormat) {
   SimulatedProcess& leader = *cluster_.controllers[cluster_.find_leader()];
   leader.restart_process();
   simulator_.run_for(1s);
-  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 1"));
+  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 2"));
 }
 
 TEST_F(ControllerTest, AddsALateWorkerWithoutShards) {

@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "metadata/admin_client.h"
+#include "transaction/messages.pb.h"
+
 namespace tessera {
 namespace {
 
 constexpr size_t kControllerCount = 2;
 constexpr size_t kLoopCount = 2;
+constexpr size_t kReplicaCount = BootstrapOptions().replica_count;
 
 void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
   const ClusterView& view = node.client->get_view(loop_index);
@@ -22,7 +26,12 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
     if (shard.primary == node.get_id() &&
         shard.primary_incarnation == view.get_local_incarnation()) {
       ++report.serving_shard_count;
-      if (shard.transfer_target != 0) {
+      if (!node.can_add_members && shard.replicas.size() > kReplicaCount) {
+        report.shard_progress.push_back(
+            {.shard_id = id,
+             .epoch = shard.epoch,
+             .members = {shard.replicas.begin(), shard.replicas.begin() + kReplicaCount}});
+      } else if (shard.transfer_target != 0) {
         report.shard_progress.push_back({.shard_id = id,
                                          .epoch = shard.epoch,
                                          .members = shard.replicas,
@@ -33,6 +42,27 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
   report.oldest_snapshot = node.role == NodeRole::kWorker
                                ? node.process->get_loop(loop_index).get_wall_time()
                                : node.oldest_snapshot;
+}
+
+proto::ShardLoadResponse describe_loads(const TestNode& node, const ClusterView& view) {
+  proto::ShardLoadResponse response;
+  for (ShardId id = 0; view.has_map() && id < view.get_shard_count(); ++id) {
+    if (view.get_map().shards[id].primary != node.get_id()) continue;
+    proto::ShardLoadResponse::Shard& shard = *response.add_shards();
+    shard.set_shard_id(id);
+    shard.set_size_bytes(node.shard_size_bytes);
+  }
+  return response;
+}
+
+Task<> store_outcome(Task<proto::AdminResponse> call,
+                     std::shared_ptr<ControllerTestCluster::RequestOutcome> outcome) {
+  try {
+    outcome->response = co_await std::move(call);
+    outcome->error = "";
+  } catch (const SqlError& error) {
+    outcome->error = error.message;
+  }
 }
 
 }  // namespace
@@ -82,6 +112,11 @@ void ControllerTestCluster::start_node(TestNode& node, const std::string& host) 
   for (size_t index = 0; index < kLoopCount; ++index) {
     node.client->add_reporter(
         index, [&node, index](LoopReport& report) { fill_report(node, index, report); });
+    RpcNode& rpc_node = server.get_node(index);
+    rpc_node.register_handler<proto::ShardLoadRequest>(
+        [&node, &rpc_node, index](const proto::ShardLoadRequest&, RpcCaller caller) {
+          rpc_node.send_response(caller, describe_loads(node, node.client->get_view(index)));
+        });
   }
   ClusterView& view = node.client->get_view(0);
   view.add_listener([this, &view, previous_version = newest_map_.version]() mutable {
@@ -101,7 +136,7 @@ void ControllerTestCluster::check_map(const ClusterMap& map) {
     EXPECT_EQ(map.nodes.at(shard.primary).incarnation, shard.primary_incarnation);
     if (is_newest && !newest_map_.shards.empty()) {
       EXPECT_GE(shard.epoch, newest_map_.shards[id].epoch);
-      EXPECT_EQ(shard.replicas, newest_map_.shards[id].replicas);
+      EXPECT_TRUE(allows_moves || shard.replicas == newest_map_.shards[id].replicas);
     }
   }
   if (is_newest) newest_map_ = map;
@@ -126,6 +161,30 @@ void ControllerTestCluster::inject_heartbeat(const proto::NodeHeartbeatRequest& 
   const auto result = simulator.run_task(
       leader.get_loop(), leader.call_method<proto::NodeHeartbeatResponse>(heartbeat));
   EXPECT_TRUE(result.response.is_leader());
+}
+
+std::shared_ptr<ControllerTestCluster::RequestOutcome> ControllerTestCluster::start_request(
+    proto::AdminRequest::Kind kind, const std::string& node_name, ShardId shard_id) {
+  proto::AdminRequest request;
+  request.set_kind(kind);
+  request.set_node_name(node_name);
+  request.set_shard_id(shard_id);
+  auto outcome = std::make_shared<RequestOutcome>();
+  RpcNode& node = observer_->get_node(0);
+  node.get_loop().spawn_task(store_outcome(
+      run_admin_request(node, request, {.controller_addresses = controller_addresses_}), outcome));
+  return outcome;
+}
+
+std::string ControllerTestCluster::wait_for_outcome(
+    const std::shared_ptr<RequestOutcome>& outcome) {
+  EXPECT_TRUE(simulator.run_until([&] { return outcome->error.has_value(); }, 120s));
+  return outcome->error.value_or("timeout");
+}
+
+void ControllerTestCluster::forget_maps() {
+  newest_map_ = {};
+  appointments_.clear();
 }
 
 size_t ControllerTestCluster::find_leader() {

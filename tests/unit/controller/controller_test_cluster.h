@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <map>
-#include <set>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "controller/controller.h"
+#include "metadata/admin.pb.h"
 #include "metadata/cluster_client.h"
 #include "metadata/heartbeat.h"
 #include "simulation/metadata/simulated_metadata_store.h"
@@ -24,6 +26,9 @@ struct TestNode {
   // The values that it reports. They survive restarts.
   bool is_lagging = false;
   bool can_drain = true;
+  // If false, the members of its shards stay those from before a move.
+  bool can_add_members = true;
+  uint64_t shard_size_bytes = 0;
   Timestamp oldest_snapshot = kMaxTimestamp;
 
   [[nodiscard]] NodeId get_id() const { return derive_node_id(name); }
@@ -33,6 +38,12 @@ struct TestNode {
 // is checked: versions and epochs never decrease, and an epoch has one primary process.
 class ControllerTestCluster {
  public:
+  struct RequestOutcome {
+    // Unset while the request runs, and empty after success.
+    std::optional<std::string> error;
+    proto::AdminResponse response;
+  };
+
   explicit ControllerTestCluster(uint64_t seed, BootstrapOptions bootstrap = {.shard_count = 48});
 
   // The node listens on `host`, which defaults to `name`.
@@ -48,7 +59,16 @@ class ControllerTestCluster {
   // Returns the newest map that any node has installed.
   [[nodiscard]] const ClusterMap& get_map() const { return newest_map_; }
   [[nodiscard]] size_t count_primaries(const TestNode& worker) const;
+  std::shared_ptr<RequestOutcome> start_request(proto::AdminRequest::Kind kind,
+                                                const std::string& node_name = "",
+                                                ShardId shard_id = 0);
+  // Returns the error, which is empty after success.
+  std::string wait_for_outcome(const std::shared_ptr<RequestOutcome>& outcome);
+  // Lets the next maps contradict the earlier ones, as they may if all who knew those are down.
+  void forget_maps();
 
+  // If false, no shard's replicas may change.
+  bool allows_moves = false;
   SimulatedMetadataService metadata;
   std::deque<TestNode> nodes;
   Simulator simulator;

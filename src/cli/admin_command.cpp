@@ -1,0 +1,224 @@
+#include "cli/admin_command.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <memory>
+#include <optional>
+
+#include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/node_process.h"
+#include "cli/cluster/port_allocator.h"
+#include "cli/local_files.h"
+#include "metadata/admin_client.h"
+#include "metadata/cluster_client.h"
+#include "runtime/process_runtime.h"
+
+namespace tessera {
+namespace {
+
+using proto::AdminRequest;
+using proto::AdminResponse;
+
+struct AdminArguments {
+  std::string data_directory;
+  std::vector<std::string> controller_addresses;
+  std::string cluster_name = NodeOptions().cluster_name;
+  int64_t shard_id = 0;
+  std::string node_name;
+  bool is_dry_run = false;
+};
+
+// Redraws one line of stderr on a terminal, and otherwise appends a line every few seconds.
+class ProgressBar {
+ public:
+  void show_progress(const AdminResponse& response) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - last_time_ < (is_terminal_ ? 100ms : 5000ms)) return;
+    last_time_ = now;
+    has_output_ = true;
+    fmt::print(stderr, "{}{}{}", is_terminal_ ? "\r" : "", format_progress(response),
+               is_terminal_ ? "\x1b[K" : "\n");
+  }
+
+  void erase_line() const {
+    if (is_terminal_ && has_output_) fmt::print(stderr, "\r\x1b[K");
+  }
+
+ private:
+  static std::string format_progress(const AdminResponse& response) {
+    constexpr int kWidth = 30;
+    const proto::AdminOperation& operation = response.operation();
+    if (operation.move_count() == 0) return "Waiting for an earlier operation";
+    double fraction = static_cast<double>(operation.finished_move_count()) / operation.move_count();
+    std::string text =
+        fmt::format("{} of {} moves", operation.finished_move_count(), operation.move_count());
+    if (operation.move_count() == 1 && response.copy_size_bytes() > 0) {
+      // The size is an estimate, and the cutover follows the copy.
+      fraction = std::min(static_cast<double>(response.copied_byte_count()) /
+                              static_cast<double>(response.copy_size_bytes()),
+                          0.99);
+      text = fmt::format("{} of about {} MiB", response.copied_byte_count() >> 20,
+                         response.copy_size_bytes() >> 20);
+    }
+    return fmt::format("[{:<{}}] {:3.0f}% {}",
+                       std::string(static_cast<size_t>(fraction * kWidth), '#'), kWidth,
+                       fraction * 100, text);
+  }
+
+  const bool is_terminal_ = isatty(STDERR_FILENO) == 1;
+  std::chrono::steady_clock::time_point last_time_ = std::chrono::steady_clock::now();
+  bool has_output_ = false;
+};
+
+Task<> call_controllers(ProcessRuntime& runtime, Task<AdminResponse> call, AdminResponse& response,
+                        std::string& error_text) {
+  try {
+    response = co_await std::move(call);
+  } catch (const SqlError& error) {
+    error_text = error.message;
+    for (const std::string& text : {error.detail, error.hint}) {
+      if (!text.empty()) error_text += "\n" + text;
+    }
+  }
+  runtime.request_stop();
+}
+
+AdminResponse send_request(AdminArguments arguments, AdminRequest::Kind kind) {
+  if (!arguments.data_directory.empty()) {
+    const ClusterLayout layout = load_layout(arguments.data_directory);
+    arguments.cluster_name = layout.cluster_name;
+    for (const LocalNode& node : layout.find_nodes(kControllerRole)) {
+      arguments.controller_addresses.push_back(format_loopback_address(node.internal_port));
+    }
+  }
+  if (arguments.controller_addresses.empty()) {
+    throw std::runtime_error("--data-dir or --controllers is required");
+  }
+  AdminRequest request;
+  request.set_kind(kind);
+  request.set_shard_id(arguments.shard_id);
+  request.set_node_name(arguments.node_name);
+
+  ProgressBar progress_bar;
+  AdminResponse response;
+  std::string error_text;
+  const auto runtime = create_process_runtime({.should_handle_signals = false});
+  const auto rpc_server = create_rpc_server(*runtime, "", arguments.cluster_name);
+  runtime->get_loop(0).spawn_task(call_controllers(
+      *runtime,
+      run_admin_request(
+          rpc_server->get_node(0), request,
+          {.controller_addresses = arguments.controller_addresses,
+           .report_progress = std::bind_front(&ProgressBar::show_progress, &progress_bar)}),
+      response, error_text));
+  runtime->run_loops();
+  progress_bar.erase_line();
+  if (!error_text.empty()) throw std::runtime_error(error_text);
+  return response;
+}
+
+void print_moves(const AdminResponse& response) {
+  static constexpr std::string_view kRowFormat =
+      "{:<6} {:<20} {:<20} {:<12} {:<12} {:<12} {:>9} {:>10} {:>8}{}\n";
+  fmt::print(kRowFormat, "SHARD", "SOURCE", "TARGET", "NEW_PRIMARY", "REASON", "PHASE", "SIZE_MIB",
+             "COPIED_MIB", "LAG", "");
+  const auto node_names = index_node_names(response);
+  for (const proto::ShardMove& move : response.moves()) {
+    const MoveDescription text = describe_move(move, node_names);
+    fmt::print(kRowFormat, move.shard_id(), text.source, text.target, text.new_primary, text.reason,
+               move.id() == 0 ? "planned" : text.phase, move.size_bytes() >> 20,
+               move.copied_byte_count() >> 20, move.lag_entry_count(),
+               move.error().empty() ? "" : "  " + move.error());
+  }
+}
+
+// Keeps `cluster start` from starting a removed node again.
+void forget_local_node(const AdminArguments& arguments) {
+  const OpenFile lock = lock_data_directory(arguments.data_directory);
+  ClusterLayout layout = load_layout(arguments.data_directory);
+  const auto node = std::ranges::find(layout.nodes, arguments.node_name, &LocalNode::name);
+  if (node == layout.nodes.end()) return;
+  stop_nodes(layout, {*node});
+  fmt::print("Its directory {} is no longer needed.\n", layout.get_data_directory(*node).string());
+  layout.nodes.erase(node);
+  save_layout(layout);
+}
+
+void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
+  // Calls to a controller that is down are expected to fail.
+  spdlog::set_level(spdlog::level::off);
+  if (arguments.is_dry_run) kind = AdminRequest::PLAN_REBALANCE;
+  const AdminResponse response = send_request(arguments, kind);
+  const uint32_t move_count = response.operation().move_count();
+  switch (kind) {
+    case AdminRequest::MOVE_SHARD:
+      fmt::print("{} is the primary of shard {}.\n", arguments.node_name, arguments.shard_id);
+      break;
+    case AdminRequest::CANCEL_MOVE:
+    case AdminRequest::CANCEL_ALL_MOVES:
+      fmt::print("Canceled {} moves.\n", move_count);
+      break;
+    case AdminRequest::REBALANCE:
+      fmt::print("Moved {} shards.\n", move_count);
+      break;
+    case AdminRequest::DRAIN_WORKER:
+      fmt::print("Moved {} shards off {}.\n", move_count, arguments.node_name);
+      break;
+    case AdminRequest::ACTIVATE_WORKER:
+      fmt::print("{} accepts replicas.\n", arguments.node_name);
+      break;
+    case AdminRequest::REMOVE_NODE:
+      fmt::print("Removed {}.\n", arguments.node_name);
+      if (!arguments.data_directory.empty()) forget_local_node(arguments);
+      break;
+    default:
+      print_moves(response);
+  }
+}
+
+}  // namespace
+
+void add_admin_command(CLI::App& app) {
+  CLI::App* admin = app.add_subcommand("admin", "Move shards, and drain or remove nodes");
+  admin->require_subcommand(1);
+  const auto arguments = std::make_shared<AdminArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& help,
+                               AdminRequest::Kind kind) {
+    CLI::App* command = admin->add_subcommand(name, help);
+    CLI::Option* directory = command->add_option("--data-dir", arguments->data_directory,
+                                                 "Directory of a cluster on this machine");
+    command
+        ->add_option("--controllers", arguments->controller_addresses,
+                     "Addresses of all controllers of any other cluster")
+        ->type_name("HOST:PORT")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->excludes(directory);
+    command->add_option("--cluster-name", arguments->cluster_name, "Goes with --controllers")
+        ->excludes(directory);
+    if (kind == AdminRequest::MOVE_SHARD || kind == AdminRequest::CANCEL_MOVE) {
+      command->add_option("shard", arguments->shard_id, "Id of the shard")->required();
+    }
+    command->callback([arguments, kind] { run_command(*arguments, kind); });
+    return command;
+  };
+  for (CLI::App* command :
+       {add_command("move", "Make a worker the primary of a shard", AdminRequest::MOVE_SHARD),
+        add_command("drain", "Move all replicas off a worker", AdminRequest::DRAIN_WORKER),
+        add_command("activate", "End the drain of a worker", AdminRequest::ACTIVATE_WORKER),
+        add_command("remove", "Remove a drained or dead node", AdminRequest::REMOVE_NODE)}) {
+    command->add_option("name", arguments->node_name, "Name of the node")->required();
+  }
+  add_command("rebalance", "Even out the size and load of the workers", AdminRequest::REBALANCE)
+      ->add_flag("--plan", arguments->is_dry_run, "Only print the moves");
+  add_command("moves", "List the running and recent moves", AdminRequest::LIST_MOVES);
+  add_command("cancel", "Cancel the move of a shard", AdminRequest::CANCEL_MOVE);
+  add_command("cancel-all", "Cancel the moves of all `move` and `rebalance` commands",
+              AdminRequest::CANCEL_ALL_MOVES);
+}
+
+}  // namespace tessera

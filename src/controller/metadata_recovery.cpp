@@ -1,0 +1,82 @@
+#include "controller/metadata_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/move_planner.h"
+
+namespace tessera {
+namespace {
+
+// The counters skip this far past the reported maxima, to cover values that were issued to nodes
+// that have not reported.
+constexpr uint64_t kCounterMargin = 1024;
+
+// Takes each shard's placement from `map` if it is newer, and returns the number of such shards.
+//
+// A replica deletes its data only after its worker has saved a map without it, and a worker refuses
+// older placements than it has saved. So all replicas of a placement in use can be empty only if
+// the shard is new, even if the newest map is on a worker that has not reported.
+size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) {
+  ClusterState& next = change.next;
+  if (map.shards().empty() || (!next.shards.empty() && next.cluster_id != map.cluster_id())) {
+    return 0;
+  }
+  const bool had_shards = !next.shards.empty();
+  next.cluster_id = map.cluster_id();
+  next.shards.resize(map.shards_size());
+  size_t adopted_count = 0;
+  for (const proto::ClusterShardRecord& shard : map.shards()) {
+    proto::ClusterShardRecord& recorded = next.shards.at(shard.id());
+    if (had_shards && shard.replicas_version() <= recorded.replicas_version()) continue;
+    recorded = shard;
+    ++adopted_count;
+    if (const auto move = next.active_moves.find(shard.id()); move != next.active_moves.end()) {
+      move->second.set_error("the metadata store has lost the move's progress");
+      finish_move(change, shard.id());
+    }
+    for (const NodeId node_id : shard.replicas()) {
+      proto::ClusterNodeRecord& node = next.nodes[node_id];
+      if (node.id() == 0)
+        node = *std::ranges::find(map.nodes(), node_id, &proto::ClusterNodeRecord::id);
+      node.set_is_removed(false);
+    }
+  }
+  return adopted_count;
+}
+
+}  // namespace
+
+bool knows_newer_map(const ClusterState& state, const proto::NodeHeartbeatRequest& heartbeat) {
+  return heartbeat.max_map_version() > state.version ||
+         (state.shards.empty() && heartbeat.max_epoch() > 0);
+}
+
+// Nodes only learn values that were durable, so a higher report proves that the store lost writes.
+bool recover_outdated_metadata(StateChange& change) {
+  size_t adopted_count = 0;
+  for (const proto::NodeHeartbeatRequest* heartbeat : change.monitor.get_heartbeats()) {
+    adopted_count += adopt_placements(change, heartbeat->newest_map());
+  }
+  const ClusterState& previous = change.previous;
+  const ReportedMaxima& maxima = change.monitor.get_reported_maxima();
+  if (adopted_count == 0 && maxima.map_version <= previous.version &&
+      maxima.epoch <= previous.max_epoch && maxima.id_block <= previous.max_id_block) {
+    return false;
+  }
+  spdlog::warn(
+      "the metadata is outdated: it has version {}, epoch {} and id block {}; "
+      "nodes report {}, {} and {}, and {} newer placements",
+      previous.version, previous.max_epoch, previous.max_id_block, maxima.map_version, maxima.epoch,
+      maxima.id_block, adopted_count);
+  ClusterState& next = change.next;
+  next.version = std::max(previous.version, maxima.map_version) + kCounterMargin;
+  next.max_epoch = std::max(previous.max_epoch, maxima.epoch) + kCounterMargin;
+  next.max_id_block = std::max(previous.max_id_block, maxima.id_block) + kCounterMargin;
+  change.is_changed = true;
+  for (auto& [id, node] : next.nodes) change.mark_changed(node);
+  return true;
+}
+
+}  // namespace tessera

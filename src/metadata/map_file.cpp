@@ -1,0 +1,73 @@
+#include "metadata/map_file.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <array>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+#include <optional>
+#include <stdexcept>
+
+namespace tessera {
+namespace {
+
+constexpr std::array kFileNames = {"cluster_map.0", "cluster_map.1"};
+constexpr uint32_t kFormatVersion = 1;
+
+// Precedes a SavedClusterMap.
+struct FileHeader {
+  boost::endian::little_uint32_buf_t format_version;
+  boost::endian::little_uint32_buf_t body_size;
+  // Of the body, seeded with `format_version`.
+  boost::endian::little_uint64_buf_t checksum;
+};
+
+std::optional<proto::SavedClusterMap> read_map(FileSystem& file_system, const char* file_name) {
+  const std::unique_ptr<File> file = file_system.open_file(file_name);
+  std::string bytes(file->get_size(), '\0');
+  if (file->read_at(0, bytes) < sizeof(FileHeader)) return std::nullopt;
+  FileHeader header{};
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  const std::string body = bytes.substr(sizeof(header), header.body_size.value());
+  const uint32_t format_version = header.format_version.value();
+  if (XXH3_64bits_withSeed(body.data(), body.size(), format_version) != header.checksum.value()) {
+    spdlog::warn("ignoring the incomplete or corrupt file {}", file_name);
+    return std::nullopt;
+  }
+  if (format_version != kFormatVersion) {
+    throw std::runtime_error(fmt::format("file {} has format version {}; expected {}", file_name,
+                                         format_version, kFormatVersion));
+  }
+  proto::SavedClusterMap saved_map;
+  if (!saved_map.ParseFromString(body)) return std::nullopt;
+  return saved_map;
+}
+
+}  // namespace
+
+proto::SavedClusterMap MapFile::load_map() {
+  proto::SavedClusterMap newest;
+  for (size_t index = 0; index < kFileNames.size(); ++index) {
+    std::optional<proto::SavedClusterMap> saved_map = read_map(file_system_, kFileNames[index]);
+    if (!saved_map || saved_map->map().version() <= newest.map().version()) continue;
+    newest = std::move(*saved_map);
+    next_file_index_ = 1 - index;
+  }
+  file_system_.sync_directory(".");
+  return newest;
+}
+
+void MapFile::save_map(const proto::SavedClusterMap& saved_map) {
+  const std::string body = saved_map.SerializeAsString();
+  FileHeader header{};
+  header.format_version = kFormatVersion;
+  header.body_size = body.size();
+  header.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion);
+  const std::unique_ptr<File> file = file_system_.open_file(kFileNames[next_file_index_]);
+  file->write_at(0, std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + body);
+  file->sync_data();
+  next_file_index_ = 1 - next_file_index_;
+}
+
+}  // namespace tessera

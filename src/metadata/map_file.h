@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "metadata/heartbeat.pb.h"
+#include "runtime/file_system.h"
+
+namespace tessera {
+
+// A worker's durable copy of the cluster map. The worker saves a map before it uses it, so the
+// controller can detect and repair outdated metadata even if every process has restarted.
+//
+// Two files are overwritten alternately, so a torn write leaves the previous map intact. Both
+// methods block, and throw std::runtime_error on an I/O error.
+class MapFile {
+ public:
+  explicit MapFile(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Returns an empty record if no file is valid. Refuses an unknown format. Call it first.
+  proto::SavedClusterMap load_map();
+  void save_map(const proto::SavedClusterMap& saved_map);
+
+ private:
+  FileSystem& file_system_;
+  size_t next_file_index_ = 0;
+};
+
+}  // namespace tessera
