@@ -12,7 +12,7 @@ namespace tessera {
 namespace {
 
 constexpr size_t kRecoveryTaskCount = 32;
-constexpr uint64_t kTicksPerRemovalCheck = 10;
+constexpr uint64_t kTicksPerRemovalCheck = 2;
 // The work between two polls for I/O.
 constexpr Duration kApplySliceDuration = 500us;
 constexpr Duration kCheckpointSliceDuration = 1ms;

@@ -25,6 +25,8 @@ class SqlClient final : private SessionClient {
   // Repeats the query after 40001, 40P01 and 08007.
   Task<TextRows> execute_with_retries(std::string text);
   void cancel_statement() { session_->cancel_statement(); }
+  // Models a client that does not read its results.
+  void set_output_full(bool is_full) { is_output_full_ = is_full; }
   EventLoop& get_loop() { return node_.process.get_loop(loop_index_); }
 
  private:
@@ -39,8 +41,10 @@ class SqlClient final : private SessionClient {
   void send_portal_suspended() override {}
   void send_parameter_status(std::string_view /*name*/, std::string_view /*value*/) override {}
   void send_notice(NoticeSeverity /*severity*/, const SqlError& /*notice*/) override {}
-  [[nodiscard]] bool is_output_full() const override { return false; }
-  Task<> flush_output() override { co_return; }
+  [[nodiscard]] bool is_output_full() const override { return is_output_full_; }
+  Task<> flush_output() override {
+    while (is_output_full_) co_await get_loop().sleep_for(10ms);
+  }
   void send_copy_in_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   Task<std::optional<std::string_view>> read_copy_data() override { co_return std::nullopt; }
   void send_copy_out_response(WireFormat /*format*/, size_t /*column_count*/) override {}
@@ -52,6 +56,7 @@ class SqlClient final : private SessionClient {
   size_t loop_index_;
   std::unique_ptr<Session> session_;
   TextRows rows_;
+  bool is_output_full_ = false;
 };
 
 }  // namespace tessera

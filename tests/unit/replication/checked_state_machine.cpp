@@ -83,7 +83,13 @@ void CheckedStateMachine::stop_primary() {
   EXPECT_TRUE(is_primary());
   EXPECT_FALSE(replica_.has_lease(0));
   primary_epoch_ = 0;
+  is_draining_ = false;
   pending_entries_.clear();
+}
+
+void CheckedStateMachine::set_draining(bool is_draining) {
+  EXPECT_TRUE(is_primary());
+  is_draining_ = is_draining;
 }
 
 void CheckedStateMachine::append_entry(std::string payload) {
@@ -97,6 +103,14 @@ bool CheckedStateMachine::serve_read() {
   EXPECT_EQ(primary_epoch_, history_.started_epoch) << "a deposed primary has a lease";
   history_.served_timestamp = std::max(history_.served_timestamp, timestamp);
   return true;
+}
+
+Task<bool> CheckedStateMachine::has_partial_data() {
+  if (applied_count_ > 0) co_return false;
+  RowBuffer rows;
+  const KeyRange range;
+  co_await store_.scan_rows({kFirstUserRelationId, shard_id_}, range, kMaxTimestamp - 1, 1, rows);
+  co_return rows.get_row_count() > 0;
 }
 
 Task<> CheckedStateMachine::verify_store() {

@@ -40,13 +40,18 @@ class CheckedStateMachine final : public ShardStateMachine {
   void restore_state(std::string_view state) override;
   void start_primary(Epoch epoch) override;
   void stop_primary() override;
+  void set_draining(bool is_draining) override;
+  bool is_drained() override { return pending_entries_.empty(); }
 
-  // These two require is_primary.
+  // These three require is_primary.
+  bool admits_writes() { return !is_draining_ && replica_.get_write_delay() == Duration::zero(); }
   void append_entry(std::string payload);
   // Simulates a read at the current clock value, and returns whether the lease covered it.
   bool serve_read();
   // Checks that the store holds exactly the applied entries.
   Task<> verify_store();
+  // True if it has no applied entries but the store has rows: a copy or a deletion is unfinished.
+  Task<bool> has_partial_data();
 
   [[nodiscard]] bool is_primary() const { return primary_epoch_ != 0; }
   [[nodiscard]] Epoch get_primary_epoch() const { return primary_epoch_; }
@@ -67,6 +72,7 @@ class CheckedStateMachine final : public ShardStateMachine {
   size_t applied_count_ = 0;
   size_t copy_count_ = 0;
   bool is_cleared_ = false;
+  bool is_draining_ = false;
   Epoch primary_epoch_ = 0;
   // The entries appended since start_primary and not applied yet, oldest first.
   std::deque<ShardHistory::Entry> pending_entries_;

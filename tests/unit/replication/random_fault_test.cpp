@@ -37,6 +37,8 @@ ReplicationClusterOptions generate_options(uint64_t seed) {
   options.simulator.max_network_latency = choose_value({1ms, 1ms, 30ms});
   options.simulator.max_blocking_delay = choose_value({1ms, 1ms, 30ms});
   options.simulator.max_wall_clock_skew = choose_value({0s, 1s, 3600s});
+  options.replication.catch_up_entry_bytes = choose_value({4 << 10, 256 << 10, 64 << 20});
+  options.replication.copy_bytes_per_second = choose_value({256 << 10, 200 << 20});
   return options;
 }
 
@@ -63,10 +65,12 @@ class RandomFaultRun {
       for (int count = 0; count < (is_dense ? 40 : 12) && !::testing::Test::HasFailure(); ++count) {
         run_load(simulator_.generate_duration(0ms, fault_interval));
         inject_fault();
+        if (generate_index(2) == 0) plan_transfer();
       }
       run_load(fault_interval);
       heal_faults();
       run_load(200ms);
+      ASSERT_TRUE(finish_transfers()) << "round " << round << "\n" << describe_state();
       ASSERT_TRUE(cluster_.wait_for_convergence()) << "round " << round << "\n" << describe_state();
       ASSERT_TRUE(cluster_.commit_entries(2));
     }
@@ -84,8 +88,29 @@ class RandomFaultRun {
         cluster_.submit_entry(shard_id, generate_index(20) == 0 ? generate_index(20000) : 16);
       }
       cluster_.submit_read(generate_index(options_.shard_count));
+      cluster_.appoint_drained_targets();
       simulator_.run_for(simulator_.generate_duration(0ms, generate_index(2) == 0 ? 1ms : 60ms));
     }
+  }
+
+  // Changes or cancels the transfer of one shard.
+  void plan_transfer() {
+    const ShardId shard_id = generate_index(options_.shard_count);
+    const ShardPlacement& placement = cluster_.get_placement(shard_id);
+    const NodeId target = placement.replicas[generate_index(placement.replicas.size())];
+    cluster_.set_transfer_target(shard_id, target == placement.primary ? 0 : target);
+    cluster_.publish_map();
+  }
+
+  bool finish_transfers() {
+    const auto is_finished = [this] {
+      cluster_.appoint_drained_targets();
+      for (ShardId shard_id = 0; shard_id < options_.shard_count; ++shard_id) {
+        if (cluster_.get_placement(shard_id).transfer_target != 0) return false;
+      }
+      return true;
+    };
+    return cluster_.poll_until(is_finished, 60s);
   }
 
   // Adds or removes a replica, or replaces one if at least two others remain.

@@ -110,11 +110,31 @@ void ReplicationCluster::appoint_primary(ShardId shard_id, NodeId node_id) {
   ShardPlacement& placement = map_.shards[shard_id];
   ++placement.epoch;
   placement.primary = node_id;
+  if (placement.transfer_target == node_id) placement.transfer_target = 0;
   placement.primary_incarnation = map_.nodes.at(node_id).incarnation;
 }
 
 void ReplicationCluster::set_replicas(ShardId shard_id, std::vector<NodeId> replicas) {
   map_.shards[shard_id].replicas = std::move(replicas);
+}
+
+void ReplicationCluster::set_transfer_target(ShardId shard_id, NodeId node_id) {
+  map_.shards[shard_id].transfer_target = node_id;
+}
+
+void ReplicationCluster::appoint_drained_targets() {
+  for (const auto& [node_id, node] : map_.nodes) {
+    if (get_worker(node_id).role == nullptr) continue;
+    for (const ShardProgress& progress : get_report(node_id).shard_progress) {
+      const ShardPlacement& placement = map_.shards[progress.shard_id];
+      if (!progress.is_drained || progress.epoch != placement.epoch ||
+          placement.transfer_target == 0) {
+        continue;
+      }
+      appoint_primary(progress.shard_id, placement.transfer_target);
+      publish_map();
+    }
+  }
 }
 
 void ReplicationCluster::publish_map() {
@@ -139,7 +159,7 @@ void ReplicationCluster::submit_entry(ShardId shard_id, size_t payload_size) {
     if (!machine->is_primary()) continue;
     std::string payload = fmt::format("{:<{}}", ++payload_count_, payload_size);
     machine->get_loop().post_callback([machine, payload = std::move(payload)] {
-      if (machine->is_primary()) machine->append_entry(payload);
+      if (machine->is_primary() && machine->admits_writes()) machine->append_entry(payload);
     });
   }
 }
@@ -236,6 +256,12 @@ bool ReplicationCluster::wait_for_convergence(Duration timeout) {
   if (!poll_until(is_stable, timeout)) return false;
   for (ShardHistory& history : histories_) {
     for (CheckedStateMachine* machine : std::vector(history.machines)) {
+      // A removed replica first finishes a running copy, which the rate limit can make slow.
+      const auto is_complete = [&] {
+        return !simulator_.run_task(machine->get_loop(), machine->has_partial_data());
+      };
+      if (!poll_until(is_complete, timeout)) return false;
+      if (!poll_until([&] { return has_converged(); }, timeout)) return false;
       simulator_.run_task(machine->get_loop(), machine->verify_store());
     }
   }

@@ -49,7 +49,10 @@ class ReplicationCluster {
   // These change the map, which takes effect with publish_map.
   void appoint_primary(ShardId shard_id, NodeId node_id);
   void set_replicas(ShardId shard_id, std::vector<NodeId> replicas);
+  void set_transfer_target(ShardId shard_id, NodeId node_id);
   void publish_map();
+  // Does the controller's part of the planned transfers: appoints the targets of drained shards.
+  void appoint_drained_targets();
 
   // Has the serving primaries of the shard, deposed ones included, append an entry on their loops.
   void submit_entry(ShardId shard_id, size_t payload_size = 16);

@@ -1,0 +1,337 @@
+// What clients see while their shard moves. Times are simulated. TESSERA_FIRST_SEED and
+// TESSERA_SEED_COUNT select the seeds of the random test.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <set>
+
+#include "metadata/heartbeat.pb.h"
+#include "simulation/cluster/scenario_cluster.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+using testing::IsEmpty;
+
+class CutoverCluster : public ScenarioCluster {
+ public:
+  explicit CutoverCluster(uint64_t seed = 1, uint32_t loop_count = 1)
+      : ScenarioCluster({.worker_count = 4, .loop_count = loop_count}, seed),
+        administrator_(open_client(*this, 1)) {}
+
+  // The target is the worker without a replica.
+  Reply start_move(ShardId shard_id) {
+    const std::string replicas = run_query(
+        administrator_,
+        fmt::format("SELECT replica_workers FROM tessera_shards WHERE shard_id = {}", shard_id));
+    const auto target = std::ranges::find_if(workers, [&](const WorkerNode& worker) {
+      return replicas.find(worker.process.get_name()) == std::string::npos;
+    });
+    return start_move(shard_id, target->process);
+  }
+  Reply start_move(ShardId shard_id, const SimulatedProcess& target) {
+    return start_query(administrator_, fmt::format("SELECT tessera_move_shard({}, '{}')", shard_id,
+                                                   target.get_name()));
+  }
+  // Returns after the old copy has been deleted.
+  void move_shard(ShardId shard_id) {
+    ASSERT_EQ(wait_for_reply(start_move(shard_id)), "");
+    simulator.run_for(2s);
+  }
+
+ private:
+  SqlClient& administrator_;
+};
+
+// Clients that repeat statements, and record errors and the longest latency.
+class ClientGroup {
+ public:
+  explicit ClientGroup(CutoverCluster& cluster) : cluster_(cluster) {}
+
+  // `check_rows` gets each result.
+  void start_client(std::function<std::string()> make_query,
+                    std::function<void(const TextRows&)> check_rows, Duration max_delay = 4ms) {
+    SqlClient& client = open_client(cluster_);
+    ++running_count_;
+    client.get_loop().spawn_task(
+        run_client(client, std::move(make_query), std::move(check_rows), max_delay));
+  }
+  void start_depositor(const Account& account) {
+    start_client([&account] { return make_deposit(account); },
+                 [this](const TextRows&) { ++deposit_count; });
+  }
+  void stop_clients() {
+    is_stopped_ = true;
+    EXPECT_TRUE(cluster_.simulator.run_until([this] { return running_count_ == 0; }));
+  }
+
+  std::vector<std::string> errors;
+  Duration longest_latency{};
+  int deposit_count = 0;
+
+ private:
+  Task<> run_client(SqlClient& client, std::function<std::string()> make_query,
+                    std::function<void(const TextRows&)> check_rows, Duration max_delay) {
+    EventLoop& loop = client.get_loop();
+    while (!is_stopped_) {
+      const TimePoint start_time = loop.get_time();
+      const std::string query = make_query();
+      try {
+        check_rows(co_await client.execute_query(query));
+      } catch (const SqlError& error) {
+        errors.push_back(fmt::format("{}: {} {}", query, error.message, error.detail));
+        break;
+      }
+      longest_latency = std::max(longest_latency, loop.get_time() - start_time);
+      co_await loop.sleep_for(cluster_.simulator.generate_duration(0ms, max_delay));
+    }
+    --running_count_;
+  }
+
+  CutoverCluster& cluster_;
+  int running_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+uint64_t read_variable(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+// Locks are taken in the order of ids, so no deadlock can occur.
+void start_mixed_clients(CutoverCluster& cluster, ClientGroup& clients) {
+  const auto draw_id = [&cluster] { return cluster.simulator.generate_random() % 8; };
+  const auto expect_zero = [](const TextRows& rows) { EXPECT_EQ(rows.back().at(0), "0"); };
+  const auto ignore_rows = [](const TextRows&) {};
+  for (int count = 0; count < 2; ++count) {
+    clients.start_depositor(cluster.accounts[63]);
+    clients.start_client(
+        [draw_id] {
+          const uint64_t id = draw_id();
+          return fmt::format(
+              "BEGIN; UPDATE accounts SET balance = balance - 1 WHERE id = {};"
+              "UPDATE accounts SET balance = balance + 1 WHERE id = {}; COMMIT",
+              id, id + 1 + draw_id());
+        },
+        ignore_rows, 20ms);
+  }
+  clients.start_client(
+      [] { return "UPDATE accounts SET balance = balance + 2 * (id % 2) - 1 WHERE id / 16 = 1"; },
+      ignore_rows, 40ms);
+  clients.start_client([] { return "SELECT sum(balance) FROM accounts WHERE id < 63"; },
+                       expect_zero, 20ms);
+  clients.start_client(
+      [] {
+        return "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM accounts WHERE id = 1;"
+               "SELECT count(*) - 63 + sum(balance) FROM accounts WHERE id < 63; COMMIT";
+      },
+      expect_zero, 20ms);
+  clients.start_client(
+      [draw_id] {
+        return fmt::format("SELECT count(*) - 1 FROM accounts WHERE id = {}", draw_id());
+      },
+      expect_zero);
+}
+
+TEST(Cutover, RandomMovesCauseNoClientError) {
+  const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
+  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", 10);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    CutoverCluster cluster(seed, 1 + seed % 2);
+    Simulator& simulator = cluster.simulator;
+    ClientGroup clients(cluster);
+    start_mixed_clients(cluster, clients);
+    for (int count = 0; count < 8; ++count) {
+      const ShardId shard_id = simulator.generate_boolean(0.3) ? cluster.accounts[63].shard_id
+                                                               : simulator.generate_random() % 8;
+      const auto& target = cluster.workers[simulator.generate_random() % 4].process;
+      EXPECT_EQ(cluster.wait_for_reply(cluster.start_move(shard_id, target)), "");
+    }
+    clients.stop_clients();
+    EXPECT_THAT(clients.errors, IsEmpty());
+    EXPECT_LT(clients.longest_latency, 500ms);
+    EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[63])),
+              std::to_string(clients.deposit_count));
+    EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+  }
+}
+
+// Waiting for the queue would take longer than any drain timeout.
+TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
+  CutoverCluster cluster;
+  ClientGroup clients(cluster);
+  for (int count = 0; count < 500; ++count) clients.start_depositor(cluster.accounts[0]);
+  cluster.simulator.run_for(1s);
+  const auto move = cluster.start_move(cluster.accounts[0].shard_id);
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
+            std::to_string(clients.deposit_count));
+}
+
+TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
+  for (const bool is_committed : {true, false}) {
+    CutoverCluster cluster;
+    const Account& account = cluster.accounts[0];
+    const Account& neighbor = *std::ranges::find(
+        cluster.accounts.begin() + 1, cluster.accounts.end(), account.shard_id, &Account::shard_id);
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+    cluster.simulator.run_for(1s);
+    ClientGroup clients(cluster);
+    clients.start_client([&] { return make_deposit(neighbor); }, [](const TextRows&) {}, 50ms);
+    const auto move = cluster.start_move(account.shard_id);
+    cluster.simulator.run_for(20s);
+    EXPECT_FALSE(move->has_value());
+    EXPECT_LT(clients.longest_latency, 20ms);
+    if (!is_committed) cluster.simulator.run_for(15s);
+    EXPECT_EQ(cluster.run_query(client, "COMMIT"), is_committed ? "" : "error 40001");
+    EXPECT_EQ(cluster.wait_for_reply(move), "");
+    clients.stop_clients();
+    EXPECT_THAT(clients.errors, IsEmpty());
+    EXPECT_LT(clients.longest_latency, 600ms);
+    EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), is_committed ? "1" : "0");
+  }
+}
+
+TEST(Cutover, KeepsOldSnapshotsAndVerdicts) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& reader = open_client(cluster);
+  SqlClient& writer = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(
+                reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
+            "0");
+  const std::string id = cluster.run_query(
+      writer, "BEGIN;" + make_deposit(account) + "SELECT pg_current_xact_id(); COMMIT");
+  for (int count = 0; count < 3; ++count) {
+    cluster.move_shard(account.shard_id);
+    ASSERT_EQ(cluster.run_query(writer, make_deposit(account)), "");
+  }
+  EXPECT_EQ(cluster.run_query(reader, make_balance_query(account)), "0");
+  EXPECT_EQ(cluster.run_query(reader, "SELECT sum(balance) FROM accounts"), "0");
+  EXPECT_EQ(cluster.run_query(writer, fmt::format("SELECT pg_xact_status('{}')", id)), "committed");
+}
+
+// The commit request is held up, so the transaction stays prepared on the moving shard.
+TEST(Cutover, SecondPhaseFindsTheNewPrimary) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  const Account& home = *std::ranges::find_if(cluster.accounts, [&](const Account& other) {
+    return other.primary != account.primary && other.primary != account.followers[0];
+  });
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(home) + make_deposit(account)), "");
+  cluster.simulator.block_link(cluster.coordinators[0].process, *home.primary);
+  const auto commit = ScenarioCluster::start_query(client, "COMMIT");
+  ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account.shard_id, *account.followers[0])),
+            "");
+  ASSERT_FALSE(commit->has_value());
+  const auto deposit = ScenarioCluster::start_query(open_client(cluster, 1), make_deposit(account));
+  cluster.simulator.run_for(10ms);
+  ASSERT_FALSE(deposit->has_value());
+  cluster.simulator.heal_partitions();
+  cluster.simulator.run_for(15ms);
+  EXPECT_EQ(*commit, "");
+  EXPECT_EQ(*deposit, "");
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "2");
+}
+
+TEST(Cutover, CoordinatorPausedAcrossSeveralMovesUsesNoOldCopy) {
+  // After an even number of moves, the old primary has the shard again, in a later epoch.
+  for (const int move_count : {2, 3}) {
+    CutoverCluster cluster;
+    const Account& account = cluster.accounts[0];
+    SqlClient& reader = open_client(cluster);
+    SqlClient& writer = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(reader, make_balance_query(account)), "0");
+    ASSERT_EQ(cluster.run_query(writer, make_deposit(account)), "");
+    SimulatedProcess& coordinator = cluster.coordinators[0].process;
+    coordinator.pause_process();
+    for (int count = 0; count < move_count; ++count) {
+      cluster.move_shard(account.shard_id);
+      ASSERT_EQ(cluster.run_with_retries(make_deposit(account)), "");
+    }
+    for (SimulatedProcess* controller : cluster.controllers) {
+      cluster.simulator.block_link(*controller, coordinator);
+    }
+    cluster.simulator.schedule_event(500ms, [&] { cluster.simulator.heal_partitions(); });
+    coordinator.resume_process();
+    cluster.simulator.run_for(1ms);
+    const auto balance = ScenarioCluster::start_query(reader, make_balance_query(account));
+    EXPECT_EQ(cluster.run_query(writer, make_deposit(account)), "");
+    EXPECT_GE(std::stoi(cluster.wait_for_reply(balance)), 1 + move_count);
+    EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)),
+              std::to_string(2 + move_count));
+  }
+}
+
+constexpr char kInsertLargeRows[] =
+    "INSERT INTO accounts SELECT id, 1, repeat('x', 20000) FROM generate_series(100, 899) AS id";
+
+// Each worker has several batches left when the client stops reading.
+TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
+  for (const std::string filter : {"", " WHERE id = 0 OR id >= 100"}) {
+    CutoverCluster cluster;
+    ASSERT_EQ(cluster.run_with_retries(kInsertLargeRows), "");
+    SqlClient& client = open_client(cluster);
+    client.set_output_full(true);
+    TextRows rows;
+    const auto store_rows = [](Task<TextRows> query, TextRows& result) -> Task<> {
+      try {
+        result = co_await query;
+      } catch (const SqlError& error) {
+        ADD_FAILURE() << error.message;
+      }
+    };
+    client.get_loop().spawn_task(
+        store_rows(client.execute_query("SELECT id, balance, note FROM accounts" + filter), rows));
+    cluster.simulator.run_for(100ms);
+    for (int round = 0; round < 2; ++round) {
+      for (ShardId shard_id = 0; shard_id < 8; ++shard_id) cluster.move_shard(shard_id);
+      ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts WHERE id % 2 = 1"), "");
+    }
+    ASSERT_THAT(rows, IsEmpty());
+    client.set_output_full(false);
+    cluster.simulator.run_for(1s);
+    std::set<int> ids;
+    for (const auto& row : rows) ids.insert(std::stoi(row[0]));
+    EXPECT_EQ(rows.size(), filter.empty() ? 864 : 801);
+    EXPECT_EQ(ids.size(), rows.size());
+    EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+  }
+}
+
+// The statement has several chunks in flight, each for all shards.
+TEST(Cutover, PipelinedInsertStartsDuringADrain) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    CutoverCluster cluster(seed);
+    const Account& account = cluster.accounts[0];
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(client, make_balance_query(account)), "0");
+    bool is_drained = false;
+    cluster.tap.add_listener([&](const TappedFrame& frame) {
+      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+      if (!heartbeat) return;
+      for (const auto& progress : heartbeat->shard_progress()) is_drained |= progress.is_drained();
+    });
+    const auto move = cluster.start_move(account.shard_id);
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return is_drained; }));
+    for (SimulatedProcess* controller : cluster.controllers) controller->pause_process();
+    const auto insert = ScenarioCluster::start_query(client, kInsertLargeRows);
+    cluster.simulator.run_for(100ms);
+    ASSERT_FALSE(insert->has_value());
+    cluster.heal_cluster();
+    EXPECT_EQ(cluster.wait_for_reply(insert), "");
+    EXPECT_EQ(cluster.wait_for_reply(move), "");
+    EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "800");
+  }
+}
+
+}  // namespace
+}  // namespace tessera
