@@ -252,7 +252,11 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
     check_draining(target);
     co_await wait_on_queue(waiter.wakeup, std::min(probe_time, timeout_time));
     check_target(target);
-    if (waiter.is_granted) co_return;
+    if (waiter.is_granted) {
+      // The time in a hot row's queue says nothing about how long a drain would have to wait.
+      if (target.transaction->request_count == 1) target.transaction->start_time = loop.get_time();
+      co_return;
+    }
     if (waiter.is_deadlock_victim) {
       throw SqlError(SqlState::kDeadlockDetected, "deadlock detected")
           .with_detail(fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",

@@ -25,7 +25,7 @@ class SqlClient final : private SessionClient {
   // Repeats the query after 40001, 40P01 and 08007.
   Task<TextRows> execute_with_retries(std::string text);
   void cancel_statement() { session_->cancel_statement(); }
-  // Models a client that does not read its results.
+  // Models a client that stops reading after the first row.
   void set_output_full(bool is_full) { is_output_full_ = is_full; }
   EventLoop& get_loop() { return node_.process.get_loop(loop_index_); }
 
@@ -41,9 +41,9 @@ class SqlClient final : private SessionClient {
   void send_portal_suspended() override {}
   void send_parameter_status(std::string_view /*name*/, std::string_view /*value*/) override {}
   void send_notice(NoticeSeverity /*severity*/, const SqlError& /*notice*/) override {}
-  [[nodiscard]] bool is_output_full() const override { return is_output_full_; }
+  [[nodiscard]] bool is_output_full() const override { return is_output_full_ && !rows_.empty(); }
   Task<> flush_output() override {
-    while (is_output_full_) co_await get_loop().sleep_for(10ms);
+    while (is_output_full()) co_await get_loop().sleep_for(10ms);
   }
   void send_copy_in_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   Task<std::optional<std::string_view>> read_copy_data() override { co_return std::nullopt; }

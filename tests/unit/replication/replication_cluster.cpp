@@ -258,10 +258,10 @@ bool ReplicationCluster::wait_for_convergence(Duration timeout) {
     for (CheckedStateMachine* machine : std::vector(history.machines)) {
       // A removed replica first finishes a running copy, which the rate limit can make slow.
       const auto is_complete = [&] {
-        return !simulator_.run_task(machine->get_loop(), machine->has_partial_data());
+        return has_converged() &&
+               !simulator_.run_task(machine->get_loop(), machine->has_partial_data());
       };
       if (!poll_until(is_complete, timeout)) return false;
-      if (!poll_until([&] { return has_converged(); }, timeout)) return false;
       simulator_.run_task(machine->get_loop(), machine->verify_store());
     }
   }
