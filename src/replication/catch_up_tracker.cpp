@@ -48,15 +48,13 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
   if (match_index < log_.get_base_index()) return;
   Receiver& receiver = receivers_[node_id];
   if (match_index < receiver.needed_index) return;
-  if (match_index > receiver.needed_index || match_index == log_.get_last_index()) {
-    receiver.progress_time = now;
-  }
+  // A slow replica acknowledges a megabyte at a time, so windows end only at an acknowledgement.
+  if (match_index == receiver.needed_index && match_index < log_.get_last_index()) return;
+  receiver.progress_time = now;
   receiver.needed_index = match_index;
   receiver.was_close_in_window |= is_close;
   if (receiver.window_start_time) {
     if (now - *receiver.window_start_time < kWindowDuration) return;
-    // A stalled replica says nothing about its speed, so the window continues.
-    if (match_index == receiver.window_start_index && !is_close) return;
     receiver.speed = static_cast<double>(match_index - receiver.window_start_index) /
                      Seconds(now - *receiver.window_start_time).count();
     receiver.rate_limit = receiver.was_close_in_window

@@ -34,9 +34,8 @@ bool ShardPrimary::has_target_whole_log() const {
 
 void ShardPrimary::advance_move(TimePoint now) {
   CatchUpTracker& tracker = replica_.get_catch_up_tracker();
-  const auto is_streaming = [now](const Follower& follower) {
-    return follower.mode == Follower::Mode::kStreaming && follower.match_index > 0 &&
-           follower.link->get_lease_expiry() > now;
+  const auto is_streaming = [](const Follower& follower) {
+    return follower.mode == Follower::Mode::kStreaming && follower.match_index > 0;
   };
   for (const Follower& follower : followers_) {
     if (!is_streaming(follower)) continue;
@@ -45,7 +44,7 @@ void ShardPrimary::advance_move(TimePoint now) {
   }
   const Follower* target = find_transfer_target();
   if (target == nullptr || !target->is_member || !is_streaming(*target) || target->is_backlogged ||
-      target->match_index < target->catch_up_index ||
+      target->link->get_lease_expiry() <= now || target->match_index < target->catch_up_index ||
       log_.get_membership_index() > replica_.get_commit_index() ||
       !tracker.is_lag_small(target->node_id, target->match_index)) {
     return;
