@@ -307,6 +307,31 @@ TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
   }
 }
 
+// Both parts of the statement are refused, so for a moment the transaction has no participant.
+TEST(Cutover, AutocommitInsertIntoTwoMovingShardsIsAtomic) {
+  CutoverCluster cluster;
+  const Account& first = cluster.accounts[0];
+  const Account& second = cluster.find_remote_account(first);
+  SqlClient& client = open_client(cluster);
+  const std::string insert =
+      fmt::format("INSERT INTO accounts VALUES ({}, 1, ''), ({}, 1, '')", first.id, second.id);
+  ASSERT_EQ(cluster.run_query(client, insert), "error 23505");
+  ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts"), "");
+  for (SimulatedProcess* controller : cluster.controllers) {
+    cluster.simulator.block_link(*controller, cluster.coordinators[0].process);
+  }
+  for (const Account* account : {&first, &second}) {
+    ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account->shard_id, *account->followers[0])),
+              "");
+  }
+  const auto reply = ScenarioCluster::start_query(client, insert);
+  cluster.simulator.run_for(50ms);
+  ASSERT_FALSE(reply->has_value());
+  cluster.simulator.heal_partitions();
+  EXPECT_EQ(cluster.wait_for_reply(reply), "");
+  EXPECT_EQ(cluster.run_with_retries("SELECT count(*) FROM accounts"), "2");
+}
+
 // The statement has several chunks in flight, each for all shards.
 TEST(Cutover, PipelinedInsertStartsDuringADrain) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
