@@ -20,7 +20,7 @@ using proto::ShardMove;
 
 // A client has to see the end of its operation before this many others have ended.
 constexpr size_t kOperationHistorySize = 1000;
-constexpr size_t kMaxUnfinishedOperationCount = 1000;
+constexpr int kMaxUnfinishedOperationCount = 1000;
 constexpr size_t kMaxRemovedNodeCount = 100;
 
 ClusterNodeRecord* find_node(ClusterState& state, const std::string& name) {
@@ -56,13 +56,21 @@ class OperationStarter {
     if (state_.shards.empty()) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState, "the shards have not been placed");
     }
-    if (!apply_request()) return;
+    if (is_over_limit() || !apply_request()) return;
     *operation_.mutable_request() = request_;
     state_.operations[request_.token()] = std::move(operation_);
     change_.is_changed = true;
   }
 
  private:
+  // The operations that end others are exempt.
+  [[nodiscard]] bool is_over_limit() const {
+    return (request_.kind() == AdminRequest::MOVE_SHARD || is_evacuation(request_)) &&
+           std::ranges::count_if(state_.operations, [](const auto& entry) {
+             return !entry.second.is_finished();
+           }) >= kMaxUnfinishedOperationCount;
+  }
+
   // Returns false if the request has to wait.
   bool apply_request() {
     switch (request_.kind()) {
@@ -117,13 +125,7 @@ class OperationStarter {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(worker "{}" is {})", target.name(),
                      target.is_draining() ? "draining" : "down");
     }
-    if (state_.active_moves.contains(shard.id()) || shard.added_replica_count() > 0 ||
-        std::cmp_greater_equal(
-            std::ranges::count_if(state_.operations,
-                                  [](const auto& entry) { return !entry.second.is_finished(); }),
-            kMaxUnfinishedOperationCount)) {
-      return false;
-    }
+    if (state_.active_moves.contains(shard.id()) || shard.added_replica_count() > 0) return false;
     const uint64_t size = get_shard_size(change_.loads, shard.id());
     std::vector<NodeId> replicas(shard.replicas().begin(), shard.replicas().end());
     if (std::erase(replicas, target.id()) == 0) {

@@ -121,6 +121,8 @@ class Controller::Service {
         monitor_ = {};
         horizon_ = 0;
       }
+      // These requests can be arbitrarily old. A client that still waits repeats its own.
+      admin_service_.answer_batch(admin_service_.take_batch());
       const std::optional<MetadataRecords> records = co_await store_.read_records(state_prefix_);
       if (!records.has_value()) continue;
       try {

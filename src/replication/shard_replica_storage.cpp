@@ -71,6 +71,8 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
     // An empty store is the valid state of an empty log.
     if (is_data_missing_ && log_.get_last_index() == 0) {
       co_await loop_.get_store().clear_shard(shard_id_);
+      // A worker without other writes would never flush the deletion.
+      co_await loop_.get_copier().flush_store();
       is_data_missing_ = false;
     }
     state_machine_->restore_state(checkpoint.state());
