@@ -57,6 +57,7 @@ struct BoundInsert {
   BoundSelect rows;
   ExpressionList check_constraints;
   ExpressionList returning;
+  std::optional<ConflictAction> on_conflict = std::nullopt;
 };
 
 struct BoundUpdate {

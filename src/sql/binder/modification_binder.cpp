@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/conflict_target.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/select_binder.h"
@@ -208,6 +209,22 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   return assignments;
 }
 
+// `table_scope` has only the target table.
+std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
+                                                   const RelationDescriptor& relation,
+                                                   const StoredExpressions& stored,
+                                                   const ast::OnConflictClause& clause) {
+  // The primary key satisfies every index predicate, so it is bound only for its errors.
+  bind_where(state, table_scope, clause.index_predicate);
+  Scope scope = table_scope;
+  scope.add_table(relation, "excluded");
+  ConflictAction action{bind_assignments(state, scope, relation, stored, clause.assignments),
+                        bind_where(state, scope, clause.where)};
+  validate_conflict_target(relation, clause);
+  if (relation.primary_key.empty()) return std::nullopt;
+  return action;
+}
+
 }  // namespace
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
@@ -216,10 +233,14 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   BoundSelect rows = bind_inserted_rows(state, insert, *relation, *stored);
   Scope scope;
   scope.add_table(*relation, insert.alias);
+  std::optional<ConflictAction> on_conflict;
+  if (insert.on_conflict) {
+    on_conflict = bind_conflict_action(state, scope, *relation, *stored, *insert.on_conflict);
+  }
   SelectList returning = bind_returning(state, scope, insert.returning);
-  return {
-      .node = BoundInsert{relation, std::move(rows), stored->checks, std::move(returning.outputs)},
-      .result_columns = std::move(returning.columns)};
+  return {.node = BoundInsert{relation, std::move(rows), stored->checks,
+                              std::move(returning.outputs), std::move(on_conflict)},
+          .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {

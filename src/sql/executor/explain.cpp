@@ -262,7 +262,11 @@ class NodeDescriber {
     return describe_write("Insert", *node.relation, node.returning);
   }
   std::string operator()(const RoutedInsertNode& node) {
-    return describe_write("Routed Insert", *node.relation, node.returning);
+    const std::string_view name = !node.on_conflict ? "Routed Insert"
+                                  : node.on_conflict->assignments.empty()
+                                      ? "Routed Insert or Skip"
+                                      : "Routed Insert or Update";
+    return describe_write(name, *node.relation, node.returning);
   }
   std::string operator()(const RoutedLockNode& node) {
     columns_ = list_scan_columns(*node.relation);

@@ -156,8 +156,7 @@ class FragmentDecoder {
         return DeleteNode{get_expressions(message.delete_rows().returning())};
       default:
         check_field(message.has_insert_rows(), "operation kind");
-        return InsertNode{relation_, decode_check_constraints(message.insert_rows()),
-                          get_expressions(message.insert_rows().returning())};
+        return decode_insert(message.insert_rows());
     }
   }
 
@@ -207,15 +206,28 @@ class FragmentDecoder {
   }
 
   [[nodiscard]] UpdateNode decode_update(const Message::Write& write) const {
-    UpdateNode node{.check_constraints = decode_check_constraints(write),
-                    .returning = get_expressions(write.returning())};
-    check_field(write.assigned_columns_size() == write.assigned_values_size(), "assignment count");
-    for (int index = 0; index < write.assigned_columns_size(); ++index) {
-      check_field(write.assigned_columns(index) < relation_->columns.size(), "assigned column");
-      node.assignments.push_back(
-          {write.assigned_columns(index), get_expression(write.assigned_values(index))});
+    return {.assignments = decode_assignments(write),
+            .check_constraints = decode_check_constraints(write),
+            .returning = get_expressions(write.returning())};
+  }
+
+  [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {
+    InsertNode node{relation_, decode_check_constraints(write), get_expressions(write.returning())};
+    if (write.has_conflict_condition()) {
+      node.on_conflict = {decode_assignments(write), find_expression(write.conflict_condition())};
     }
     return node;
+  }
+
+  [[nodiscard]] std::vector<Assignment> decode_assignments(const Message::Write& write) const {
+    check_field(write.assigned_columns_size() == write.assigned_values_size(), "assignment count");
+    std::vector<Assignment> assignments;
+    for (int index = 0; index < write.assigned_columns_size(); ++index) {
+      check_field(write.assigned_columns(index) < relation_->columns.size(), "assigned column");
+      assignments.push_back(
+          {write.assigned_columns(index), get_expression(write.assigned_values(index))});
+    }
+    return assignments;
   }
 
   [[nodiscard]] ExpressionList decode_check_constraints(const Message::Write& write) const {

@@ -170,10 +170,7 @@ class FragmentEncoder {
 
   void encode_operation(const UpdateNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_update_rows();
-    for (const Assignment& assignment : node.assignments) {
-      write.add_assigned_columns(assignment.column_index);
-      write.add_assigned_values(encode_expression(assignment.value));
-    }
+    encode_assignments(node.assignments, write);
     encode_write(node.check_constraints, node.returning, write);
   }
 
@@ -182,7 +179,18 @@ class FragmentEncoder {
   }
 
   void encode_operation(const InsertNode& node, Message::Operation& operation) {
-    encode_write(node.check_constraints, node.returning, *operation.mutable_insert_rows());
+    Message::Write& write = *operation.mutable_insert_rows();
+    encode_write(node.check_constraints, node.returning, write);
+    if (!node.on_conflict) return;
+    encode_assignments(node.on_conflict->assignments, write);
+    write.set_conflict_condition(encode_expression(node.on_conflict->condition));
+  }
+
+  void encode_assignments(const std::vector<Assignment>& assignments, Message::Write& write) {
+    for (const Assignment& assignment : assignments) {
+      write.add_assigned_columns(assignment.column_index);
+      write.add_assigned_values(encode_expression(assignment.value));
+    }
   }
 
   template <typename CoordinatorNode>

@@ -56,7 +56,8 @@ class PlanFinalizer {
       plan_.scans.push_back(scan);
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
-      InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning};
+      InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
+                             insert->on_conflict};
       if (!worker_node.returning.empty()) {
         worker_node.returning.push_back(
             make_column(insert->relation->columns.size(), TypeId::kInt8));

@@ -187,6 +187,15 @@ struct Assignment {
   ExpressionPtr value;
 };
 
+// ON CONFLICT on the primary key. The expressions see the columns of the existing row, followed by
+// those of the proposed one.
+struct ConflictAction {
+  // Empty for DO NOTHING.
+  std::vector<Assignment> assignments;
+  // Can be null.
+  ExpressionPtr condition;
+};
+
 struct EscrowUpdate;
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
@@ -219,6 +228,7 @@ struct InsertNode {
   std::shared_ptr<const RelationDescriptor> relation;
   ExpressionList check_constraints;
   ExpressionList returning;
+  std::optional<ConflictAction> on_conflict = std::nullopt;
 };
 
 // Runs its input as a fragment on the shards that the fragment's Scan selects, and outputs the
@@ -233,6 +243,7 @@ struct RoutedInsertNode {
   std::shared_ptr<const RelationDescriptor> relation;
   ExpressionList check_constraints;
   ExpressionList returning;
+  std::optional<ConflictAction> on_conflict = std::nullopt;
   Fragment fragment;
 };
 

@@ -61,6 +61,12 @@ void for_each_expression(PlanOperation& operation,
                              },
                              [&](ExpressionList& expressions) {
                                for (ExpressionPtr& expression : expressions) visitor(expression);
+                             },
+                             [&](std::optional<ConflictAction>& action) {
+                               if (!action) return;
+                               for (Assignment& assignment : action->assignments)
+                                 visitor(assignment.value);
+                               if (action->condition) visitor(action->condition);
                              }};
   const auto visit_all = [&](auto&... fields) { (visit_one(fields), ...); };
   std::visit(Overloaded{
@@ -94,8 +100,12 @@ void for_each_expression(PlanOperation& operation,
                    visit_all(node.check_constraints, node.returning);
                  },
                  [&](DeleteNode& node) { visit_all(node.returning); },
-                 [&](InsertNode& node) { visit_all(node.check_constraints, node.returning); },
-                 [&](RoutedInsertNode& node) { visit_all(node.check_constraints, node.returning); },
+                 [&](InsertNode& node) {
+                   visit_all(node.check_constraints, node.returning, node.on_conflict);
+                 },
+                 [&](RoutedInsertNode& node) {
+                   visit_all(node.check_constraints, node.returning, node.on_conflict);
+                 },
                  [&](RoutedLockNode& node) { visit_all(node.filter); },
                  [](VirtualTableNode&) {},
                  [](CopySourceNode&) {},

@@ -81,7 +81,7 @@ class RoutedInsertOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
-      if (input_ && streams_.size() < kMaxChunksInFlight) {
+      if (input_ && streams_.size() + queued_chunks_.size() < kMaxChunksInFlight) {
         const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
         add_rows(batch, has_more);
       } else {
@@ -109,6 +109,11 @@ class RoutedInsertOperator final : public Operator {
   }
 
   void send_chunk(bool is_last) {
+    // The result of ON CONFLICT depends on the order of rows, and a worker interleaves requests.
+    if (insert_.on_conflict && !streams_.empty()) {
+      queued_chunks_.push_back(chunk_.take_inputs());
+      return;
+    }
     streams_.push_back(
         send_fragment(node_, insert_.fragment, chunk_.take_inputs(), is_last, context_));
   }
@@ -124,6 +129,11 @@ class RoutedInsertOperator final : public Operator {
       decoder_.decode_rows(returned_rows_, std::numeric_limits<size_t>::max());
     }
     streams_.erase(streams_.begin());
+    if (!queued_chunks_.empty()) {
+      streams_.push_back(send_fragment(node_, insert_.fragment, std::move(queued_chunks_.front()),
+                                       /*is_last_request=*/false, context_));
+      queued_chunks_.erase(queued_chunks_.begin());
+    }
     next_index_ = 0;
     returned_order_.resize(returned_rows_.get_row_count());
     std::iota(returned_order_.begin(), returned_order_.end(), 0);
@@ -140,6 +150,8 @@ class RoutedInsertOperator final : public Operator {
   ChunkBuilder chunk_;
   // The chunks in flight, oldest first.
   absl::InlinedVector<std::unique_ptr<ShardStream>, kMaxChunksInFlight + 1> streams_;
+  // The chunks that wait for the one in flight.
+  std::vector<std::vector<ShardInput>> queued_chunks_;
   ResultDecoder decoder_;
   RowBatch returned_rows_;
   absl::InlinedVector<size_t, 1> returned_order_;

@@ -45,6 +45,12 @@ struct LockedRow {
   std::optional<std::string> new_key;
 };
 
+// The newest version of a row whose key an INSERT ... ON CONFLICT proposes.
+struct ConflictingRow {
+  std::string value;
+  bool is_written_by_statement = false;
+};
+
 enum class LockWaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
 
 // The values that a row with an escrow lock can have when the transaction commits.
@@ -91,6 +97,13 @@ class ShardAccess {
   // transaction, has that key.
   virtual Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                 std::string value) = 0;
+  // Waits for the other writers of `key`, and returns the row that has it, which is then locked if
+  // `locks_existing_row` is set. If there is none, `key` is locked for write_row. Under REPEATABLE
+  // READ, throws 40001 for a row that the snapshot does not have.
+  virtual Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId shard_id,
+                                                                   RelationId relation_id,
+                                                                   std::string_view key,
+                                                                   bool locks_existing_row) = 0;
   // Replaces a locked row by one with another key. Returns false like insert_row.
   virtual Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                               std::string_view new_key, std::string value) = 0;

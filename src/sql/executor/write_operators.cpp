@@ -1,13 +1,11 @@
 // Operators that modify stored rows.
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "sql/executor/constraints.h"
 #include "sql/executor/operator.h"
-#include "sql/executor/restrictions.h"
+#include "sql/executor/row_updater.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -37,7 +35,10 @@ class InsertOperator final : public Operator {
           encode_primary_key(relation_, row_, key_);
         }
         check_row_size(key_.size() + stored_row.size());
-        if (!co_await access.insert_row(shard_id_, relation_.id, key_, std::move(stored_row))) {
+        if (node_.on_conflict) {
+          if (!co_await insert_or_resolve_row(*node_.on_conflict, std::move(stored_row))) continue;
+        } else if (!co_await access.insert_row(shard_id_, relation_.id, key_,
+                                               std::move(stored_row))) {
           throw make_duplicate_key_error(relation_, row_, context_.functions);
         }
       } catch (SqlError& error) {
@@ -53,6 +54,31 @@ class InsertOperator final : public Operator {
   }
 
  private:
+  // Returns false if nothing was written. Otherwise `row_` is the written row.
+  Task<bool> insert_or_resolve_row(const ConflictAction& action, std::string stored_row) {
+    const bool is_update = !action.assignments.empty();
+    const std::optional<ConflictingRow> conflict =
+        co_await context_.access->find_conflicting_row(shard_id_, relation_.id, key_, is_update);
+    if (!conflict) {
+      context_.access->write_row(shard_id_, relation_.id, key_, std::move(stored_row));
+      co_return true;
+    }
+    if (!is_update) co_return false;
+    if (conflict->is_written_by_statement) {
+      throw SqlError(SqlState::kCardinalityViolation,
+                     "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .with_hint("Remove the proposed rows that have the same primary key.");
+    }
+    Row row = decode_row(conflict->value);
+    std::ranges::move(row_, std::back_inserter(row));
+    if (!evaluate_condition(action.condition, row, context_)) co_return false;
+    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
+    if (!updater.update_row(shard_id_, key_, row)) co_await updater.move_row(shard_id_, key_, row);
+    row.resize(relation_.columns.size());
+    row_ = std::move(row);
+    co_return true;
+  }
+
   // Advances to the next shard that has input, if necessary.
   bool has_input_row() {
     while (input_.empty() && next_shard_index_ < context_.inputs.size()) {
@@ -77,36 +103,17 @@ class UpdateOperator final : public Operator {
   UpdateOperator(const UpdateNode& node, const RelationDescriptor& relation, OperatorPtr input,
                  ExecutionContext& context)
       : node_(node),
-        relation_(relation),
         input_(std::move(input)),
         context_(context),
-        assigns_primary_key_(std::ranges::any_of(node.assignments, [&](const Assignment& target) {
-          return std::ranges::count(relation.primary_key, target.column_index) > 0;
-        })) {}
+        updater_(relation, node.assignments, node.check_constraints, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
-    ShardAccess& access = *context_.access;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const ShardId shard_id = get_scanned_shard(batch.get_row(index));
-      const std::string_view old_key = get_scanned_key(batch.get_row(index));
-      const std::span<Value> row = batch.get_row(index).first(relation_.columns.size());
-      apply_assignments(row);
-      check_row_constraints(relation_, node_.check_constraints, row, context_);
-      check_row_shard(row, shard_id);
-      std::string stored_row;
-      stored_row.reserve(get_row_memory_size(row));
-      encode_row(row, stored_row);
-      if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
-      const std::string_view key = assigns_primary_key_ ? new_key_ : old_key;
-      check_row_size(key.size() + stored_row.size());
-      if (key == old_key) {
-        access.write_row(shard_id, relation_.id, key, std::move(stored_row));
-        continue;
-      }
-      if (!co_await access.move_row(shard_id, relation_.id, old_key, key, std::move(stored_row))) {
-        throw make_duplicate_key_error(relation_, row, context_.functions);
-      }
+      const std::span<Value> row = batch.get_row(index);
+      const ShardId shard_id = get_scanned_shard(row);
+      const std::string_view key = get_scanned_key(row);
+      if (!updater_.update_row(shard_id, key, row)) co_await updater_.move_row(shard_id, key, row);
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
@@ -114,35 +121,10 @@ class UpdateOperator final : public Operator {
   }
 
  private:
-  // Every assignment sees the old row.
-  void apply_assignments(std::span<Value> row) {
-    absl::InlinedVector<Value, 8> values;
-    for (const Assignment& assignment : node_.assignments) {
-      values.push_back(evaluate_expression(*assignment.value, row, context_));
-    }
-    for (size_t index = 0; index < values.size(); ++index) {
-      row[node_.assignments[index].column_index] = std::move(values[index]);
-    }
-  }
-
-  void check_row_shard(std::span<const Value> row, ShardId shard_id) const {
-    if (!relation_.is_hash_distributed() ||
-        get_row_shard(relation_, row, context_.shard_count) == shard_id) {
-      return;
-    }
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(changing the distribution column "{}" of relation "{}" is not supported)",
-                   relation_.columns[relation_.placement.distribution_column].name, relation_.name)
-        .with_detail("The new value belongs to another shard.")
-        .with_hint("Delete the row and insert it again in one transaction.");
-  }
-
   const UpdateNode& node_;
-  const RelationDescriptor& relation_;
   OperatorPtr input_;
   ExecutionContext& context_;
-  bool assigns_primary_key_;
-  std::string new_key_;
+  RowUpdater updater_;
 };
 
 class DeleteOperator final : public Operator {

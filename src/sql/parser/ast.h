@@ -138,18 +138,32 @@ struct SelectStatement {
   std::optional<LockingClause> locking;
 };
 
+struct OnConflictClause;
+
 struct InsertStatement {
   TableName table;
   std::string alias;
   std::vector<ColumnName> columns;
   // Null for DEFAULT VALUES.
   std::shared_ptr<const SelectStatement> source;
+  // Null without ON CONFLICT.
+  std::shared_ptr<const OnConflictClause> on_conflict;
   std::vector<SelectItem> returning;
 };
 
 struct Assignment {
   ColumnName column;
   Expression value;
+};
+
+struct OnConflictClause {
+  // The conflict target: `columns` with an optional `index_predicate`, a constraint, or neither.
+  std::vector<ColumnName> columns;
+  std::optional<Expression> index_predicate;
+  std::string constraint_name;
+  // Empty for DO NOTHING.
+  std::vector<Assignment> assignments;
+  std::optional<Expression> where;
 };
 
 struct UpdateStatement {

@@ -140,9 +140,6 @@ ast::TableName Converter::reference_table(const RangeVar& table) {
 // OVERRIDING has no effect, because no table has identity columns.
 ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
   reject_with_clause(node.withClause);
-  if (node.onConflictClause != nullptr) {
-    throw_unsupported("ON CONFLICT", node.onConflictClause->location);
-  }
   ast::InsertStatement insert{.table = reference_table(*node.relation),
                               .alias = get_alias_name(*node.relation)};
   insert.columns.reserve(list_length(node.cols));
@@ -150,8 +147,43 @@ ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
     insert.columns.push_back(convert_target_column(cast_node<ResTarget>(cell.ptr_value)));
   }
   if (node.selectStmt != nullptr) insert.source = convert_nested_select(node.selectStmt);
+  if (node.onConflictClause != nullptr) {
+    insert.on_conflict =
+        std::make_shared<ast::OnConflictClause>(convert_on_conflict(*node.onConflictClause));
+  }
   insert.returning = convert_select_items(node.returningList);
   return insert;
+}
+
+ast::OnConflictClause Converter::convert_on_conflict(const OnConflictClause& node) {
+  ast::OnConflictClause clause;
+  if (const InferClause* target = node.infer) {
+    clause.constraint_name = copy_optional_string(target->conname);
+    for (const ListCell& cell : get_cells(target->indexElems)) {
+      const auto& element = cast_node<IndexElem>(cell.ptr_value);
+      if (element.ordering != SORTBY_DEFAULT || element.nulls_ordering != SORTBY_NULLS_DEFAULT) {
+        throw_at(
+            SqlError(SqlState::kInvalidColumnReference, "{} is not allowed in ON CONFLICT clause",
+                     element.ordering != SORTBY_DEFAULT ? "ASC/DESC" : "NULLS FIRST/LAST"),
+            target->location);
+      }
+      if (element.name == nullptr || element.collation != nullptr || element.opclass != nullptr) {
+        throw_unsupported("an expression, collation or operator class in an ON CONFLICT target",
+                          target->location);
+      }
+      clause.columns.push_back({element.name, target->location + 1});
+    }
+    clause.index_predicate = convert_optional_expression(target->whereClause);
+  } else if (node.action == ONCONFLICT_UPDATE) {
+    throw_at(SqlError(SqlState::kSyntaxError,
+                      "ON CONFLICT DO UPDATE requires inference specification or constraint name"),
+             node.location);
+  }
+  for (const ListCell& cell : get_cells(node.targetList)) {
+    clause.assignments.push_back(convert_assignment(cast_node<ResTarget>(cell.ptr_value)));
+  }
+  clause.where = convert_optional_expression(node.whereClause);
+  return clause;
 }
 
 ast::Assignment Converter::convert_assignment(const ResTarget& target) {

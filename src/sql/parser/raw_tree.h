@@ -92,6 +92,7 @@ class Converter {
   // convert_query.cpp
   ast::SelectStatement convert_select(const SelectStmt& node);
   ast::InsertStatement convert_insert(const InsertStmt& node);
+  ast::OnConflictClause convert_on_conflict(const OnConflictClause& node);
   ast::UpdateStatement convert_update(const UpdateStmt& node);
   ast::DeleteStatement convert_delete(const DeleteStmt& node);
   std::shared_ptr<const ast::SelectStatement> convert_nested_select(const Node* node);

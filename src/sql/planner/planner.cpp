@@ -21,7 +21,8 @@ StatementDefinition plan_node(BoundSelect&& select) {
 StatementDefinition plan_node(BoundInsert&& insert) {
   RoutedInsertNode node{.relation = std::move(insert.relation),
                         .check_constraints = std::move(insert.check_constraints),
-                        .returning = std::move(insert.returning)};
+                        .returning = std::move(insert.returning),
+                        .on_conflict = std::move(insert.on_conflict)};
   return {.command = CommandKind::kInsert,
           .root = make_plan_node(std::move(node), plan_select(std::move(insert.rows)))};
 }

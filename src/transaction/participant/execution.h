@@ -55,6 +55,9 @@ class Execution final : public ShardAccess {
                  std::optional<std::string> value) override;
   Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                         std::string value) override;
+  Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId shard_id, RelationId relation_id,
+                                                           std::string_view key,
+                                                           bool locks_existing_row) override;
   Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                       std::string_view new_key, std::string value) override;
   void ignore_pending_increments() override;

@@ -144,6 +144,13 @@ Task<> AppendWorkload::append_in_one_statement(SqlClient& client, int element) {
     append.keys.clear();
     co_return co_await insert_attachments(client, element);
   }
+  if (draw_below(3) == 0) {
+    co_await client.execute_query(fmt::format(
+        "INSERT INTO lists SELECT key, ' {}' FROM (VALUES ({})) AS keys (key) ON CONFLICT (key) "
+        "DO UPDATE SET elements = lists.elements || excluded.elements",
+        element, fmt::join(append.keys, "), (")));
+    co_return;
+  }
   co_await client.execute_query(
       fmt::format("UPDATE lists SET elements = elements || ' {}' WHERE key IN ({})", element,
                   fmt::join(append.keys, ", ")));
@@ -193,6 +200,12 @@ Task<> AppendWorkload::run_token_move(SqlClient& client) {
       draw_below(4) == 0 ? "REPEATABLE READ" : "READ COMMITTED", 1 + draw_below(kSlotCount)));
   try {
     for (const auto& row : deleted) {
+      if (draw_below(2) == 0) {
+        const TextRows inserted = co_await client.execute_query(
+            fmt::format("INSERT INTO tokens VALUES ({}, {}) ON CONFLICT DO NOTHING RETURNING slot",
+                        1 + draw_below(kSlotCount), row[0]));
+        if (!inserted.empty()) continue;
+      }
       co_await client.execute_query(
           fmt::format("INSERT INTO tokens VALUES ({}, {})", 1 + draw_below(kSlotCount), row[0]));
     }

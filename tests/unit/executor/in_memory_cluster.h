@@ -274,6 +274,20 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
       co_return true;
     }
 
+    Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId shard_id,
+                                                             RelationId relation_id,
+                                                             std::string_view key,
+                                                             bool /*locks_existing_row*/) override {
+      const auto& writes = cluster_.writes_[{relation_id, shard_id}];
+      if (const auto write = writes.find(key); write != writes.end()) {
+        if (const auto& value = write->second) co_return ConflictingRow{*value, true};
+        co_return std::nullopt;
+      }
+      const auto& rows = cluster_.tables[{relation_id, shard_id}];
+      if (const auto row = rows.find(key); row != rows.end()) co_return ConflictingRow{row->second};
+      co_return std::nullopt;
+    }
+
     Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                         std::string_view new_key, std::string value) override {
       write_row(shard_id, relation_id, old_key, std::nullopt);

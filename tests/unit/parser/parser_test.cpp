@@ -93,7 +93,7 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT a[1] FROM t", "subscript"},
       {"SELECT 'a' COLLATE \"C\"", "COLLATE"},
       {"SELECT B'1'", "bit string"},
-      {"INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", "ON CONFLICT"},
+      {"INSERT INTO t VALUES (1) ON CONFLICT (lower(a)) DO NOTHING", "ON CONFLICT"},
       {"UPDATE t SET a = 1 FROM u", "FROM"},
       {"UPDATE t SET a[1] = 1", "array element"},
       {"DELETE FROM t USING u", "USING"},

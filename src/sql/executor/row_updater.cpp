@@ -1,0 +1,71 @@
+#include "sql/executor/row_updater.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/constraints.h"
+#include "sql/executor/restrictions.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
+                       const ExpressionList& check_constraints, ExecutionContext& context)
+    : relation_(relation),
+      assignments_(assignments),
+      check_constraints_(check_constraints),
+      context_(context),
+      assigns_primary_key_(std::ranges::any_of(assignments, [&](const Assignment& target) {
+        return std::ranges::count(relation.primary_key, target.column_index) > 0;
+      })) {}
+
+bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
+  apply_assignments(row);
+  row = row.first(relation_.columns.size());
+  check_row_constraints(relation_, check_constraints_, row, context_);
+  check_row_shard(row, shard_id);
+  stored_row_.clear();
+  stored_row_.reserve(get_row_memory_size(row));
+  encode_row(row, stored_row_);
+  if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
+  const std::string_view new_key = assigns_primary_key_ ? new_key_ : key;
+  check_row_size(new_key.size() + stored_row_.size());
+  if (new_key != key) return false;
+  context_.access->write_row(shard_id, relation_.id, key, std::move(stored_row_));
+  return true;
+}
+
+Task<> RowUpdater::move_row(ShardId shard_id, std::string_view key, std::span<const Value> row) {
+  if (!co_await context_.access->move_row(shard_id, relation_.id, key, new_key_,
+                                          std::move(stored_row_))) {
+    throw make_duplicate_key_error(relation_, row.first(relation_.columns.size()),
+                                   context_.functions);
+  }
+}
+
+// Every assignment sees the old row.
+void RowUpdater::apply_assignments(std::span<Value> row) {
+  absl::InlinedVector<Value, 8> values;
+  for (const Assignment& assignment : assignments_) {
+    values.push_back(evaluate_expression(*assignment.value, row, context_));
+  }
+  for (size_t index = 0; index < values.size(); ++index) {
+    row[assignments_[index].column_index] = std::move(values[index]);
+  }
+}
+
+void RowUpdater::check_row_shard(std::span<const Value> row, ShardId shard_id) const {
+  if (!relation_.is_hash_distributed() ||
+      get_row_shard(relation_, row, context_.shard_count) == shard_id) {
+    return;
+  }
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 R"(changing the distribution column "{}" of relation "{}" is not supported)",
+                 relation_.columns[relation_.placement.distribution_column].name, relation_.name)
+      .with_detail("The new value belongs to another shard.")
+      .with_hint("Delete the row and insert it again in one transaction.");
+}
+
+}  // namespace tessera
