@@ -13,7 +13,7 @@
 #include <stdexcept>
 #include <thread>
 
-#include "metadata/socket_address.h"
+#include "runtime/socket_address.h"
 
 namespace tessera {
 namespace {
@@ -63,7 +63,8 @@ class HealthServer::Service {
   explicit Service(const std::string& address) {
     const auto [host, port] = parse_socket_address(address);
     try {
-      tcp::acceptor acceptor(context_, *tcp::resolver(context_).resolve(host, port).begin());
+      tcp::acceptor acceptor(context_,
+                             *tcp::resolver(context_).resolve(host, std::to_string(port)).begin());
       asio::co_spawn(context_, accept_connections(std::move(acceptor)), asio::detached);
     } catch (const boost::system::system_error& error) {
       throw std::runtime_error(

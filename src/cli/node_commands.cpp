@@ -18,8 +18,8 @@
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
-#include "metadata/socket_address.h"
 #include "runtime/process_runtime.h"
+#include "runtime/socket_address.h"
 #include "storage/rocksdb_store.h"
 #include "worker/worker.h"
 

@@ -1,6 +1,7 @@
 #include "controller/node_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tessera {
 namespace {
@@ -9,6 +10,8 @@ constexpr Duration kFailureTimeout = 1500ms;
 // Well below kFailureTimeout: when the controller loses contact with all workers, none of them is
 // still responsive by the time the first one has failed, so no primary moves.
 constexpr Duration kResponsiveTimeout = 800ms;
+// Well above the duration of a takeover, which includes the expiry of the previous lease.
+constexpr Duration kStallTimeout = 3s;
 constexpr Duration kSnapshotReportLifetime = 10s;
 // A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
 constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
@@ -34,6 +37,14 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
     status.reporting_start_time = std::min(status.reporting_start_time, time_);
   }
   for (const ShardId shard_id : heartbeat.lagging_shards()) status.lagging_times[shard_id] = time_;
+  const auto previous_start_times = std::exchange(status.unserved_start_times, {});
+  for (const ShardId shard_id : heartbeat.unserved_shards()) {
+    const auto previous = previous_start_times.find(shard_id);
+    const Duration start_time = previous == previous_start_times.end() ? time_ : previous->second;
+    status.unserved_start_times[shard_id] = start_time;
+    // A replica that is cut off from its peers cannot know that it lags.
+    if (time_ - start_time >= kStallTimeout) status.lagging_times[shard_id] = time_;
+  }
 }
 
 void NodeMonitor::record_disconnect(ConnectionId connection_id) {
@@ -103,6 +114,14 @@ bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
                              const proto::ClusterShardRecord& shard) const {
   return is_responsive(primary) && has_reported_on(primary, shard.version()) &&
          std::ranges::count(find_status(primary)->heartbeat.unserved_shards(), shard.id()) == 0;
+}
+
+bool NodeMonitor::is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id) const {
+  const NodeStatus* status = find_status(primary);
+  if (status == nullptr) return false;
+  const auto start_time = status->unserved_start_times.find(shard_id);
+  return start_time != status->unserved_start_times.end() &&
+         status->heartbeat_time - start_time->second >= kStallTimeout;
 }
 
 Duration NodeMonitor::get_silence(const proto::ClusterNodeRecord& node) const {

@@ -48,6 +48,8 @@ class NodeMonitor {
   // True if the responsive `primary` has reported that it serves this version of `shard`.
   [[nodiscard]] bool is_serving(const proto::ClusterNodeRecord& primary,
                                 const proto::ClusterShardRecord& shard) const;
+  // True if `primary` has reported for several seconds that it cannot serve `shard_id`.
+  [[nodiscard]] bool is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id) const;
   // Returns the time since the last heartbeat of any process of `node`, or since the election.
   [[nodiscard]] Duration get_silence(const proto::ClusterNodeRecord& node) const;
   // Returns 0 if `node` has not reported.
@@ -68,6 +70,8 @@ class NodeMonitor {
     Duration reporting_start_time = Duration::max();
     // The last heartbeat that listed each shard as lagging.
     std::map<ShardId, Duration> lagging_times;
+    // For each shard that the last heartbeat listed as unserved, the first one of that series.
+    std::map<ShardId, Duration> unserved_start_times;
   };
 
   // Returns null unless the last heartbeat came from the process that `node` describes.

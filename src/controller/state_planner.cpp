@@ -155,7 +155,9 @@ class StatePlanner {
 
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive();
-    const bool is_primary_intact = is_primary_alive && !has_restarted_primary(shard);
+    const bool is_primary_intact =
+        is_primary_alive && !has_restarted_primary(shard) &&
+        !monitor_.is_stalled(next_.nodes.at(shard.primary()), shard.id());
     const NodeId preferred = shard.replicas(0);
     if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();
 
@@ -182,7 +184,7 @@ class StatePlanner {
       return std::tuple(!is_responsive(id), is_copying && std::ranges::count(old_replicas, id) == 0,
                         !is_caught_up(id, shard, 0s), primary_counts_[id]);
     });
-    // A restarted primary keeps the shard only if no other replica is known to be caught up.
+    // A restarted or stalled primary keeps the shard unless another replica is caught up.
     return is_primary_alive && !is_caught_up(best, shard, 0s) ? shard.primary() : best;
   }
 

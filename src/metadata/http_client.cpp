@@ -5,7 +5,7 @@
 #include <boost/beast/http.hpp>
 #include <stdexcept>
 
-#include "metadata/socket_address.h"
+#include "runtime/socket_address.h"
 
 namespace tessera {
 
@@ -25,7 +25,8 @@ class HttpClient::Connection {
 
     stream_.expires_after(timeout_);
     if (!stream_.socket().is_open()) {
-      const auto endpoints = tcp::resolver(context_).resolve(address_.host, address_.port);
+      const auto endpoints =
+          tcp::resolver(context_).resolve(address_.host, std::to_string(address_.port));
       run_operation([&](auto handler) { stream_.async_connect(endpoints, handler); });
       stream_.socket().set_option(tcp::no_delay(true));
     }

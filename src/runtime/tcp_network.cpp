@@ -1,6 +1,5 @@
 #include "runtime/tcp_network.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
@@ -21,6 +20,7 @@
 #include <vector>
 
 #include "runtime/asio_loop.h"
+#include "runtime/socket_address.h"
 
 namespace tessera {
 namespace {
@@ -29,25 +29,6 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr std::string_view kAddressFormatError = "expected host:port with a port from 1 to 65535";
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-std::optional<HostAndPort> parse_address(std::string_view address) {
-  const size_t colon_index = address.rfind(':');
-  uint32_t port = 0;
-  if (colon_index == std::string_view::npos || colon_index == 0 ||
-      !absl::SimpleAtoi(std::string(address.substr(colon_index + 1)), &port) || port == 0 ||
-      port > UINT16_MAX) {
-    return std::nullopt;
-  }
-  std::string_view host = address.substr(0, colon_index);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return HostAndPort{std::string(host), static_cast<uint16_t>(port)};
-}
 
 class TcpStream : public Stream, private DescriptorWatcher {
  public:
@@ -169,7 +150,7 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
         socket_(loop.get_context()),
         callback_(std::move(callback)) {}
 
-  void start_attempt(const HostAndPort& address, Duration timeout) {
+  void start_attempt(const SocketAddress& address, Duration timeout) {
     timer_id_ = loop_.start_timer(
         add_saturating(loop_.get_time(), timeout),
         [self = shared_from_this()] { self->finish_attempt(boost::asio::error::timed_out); });
@@ -222,12 +203,11 @@ class TcpNetwork : public Network {
     const auto make_error = [&](std::string_view cause) {
       return std::runtime_error(fmt::format("could not listen on {}: {}", address, cause));
     };
-    const std::optional<HostAndPort> parsed = parse_address(address);
-    if (!parsed) throw make_error(kAddressFormatError);
+    const SocketAddress parsed = parse_socket_address(address);
     try {
       const tcp::endpoint endpoint =
           *tcp::resolver(loop_.get_context())
-               .resolve(parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service)
+               .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
                .begin();
       tcp::acceptor acceptor(loop_.get_context(), endpoint, /*reuse_addr=*/true);
       acceptor.non_blocking(true);
@@ -240,13 +220,16 @@ class TcpNetwork : public Network {
 
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override {
-    if (const std::optional<HostAndPort> parsed = parse_address(address)) {
-      std::make_shared<ConnectAttempt>(loop_, std::move(callback))->start_attempt(*parsed, timeout);
-    } else {
-      loop_.post_callback([callback = std::move(callback)]() mutable {
-        callback(nullptr, std::string(kAddressFormatError));
-      });
+    SocketAddress parsed;
+    try {
+      parsed = parse_socket_address(address);
+    } catch (const std::runtime_error& error) {
+      return loop_.post_callback(
+          [callback = std::move(callback), cause = std::string(error.what())]() mutable {
+            callback(nullptr, cause);
+          });
     }
+    std::make_shared<ConnectAttempt>(loop_, std::move(callback))->start_attempt(parsed, timeout);
   }
 
  private:

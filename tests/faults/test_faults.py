@@ -58,6 +58,7 @@ def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:
             "cut_links:worker_and_control_plane",
             "cut_links:two_workers",
             "restore_to_stale_majority:three_workers",
+            "cut_links:worker_and_peers",
         ])
     # The history of a failed test is kept.
     shutil.rmtree(tmp_path)

@@ -26,24 +26,6 @@ struct CallLog {
   size_t next_index = 0;
 };
 
-bool test_comparison(ComparisonKind kind, int order) {
-  switch (kind) {
-    case ComparisonKind::kEqual:
-      return order == 0;
-    case ComparisonKind::kNotEqual:
-      return order != 0;
-    case ComparisonKind::kLess:
-      return order < 0;
-    case ComparisonKind::kLessOrEqual:
-      return order <= 0;
-    case ComparisonKind::kGreater:
-      return order > 0;
-    case ComparisonKind::kGreaterOrEqual:
-      return order >= 0;
-  }
-  return false;
-}
-
 // `operand` IN `sorted_values`, in which a NULL is last.
 Value search_sorted_values(const Value& operand, const Row& sorted_values) {
   if (sorted_values.empty()) return Value::from_bool(false);

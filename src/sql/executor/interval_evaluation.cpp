@@ -63,23 +63,6 @@ struct NumberInterval {
   Value highest;
 };
 
-bool is_comparison_true(ComparisonKind kind, int order) {
-  switch (kind) {
-    case ComparisonKind::kEqual:
-      return order == 0;
-    case ComparisonKind::kNotEqual:
-      return order != 0;
-    case ComparisonKind::kLess:
-      return order < 0;
-    case ComparisonKind::kLessOrEqual:
-      return order <= 0;
-    case ComparisonKind::kGreater:
-      return order > 0;
-    default:
-      return order >= 0;
-  }
-}
-
 class IntervalEvaluator {
  public:
   IntervalEvaluator(const std::vector<bool>& is_variable, std::span<const Value> lowest,
@@ -130,7 +113,7 @@ class IntervalEvaluator {
     const int max_order = std::clamp(compare_values(left.highest, right.lowest), -1, 1);
     TruthInterval result{kTrue, kFalse};
     for (int order = min_order; order <= max_order; ++order) {
-      const Truth truth = is_comparison_true(*node.function->comparison, order) ? kTrue : kFalse;
+      const Truth truth = test_comparison(*node.function->comparison, order) ? kTrue : kFalse;
       result = {std::min(result.lowest, truth), std::max(result.highest, truth)};
     }
     return result;

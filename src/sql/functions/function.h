@@ -53,6 +53,25 @@ enum class ComparisonKind : uint8_t {
   kGreaterOrEqual,
 };
 
+// `order` is negative, zero or positive, like the result of compare_values.
+constexpr bool test_comparison(ComparisonKind kind, int order) {
+  switch (kind) {
+    case ComparisonKind::kEqual:
+      return order == 0;
+    case ComparisonKind::kNotEqual:
+      return order != 0;
+    case ComparisonKind::kLess:
+      return order < 0;
+    case ComparisonKind::kLessOrEqual:
+      return order <= 0;
+    case ComparisonKind::kGreater:
+      return order > 0;
+    case ComparisonKind::kGreaterOrEqual:
+      return order >= 0;
+  }
+  return false;
+}
+
 // Throws SqlError. The arguments have the function's `argument_types`.
 using ScalarImplementation = Value (*)(std::span<const Value> arguments, FunctionContext& context);
 

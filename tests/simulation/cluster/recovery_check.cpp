@@ -18,6 +18,7 @@ SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index) {
 std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMonitor& monitor) {
   Simulator& simulator = cluster.simulator;
   simulator.run_for(kReportTimeout);
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the original changes.
   const std::map<std::string, Timestamp> earlier_snapshots = monitor.get_oldest_snapshots();
   simulator.run_for(kReportTimeout);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -7,7 +8,7 @@ namespace tessera {
 
 struct SocketAddress {
   std::string host;
-  std::string port;
+  uint16_t port = 0;
 };
 
 // Splits "host:port" or "[IPv6 address]:port". Throws std::runtime_error that names `address`.

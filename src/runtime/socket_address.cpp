@@ -1,4 +1,4 @@
-#include "metadata/socket_address.h"
+#include "runtime/socket_address.h"
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -20,7 +20,7 @@ SocketAddress parse_socket_address(std::string_view address) {
         "invalid address \"{}\": expected host:port with a port from 1 to 65535", address));
   }
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return {std::string(host), std::to_string(port)};
+  return {std::string(host), static_cast<uint16_t>(port)};
 }
 
 }  // namespace tessera
