@@ -271,6 +271,56 @@ TEST_F(Escrow, PreparedIncrementSurvivesARestartOfItsPrimary) {
   EXPECT_THAT(find_leaks(cluster_, cluster_.monitor), IsEmpty());
 }
 
+TEST_F(Escrow, ExclusiveFallbackSeesAnIncrementThatWasPreparedDuringItsScan) {
+  create_stock("numeric(5, 1)", "10");
+  // One of the two home shards differs from the shard of the table.
+  for (const auto& home :
+       {cluster_.accounts[0], cluster_.find_remote_account(cluster_.accounts[0])}) {
+    SqlClient& client = begin_with(make_deposit(home) + make_increment("100"));
+    SimulatedProcess& coordinator = cluster_.coordinators[0].process;
+    cluster_.intercept_request<proto::CommitRequest>(
+        [&] { cluster_.simulator.schedule_event(0ms, [&] { coordinator.pause_process(); }); });
+    ScenarioCluster::start_query(client, "COMMIT");
+    cluster_.simulator.run_for(100ms);
+    EXPECT_EQ(cluster_.run_with_retries(make_increment("0.25")), "");
+    cluster_.heal_cluster();
+  }
+  EXPECT_EQ(read_amount(), "210.6");
+}
+
+TEST(EscrowChunks, IncrementInALaterChunkCommitsAboveTheIncrementsBeforeIt) {
+  using Account = ScenarioCluster::Account;
+  ScenarioCluster cluster({.worker_count = 6});
+  const Account& account = cluster.accounts[0];
+  // The home shard's clock stays behind, because it has no replica of the account.
+  const auto home = std::ranges::find_if(cluster.accounts, [&](const Account& other) {
+    return other.primary != account.primary &&
+           std::ranges::count(account.followers, other.primary) == 0;
+  });
+  ASSERT_NE(home, cluster.accounts.end());
+  ASSERT_EQ(cluster.run_with_retries("ALTER TABLE accounts ALTER balance SET (escrow = true)"), "");
+  account.primary->shift_wall_clock(60s);
+  std::string statements = "BEGIN;" + make_deposit(*home);
+  for (const Account& other : cluster.accounts) {
+    if (other.shard_id != account.shard_id || other.id == account.id) continue;
+    statements +=
+        fmt::format("UPDATE accounts SET note = repeat('x', 150000) WHERE id = {};", other.id);
+  }
+  SqlClient& client = open_client(cluster);
+  SqlClient& other_client = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(client, statements + make_deposit(account)), "");
+  ASSERT_EQ(cluster.run_query(other_client, "BEGIN;" + make_deposit(account)), "");
+
+  Reply other_reply;
+  cluster.intercept_request<proto::PrepareRequest>([&] {
+    cluster.simulator.schedule_event(
+        500us, [&] { other_reply = ScenarioCluster::start_query(other_client, "COMMIT"); });
+  });
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  EXPECT_EQ(cluster.wait_for_reply(other_reply), "");
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "2");
+}
+
 TEST_F(Escrow, AlterTableValidatesItsOptionsAndIsTransactional) {
   create_stock("int", "10");
   const std::vector<std::pair<std::string, std::string>> changes_and_replies = {
