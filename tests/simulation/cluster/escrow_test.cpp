@@ -318,6 +318,9 @@ TEST(EscrowChunks, IncrementInALaterChunkCommitsAboveTheIncrementsBeforeIt) {
   });
   EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
   EXPECT_EQ(cluster.wait_for_reply(other_reply), "");
+  // These writes flush the write buffer, whose versions hide stored ones whatever their timestamps.
+  ASSERT_EQ(cluster.run_with_retries("UPDATE accounts SET note = note WHERE id <> 0"), "");
+  cluster.simulator.run_for(1s);
   EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "2");
 }
 
