@@ -51,23 +51,25 @@ def test_mix_has_no_deadlock_and_an_exact_audit(
     assert run_audit(shared_cluster) == (0, 0)
 
 
-def test_checkouts_of_one_listing_survive_a_crash_of_its_primary(cluster: LocalCluster) -> None:
+def test_checkouts_of_one_listing_survive_moves_and_a_crash(cluster: LocalCluster) -> None:
     environment = load_workload(cluster)
     with cluster.open_connection() as connection, ThreadPoolExecutor() as executor:
-        [(primary_name,)] = connection.execute(
-            "SELECT primary_worker FROM tessera_shards"
-            " WHERE shard_id = get_shard_id_for_distribution_column('inventory', 1)"
-        )
         run = executor.submit(
             run_tessera, "bench", "run", "--mix=checkout", "--listings=1", "-c", CLIENT_COUNT,
-            "--warmup=0", "--duration=6", "--audit-interval=0.2", "--json", env=environment,
+            "--warmup=0", "--duration=8", "--audit-interval=0.2", "--json", env=environment,
         )
         query = "SELECT 1 FROM inventory WHERE listing_id = 1 AND sold > 100"
         wait_until(lambda: connection.execute(query).fetchall())
-        cluster.kill_nodes(primary_name)
+        worker_names = [node["name"] for node in cluster.get_nodes("worker")]
+        for name in worker_names:
+            connection.execute(
+                "SELECT tessera_move_shard("
+                "get_shard_id_for_distribution_column('inventory', 1), %s)", [name],
+            )
+        cluster.kill_nodes(worker_names[-1])
         report = json.loads(run.result().stdout)
     assert report["passed"]
-    assert report["total"]["retries"] > 0
+    assert report["audits_during_run"]["exact"] > 0
 
 
 def test_sell_out_stops_at_exactly_zero(shared_cluster: LocalCluster) -> None:

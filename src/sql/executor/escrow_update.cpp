@@ -48,6 +48,8 @@ std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& upda
                                                           const ScanNode& scan) {
   const RelationDescriptor& relation = *scan.relation;
   if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_escrow)) return nullptr;
+  // The coordinator may have used escrow columns to select the keys.
+  if (scan.reads_input_keys) return nullptr;
   EscrowUpdate result;
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
     result.is_escrow_column.push_back(relation.columns[index].is_escrow &&

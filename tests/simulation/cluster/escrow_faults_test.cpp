@@ -9,7 +9,7 @@
 
 #include "simulation/cluster/escrow_workload.h"
 #include "simulation/cluster/fault_injector.h"
-#include "simulation/cluster/recovery_check.h"
+#include "simulation/cluster/move_workload.h"
 
 namespace tessera {
 namespace {
@@ -55,27 +55,35 @@ std::vector<std::string> run_seed(uint64_t seed, PathCounts& totals) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   std::mt19937_64 random(seed);
-  SimulatedCluster cluster(seed, draw_shape(random));
+  ClusterShape shape = draw_shape(random);
+  const bool has_moves = seed % 2 == 0;
+  if (has_moves) shape.spare_worker_count = 1 + seed / 2 % 2;
+  SimulatedCluster cluster(seed, shape);
   Simulator& simulator = cluster.simulator;
   const int account_count = static_cast<int>(2 + random() % 6);
   EscrowWorkload workload(cluster, account_count, /*has_large_rows=*/random() % 16 == 0);
   MessageTap tap(simulator);
   const TrafficMonitor monitor(tap);
   FaultInjector faults(cluster, tap);
+  MoveWorkload moves(cluster, tap);
 
   std::vector<std::string> violations;
   try {
     SqlClient& setup_client = open_client(cluster);
     simulator.run_task(setup_client.get_loop(), workload.create_table(setup_client));
     workload.start_clients(static_cast<int>(2 + random() % 4));
+    if (has_moves) moves.start_clients();
     // Garbage collection starts after 12 s.
     faults.run_with_faults(random() % 4 == 0 ? 30s : 15s);
+    moves.stop_clients();
     violations = check_recovery(cluster, workload);
+    if (has_moves && violations.empty()) violations = moves.check_final_state();
     if (violations.empty()) violations = find_leaks(cluster, monitor);
   } catch (const std::exception& error) {
     violations.emplace_back(error.what());
   }
-  for (const PathCounts& counts : {monitor.get_path_counts(), workload.get_path_counts()}) {
+  for (const PathCounts& counts :
+       {monitor.get_path_counts(), workload.get_path_counts(), moves.get_outcome_counts()}) {
     for (const auto& [name, count] : counts) totals[name] += count;
   }
   simulator.crash_all_processes();
@@ -96,7 +104,7 @@ TEST(EscrowFaults, EveryIncrementCountsOnceInEverySnapshot) {
 
   if (seed_count < kDefaultSeedCount) return;
   for (const char* name : {"error 23514", "error 40P01", "restored and committed",
-                           "restored and aborted", "shard copy"}) {
+                           "restored and aborted", "shard copy", "move for request: done"}) {
     EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';
   }
 }
