@@ -36,6 +36,7 @@ PAYLOAD_SIZE = 400
 # The key, the integer columns, the payload and its digest.
 ROW_SIZE = 24 + PAYLOAD_SIZE + 32
 COPY_ROW_COUNT = 100000
+MAX_COPY_TRY_COUNT = 5
 LOADER_COUNT = 4
 WARMUP_SECONDS = 3
 PAUSE_TARGET_MS = 100
@@ -72,8 +73,14 @@ def copy_rows(endpoint: str, tenants: range, ids: range) -> None:
         digest = hashlib.md5(payload).hexdigest().encode()
         lines.append(b"%d\t%d\t0\t%s\t%s\n" % (tenant, row_id, payload, digest))
     with psycopg.connect(endpoint, autocommit=True) as connection:
-        with connection.cursor().copy("COPY ledger FROM STDIN") as copy:
-            copy.write(b"".join(lines))
+        for _ in range(MAX_COPY_TRY_COUNT):
+            try:
+                with connection.cursor().copy("COPY ledger FROM STDIN") as copy:
+                    copy.write(b"".join(lines))
+                return
+            except psycopg.errors.SerializationFailure as error:
+                print(f"loading ids {ids} again: {error.diag.message_primary}", flush=True)
+    raise RuntimeError(f"could not load ids {ids} in {MAX_COPY_TRY_COUNT} tries")
 
 
 def get_endpoints(cluster: LocalCluster) -> list[str]:
@@ -305,6 +312,13 @@ def measure_main_job(cluster: LocalCluster, arguments: argparse.Namespace) -> No
           f" (target {THROUGHPUT_TARGET:.0%} for the median, {verdict})")
 
 
+def print_warnings(cluster: LocalCluster) -> None:
+    for node in cluster.get_nodes("worker") + cluster.get_nodes("controller"):
+        for line in cluster.read_log(node["name"]).splitlines():
+            if line.split()[1:2] in (["warning"], ["error"]):
+                print(line)
+
+
 def main() -> None:
     scenarios: dict[str, Callable[[LocalCluster, argparse.Namespace], None]] = {
         "hot-shard": measure_hot_shard,
@@ -338,6 +352,7 @@ def main() -> None:
                 scenarios[scenario](cluster, arguments)
             finally:
                 cluster.kill_nodes()
+                print_warnings(cluster)
         print(f"load average at the end: {os.getloadavg()[0]:.0f}", flush=True)
 
 
