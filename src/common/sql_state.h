@@ -55,6 +55,7 @@ enum class SqlState : uint32_t {
   kInvalidAuthorizationSpecification = encode_sqlstate("28000"),
   kInvalidPassword = encode_sqlstate("28P01"),
   kInvalidCursorName = encode_sqlstate("34000"),
+  kInvalidSavepointSpecification = encode_sqlstate("3B001"),
   kInvalidCatalogName = encode_sqlstate("3D000"),
   kInvalidSchemaName = encode_sqlstate("3F000"),
   kSerializationFailure = encode_sqlstate("40001"),

@@ -20,6 +20,8 @@ struct Portal {
   // A simple query sends RowDescription with its result.
   bool sends_description = false;
   bool has_started = false;
+  // A rollback to a savepoint with this number or a lower one closes the portal.
+  uint64_t savepoint_number = 0;
   // Not null while rows remain to be read.
   std::unique_ptr<StatementExecution> execution;
 };
@@ -30,6 +32,7 @@ class PortalTable {
  public:
   // The empty name is the unnamed portal. Throws 42P03 if another name is in use.
   void add_portal(std::string_view name, std::shared_ptr<Portal> portal) {
+    attach_to_savepoint(*portal);
     if (name.empty()) {
       unnamed_portal_ = std::move(portal);
     } else if (!named_portals_.emplace(name, std::move(portal)).second) {
@@ -57,7 +60,19 @@ class PortalTable {
     named_portals_.clear();
   }
 
+  uint64_t allocate_savepoint_number() { return ++savepoint_number_; }
+  // Makes a rollback to any existing savepoint close `portal`.
+  void attach_to_savepoint(Portal& portal) const { portal.savepoint_number = savepoint_number_; }
+  void remove_portals_since(uint64_t savepoint_number) {
+    if (unnamed_portal_ && unnamed_portal_->savepoint_number >= savepoint_number)
+      unnamed_portal_.reset();
+    std::erase_if(named_portals_, [&](const auto& entry) {
+      return entry.second->savepoint_number >= savepoint_number;
+    });
+  }
+
  private:
+  uint64_t savepoint_number_ = 0;
   std::shared_ptr<Portal> unnamed_portal_;
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_portals_;
 };

@@ -83,7 +83,8 @@ void SessionTransaction::begin_statement(bool is_last_statement) {
                                                         ? IsolationLevel::kRepeatableRead
                                                         : IsolationLevel::kReadCommitted,
                                  .is_last_statement = is_last_statement,
-                                 .lock_timeout = settings_.get_values().lock_timeout});
+                                 .lock_timeout = settings_.get_values().lock_timeout,
+                                 .savepoint_id = savepoint_id_});
 }
 
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(

@@ -44,6 +44,8 @@ class SessionTransaction {
   void check_writable(std::string_view command) const;
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
 
+  // Sets the innermost savepoint for later statements; 0 means none.
+  void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
   // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
   void begin_statement(bool is_last_statement = false);
   // Begins a statement that runs `plan`.
@@ -77,6 +79,7 @@ class SessionTransaction {
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
+  uint32_t savepoint_id_ = 0;
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;

@@ -157,18 +157,19 @@ void SessionSettings::change_transaction_mode(const SettingDefinition& definitio
   SettingValues parsed{.default_modes = modes_};
   definition.parse_value(definition, value, parsed);
   const TransactionModes& modes = parsed.default_modes;
-  if (has_started_query_) {
+  if (has_started_query_ || has_savepoint_) {
+    const std::string_view event = has_started_query_ ? "query" : "savepoint";
     if (modes.isolation_level != modes_.isolation_level) {
       throw SqlError(SqlState::kActiveSqlTransaction,
-                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+                     "SET TRANSACTION ISOLATION LEVEL must be called before any {}", event);
     }
     if (modes_.is_read_only && !modes.is_read_only) {
       throw SqlError(SqlState::kActiveSqlTransaction,
-                     "transaction read-write mode must be set before any query");
+                     "transaction read-write mode must be set before any {}", event);
     }
     if (definition.name == "transaction_deferrable") {
       throw SqlError(SqlState::kActiveSqlTransaction,
-                     "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+                     "SET TRANSACTION [NOT] DEFERRABLE must be called before any {}", event);
     }
   }
   modes_ = modes;
@@ -211,6 +212,12 @@ void SessionSettings::apply_statement(const ast::SetTransactionStatement& statem
 }
 
 void SessionSettings::reset_all_settings() { pending_ = current_ = startup_; }
+
+void SessionSettings::restore_snapshot(const Snapshot& snapshot) {
+  pending_ = snapshot.pending;
+  current_ = snapshot.current;
+  modes_ = snapshot.modes;
+}
 
 void SessionSettings::end_transaction(bool is_committed, bool keeps_modes) {
   if (current_ != committed_ || pending_ != committed_) {

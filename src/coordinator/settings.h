@@ -43,6 +43,18 @@ class SessionSettings {
   // With `keeps_modes`, the next transaction inherits the modes, as in COMMIT AND CHAIN.
   void end_transaction(bool is_committed, bool keeps_modes = false);
 
+  struct Snapshot {
+    std::shared_ptr<const SettingValues> pending;
+    std::shared_ptr<const SettingValues> current;
+    TransactionModes modes;
+  };
+  [[nodiscard]] Snapshot take_snapshot() const { return {pending_, current_, modes_}; }
+  void restore_snapshot(const Snapshot& snapshot);
+  // After a savepoint, the modes cannot be relaxed either.
+  void set_has_savepoint(bool has_savepoint) { has_savepoint_ = has_savepoint; }
+  // For RELEASE, which keeps the other changes.
+  void restore_modes(const Snapshot& snapshot) { modes_ = snapshot.modes; }
+
   // Sends ParameterStatus for each reported setting that has changed since the last call.
   void report_changes(SessionClient& client) {
     if (reported_ != current_) send_parameter_statuses(client);
@@ -62,6 +74,7 @@ class SessionSettings {
   std::shared_ptr<const SettingValues> reported_;
   TransactionModes modes_;
   bool has_started_query_ = false;
+  bool has_savepoint_ = false;
 };
 
 }  // namespace tessera

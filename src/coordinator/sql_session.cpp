@@ -262,9 +262,11 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
   const bool ends_transaction = is_followed_by_sync && (copy == nullptr || !copy->is_from);
   const size_t row_limit = max_row_count > 0 && compiled.returns_rows ? max_row_count : kNoRowLimit;
   const SessionTransaction::StatementScope scope(context_.transaction);
+  if (!portal->has_started) portals_.attach_to_savepoint(*portal);
   try {
     co_await run_portal(*portal, row_limit, ends_transaction);
   } catch (SqlError& error) {
+    portals_.attach_to_savepoint(*portal);
     translate_error(error, portal->statement->compiled->source->text);
     throw;
   }
@@ -338,7 +340,7 @@ BlockStatus SqlSession::enter_idle_state() {
     EventLoop& loop = context_.loop.event_loop;
     idle_timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
       idle_timer_id_ = 0;
-      block_.fail_transaction();
+      block_.fail_whole_transaction();
       context_.client.terminate_connection(
           {SqlState::kIdleInTransactionSessionTimeout,
            "terminating connection due to idle-in-transaction timeout"});

@@ -5,10 +5,11 @@ namespace {
 
 using Kind = ast::TransactionStatement::Kind;
 
-bool is_block_end(const ast::Statement& syntax) {
+bool can_run_after_error(const ast::Statement& syntax) {
   const auto* statement = std::get_if<ast::TransactionStatement>(&syntax.node);
   return statement != nullptr &&
-         (statement->kind == Kind::kCommit || statement->kind == Kind::kRollback);
+         (statement->kind == Kind::kCommit || statement->kind == Kind::kRollback ||
+          statement->kind == Kind::kRollbackTo);
 }
 
 SqlError make_no_block_error(std::string_view command) {
@@ -18,7 +19,7 @@ SqlError make_no_block_error(std::string_view command) {
 }  // namespace
 
 void TransactionBlock::admit_statement(const ast::Statement* syntax) {
-  if (status_ == BlockStatus::kFailed && syntax != nullptr && !is_block_end(*syntax)) {
+  if (status_ == BlockStatus::kFailed && syntax != nullptr && !can_run_after_error(*syntax)) {
     throw SqlError(
         SqlState::kInFailedSqlTransaction,
         "current transaction is aborted, commands ignored until end of transaction block");
@@ -52,6 +53,8 @@ Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionSta
     co_return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
   }
 
+  if (!statement.savepoint_name.empty()) co_return co_await run_savepoint_statement(statement);
+
   const bool is_commit = statement.kind == Kind::kCommit && status_ != BlockStatus::kFailed;
   if (status_ == BlockStatus::kIdle) {
     if (statement.is_chained) {
@@ -69,7 +72,29 @@ Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionSta
   co_return is_commit ? "COMMIT" : "ROLLBACK";
 }
 
+Task<std::string_view> TransactionBlock::run_savepoint_statement(
+    const ast::TransactionStatement& statement) {
+  if (status_ == BlockStatus::kIdle) {
+    throw make_no_block_error(statement.kind == Kind::kSavepoint ? "SAVEPOINT"
+                              : statement.kind == Kind::kRelease ? "RELEASE SAVEPOINT"
+                                                                 : "ROLLBACK TO SAVEPOINT");
+  }
+  if (statement.kind == Kind::kSavepoint) {
+    savepoints_.create_savepoint(statement.savepoint_name);
+    co_return "SAVEPOINT";
+  }
+  if (statement.kind == Kind::kRelease) {
+    savepoints_.release_savepoint(statement.savepoint_name);
+    co_return "RELEASE";
+  }
+  co_await savepoints_.roll_back_to_savepoint(statement.savepoint_name);
+  is_recoverable_ = false;
+  status_ = BlockStatus::kInBlock;
+  co_return "ROLLBACK";
+}
+
 Task<> TransactionBlock::commit_transaction(bool is_chained) {
+  savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   reset_state(BlockStatus::kIdle);
   std::exception_ptr error;
@@ -89,6 +114,12 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
 }
 
 void TransactionBlock::fail_transaction() {
+  if (savepoints_.is_empty()) return fail_whole_transaction();
+  if (!std::exchange(is_recoverable_, true)) savepoints_.start_rollback();
+  reset_state(BlockStatus::kFailed);
+}
+
+void TransactionBlock::fail_whole_transaction() {
   const bool is_in_block = status_ != BlockStatus::kIdle;
   if (status_ != BlockStatus::kFailed) {
     session_.transaction.get_distributed_transaction().consume_reserved_id();
@@ -98,6 +129,10 @@ void TransactionBlock::fail_transaction() {
 }
 
 void TransactionBlock::abort_transaction(bool keeps_modes) {
+  if (std::exchange(is_recoverable_, false)) {
+    session_.transaction.get_distributed_transaction().consume_reserved_id();
+  }
+  savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   reset_state(BlockStatus::kIdle);
   session_.transaction.abort_transaction();

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "coordinator/portal.h"
+#include "coordinator/savepoint_stack.h"
 #include "coordinator/session_context.h"
 
 namespace tessera {
@@ -12,7 +13,7 @@ namespace tessera {
 class TransactionBlock {
  public:
   TransactionBlock(SessionContext& session, PortalTable& portals)
-      : session_(session), portals_(portals) {}
+      : session_(session), portals_(portals), savepoints_(session, portals) {}
 
   [[nodiscard]] BlockStatus get_status() const { return status_; }
   [[nodiscard]] bool has_implicit_transaction() const {
@@ -20,7 +21,7 @@ class TransactionBlock {
   }
 
   // Starts a transaction if none is open. In a failed block, throws 25P02 unless `syntax` is null
-  // or ends the block.
+  // or ends the block or rolls back to a savepoint.
   void admit_statement(const ast::Statement* syntax);
   // Records that the transaction has other statements than the next one.
   void mark_several_statements() { has_several_statements_ = true; }
@@ -29,22 +30,29 @@ class TransactionBlock {
   // Throws 25001 unless the statement is alone in its transaction.
   void reject_inside_block(std::string_view command) const;
 
-  // Runs BEGIN, COMMIT or ROLLBACK and returns the command tag.
+  // Runs a transaction control statement and returns the command tag.
   Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
   // Ends the transaction, also when it throws.
   Task<> commit_transaction(bool is_chained = false);
-  // Aborts at once, which releases the locks. A block then fails every statement until it ends.
+  // Rolls back to the innermost savepoint or, without one, aborts. Either releases the locks at
+  // once. A block then fails every statement until it ends or returns to a savepoint.
   void fail_transaction();
+  // The same, ignoring savepoints.
+  void fail_whole_transaction();
 
  private:
+  Task<std::string_view> run_savepoint_statement(const ast::TransactionStatement& statement);
   void abort_transaction(bool keeps_modes);
   void reset_state(BlockStatus status);
 
   SessionContext& session_;
   PortalTable& portals_;
+  SavepointStack savepoints_;
   BlockStatus status_ = BlockStatus::kIdle;
   bool is_open_ = false;
   bool has_several_statements_ = false;
+  // The block has failed, and its transaction is still open for a rollback to a savepoint.
+  bool is_recoverable_ = false;
 };
 
 }  // namespace tessera

@@ -24,6 +24,8 @@ struct StatementOptions {
   bool is_last_statement = false;
   // The longest wait for one lock; 0 means no limit.
   Duration lock_timeout{};
+  // The innermost savepoint, or 0.
+  uint32_t savepoint_id = 0;
 };
 
 // A change of a relation's descriptor version on its shards.
@@ -37,7 +39,8 @@ struct RelationChange {
 
 // The coordinator's side of the successive transactions of one session. A transaction starts with
 // its first statement. After any error other than a kStalePlan that can_retry_statement allows,
-// the caller must call abort_transaction. Destruction aborts. Not thread-safe.
+// the caller must call abort_transaction or roll back to a savepoint. Destruction aborts. Not
+// thread-safe.
 //
 // 40001 and 40P01 mean that the transaction did not commit. 08007 names the transaction id and
 // means that it may have. No other error hides a commit.
@@ -56,6 +59,14 @@ class DistributedTransaction : public ShardDispatcher {
   // Locks the relation exclusively on `shard_ids` and changes its version there at commit. Later
   // statements of this transaction see the new version.
   virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;
+
+  // Returns the id of a savepoint between the last statement and the next one. It sends nothing.
+  [[nodiscard]] virtual uint32_t get_savepoint_id() const = 0;
+  // Starts to undo the statements since a savepoint, whose streams must have been destroyed. The
+  // next call must be finish_rollback or abort_transaction.
+  virtual void start_rollback(uint32_t savepoint_id) = 0;
+  // Cannot be canceled. Throws 40001 if a shard has lost the transaction, which must then abort.
+  virtual Task<> finish_rollback() = 0;
 
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;

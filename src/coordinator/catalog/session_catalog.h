@@ -15,6 +15,8 @@ namespace tessera {
 class SessionCatalog {
  public:
   enum class Source : uint8_t { kCache, kCatalog };
+  // By name. Null for a dropped table.
+  using Changes = std::map<std::string, DescriptorPtr>;
 
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
                  SessionTransaction& transaction)
@@ -49,6 +51,9 @@ class SessionCatalog {
   [[nodiscard]] bool has_changed_table(const std::string& name) const {
     return changes_.contains(name);
   }
+  // For savepoints.
+  [[nodiscard]] const Changes& get_changes() const { return changes_; }
+  void restore_changes(const Changes& changes) { changes_ = changes; }
   // Both end the transaction's changes. Call publish_changes if it may have committed.
   void discard_changes() { changes_.clear(); }
   Task<> publish_changes();
@@ -57,8 +62,7 @@ class SessionCatalog {
   LoopContext& loop_;
   const SessionSettings& settings_;
   SessionTransaction& transaction_;
-  // Null for a dropped table.
-  std::map<std::string, DescriptorPtr> changes_;
+  Changes changes_;
 };
 
 SqlError make_undefined_table_error(const ast::TableName& table);

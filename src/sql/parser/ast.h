@@ -273,13 +273,22 @@ struct TransactionModes {
   std::optional<bool> is_deferrable;
 };
 
-// The parser rejects savepoints and PREPARE TRANSACTION with 0A000.
+// The parser rejects PREPARE TRANSACTION with 0A000.
 struct TransactionStatement {
-  enum class Kind : uint8_t { kBegin, kStartTransaction, kCommit, kRollback };
+  enum class Kind : uint8_t {
+    kBegin,
+    kStartTransaction,
+    kCommit,
+    kRollback,
+    kSavepoint,
+    kRelease,
+    kRollbackTo
+  };
   Kind kind = Kind::kBegin;
   TransactionModes modes;
   // COMMIT AND CHAIN or ROLLBACK AND CHAIN.
   bool is_chained = false;
+  std::string savepoint_name;
 };
 
 struct SetTransactionStatement {

@@ -110,9 +110,11 @@ ast::TransactionStatement convert_transaction(const TransactionStmt& node) {
     case TRANS_STMT_ROLLBACK:
       return {.kind = Kind::kRollback, .is_chained = node.chain};
     case TRANS_STMT_SAVEPOINT:
+      return {.kind = Kind::kSavepoint, .savepoint_name = node.savepoint_name};
     case TRANS_STMT_RELEASE:
+      return {.kind = Kind::kRelease, .savepoint_name = node.savepoint_name};
     case TRANS_STMT_ROLLBACK_TO:
-      throw_unsupported("SAVEPOINT");
+      return {.kind = Kind::kRollbackTo, .savepoint_name = node.savepoint_name};
     default:
       throw_unsupported("PREPARE TRANSACTION");
   }

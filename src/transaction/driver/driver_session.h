@@ -18,6 +18,8 @@ struct ParticipantShard {
   RpcPeer* peer = nullptr;
   Epoch epoch = 0;
   uint32_t request_count = 0;
+  // At least the id of the last command whose locks and writes the shard can have.
+  uint32_t last_command_id = 0;
 };
 
 // The coordinator's record of one transaction.
@@ -44,6 +46,8 @@ struct StatementRecord {
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
   bool has_accepted_locking_request = false;
+  // The statement is the rollback to `options.savepoint_id`.
+  bool is_rollback = false;
   // The relations of the latest locking request and of the latest kStalePlan.
   RelationId locking_relation_id = 0;
   RelationId stale_relation_id = 0;

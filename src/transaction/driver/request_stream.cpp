@@ -27,6 +27,8 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       command_id_(session.command_id),
       snapshot_(session.statement.snapshot),
       shard_count_(request_.shards.size()),
+      savepoint_id_(session.statement.options.savepoint_id),
+      is_rollback_(session.statement.is_rollback),
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
@@ -96,6 +98,8 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
     if (!input.data.empty()) shard.set_input(std::move(input.data));
     if (request_.takes_locks) {
       ++participant.request_count;
+      participant.last_command_id =
+          is_rollback_ ? savepoint_id_ - 1 : std::max(participant.last_command_id, command_id_);
       transaction.participants[input.shard_id] = participant;
     }
   }
@@ -133,6 +137,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_victim_rank(transaction.start_time |
                           (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank));
   request.set_holds_other_locks(holds_other_locks);
+  request.set_savepoint_id(savepoint_id_);
+  request.set_rolls_back(is_rollback_);
   if (new_relation_version_) request.set_new_relation_version(*new_relation_version_);
 }
 

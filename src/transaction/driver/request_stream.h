@@ -63,6 +63,8 @@ class RequestStream final : public ShardStream {
   uint32_t command_id_;
   Timestamp snapshot_;
   size_t shard_count_;
+  uint32_t savepoint_id_;
+  bool is_rollback_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
   // The transaction's snapshot must be taken or checked before the request is sent.

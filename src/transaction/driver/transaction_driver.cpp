@@ -42,6 +42,7 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void cancel_statement(SqlError error) override {
+    if (session_.statement.is_rollback) return;
     session_.statement.cancellation = std::make_unique<SqlError>(std::move(error));
     session_.wakeup.notify_all();
   }
@@ -67,6 +68,35 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
     session_.transaction.has_changed_relation = true;
     co_await lock_shards({change.relation_id, change.old_version}, change.new_version, shard_ids);
+  }
+
+  [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }
+
+  // The rollback is a locking request, so its count reveals a lost request or primary.
+  void start_rollback(uint32_t savepoint_id) override {
+    enter_rollback();
+    session_.statement.options.savepoint_id = savepoint_id;
+    ShardRequest request{.takes_locks = true};
+    for (const auto& [shard_id, participant] : session_.transaction.participants) {
+      if (participant.last_command_id >= savepoint_id)
+        request.shards.push_back({.shard_id = shard_id});
+    }
+    if (request.shards.empty()) return;
+    rollback_request_ = std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+  }
+
+  Task<> finish_rollback() override {
+    enter_rollback();
+    const std::unique_ptr<RequestStream> stream = std::move(rollback_request_);
+    co_await finish_home_request();
+    std::string batch;
+    if (stream) co_await stream->read_batch(batch);
+    session_.statement.is_rollback = false;
+    // A failed statement can have assigned the id without reaching the home shard.
+    const TransactionRecord& transaction = session_.transaction;
+    if (transaction.id != 0 && !transaction.participants.contains(get_home_shard(transaction.id))) {
+      start_home_request();
+    }
   }
 
   Task<> commit_transaction() override {
@@ -131,6 +161,12 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
  private:
+  // Keeps the statement's snapshot and options, which a suspended portal can still use.
+  void enter_rollback() {
+    session_.statement.is_rollback = true;
+    session_.statement.cancellation.reset();
+  }
+
   ShardId choose_random_shard() {
     return session_.context.loop.generate_random() % get_shard_count();
   }
@@ -185,6 +221,7 @@ class SessionTransaction final : public DistributedTransaction {
   void end_transaction() {
     TransactionRecord& transaction = session_.transaction;
     home_request_.reset();
+    rollback_request_.reset();
     if (transaction.id != 0) session_index_.erase(transaction.id);
     if (transaction.oldest_snapshot != 0) {
       auto& snapshots = session_.context.snapshots;
@@ -201,6 +238,7 @@ class SessionTransaction final : public DistributedTransaction {
   TimeSlice time_slice_;
   // Introduces the transaction to a home shard that its statements have not used.
   std::unique_ptr<RequestStream> home_request_;
+  std::unique_ptr<RequestStream> rollback_request_;
   // The reserved id, which the transaction that reserved it does not use.
   TransactionId next_id_ = 0;
   bool is_next_id_usable_ = false;

@@ -93,6 +93,22 @@ void EscrowRow::release_increments(TransactionId id) {
   wake_waiters();
 }
 
+void EscrowRow::undo_increments(TransactionId id, uint32_t command_id) {
+  if (!is_incremented_since(id, command_id)) return;
+  Reservation& reservation = reservations_.at(id);
+  auto& steps = reservation.steps;
+  while (!steps.empty() && steps.back().command_id >= command_id) steps.pop_back();
+  if (steps.empty()) return release_increments(id);
+  // The bounds cover every remaining total, because another rollback can return to any of them.
+  subtract_increment(lowest_, std::exchange(reservation.lowest_total, {}));
+  subtract_increment(highest_, std::exchange(reservation.highest_total, {}));
+  for (const Reservation::Step& step : steps) {
+    extend_bound(lowest_, reservation.lowest_total, step.total, -1);
+    extend_bound(highest_, reservation.highest_total, step.total, 1);
+  }
+  wake_waiters();
+}
+
 void EscrowRow::wake_waiters() {
   while (!waiters_.empty()) {
     LockWaiter& waiter = waiters_.front();

@@ -46,6 +46,8 @@ class EscrowRow {
   void record_commit(TransactionId id);
   // Ends the increments of `id`, which have aborted unless record_commit was called.
   void release_increments(TransactionId id);
+  // Removes the increments that `id` has made since `command_id`.
+  void undo_increments(TransactionId id, uint32_t command_id);
 
   // `waiter` is granted, without a lock, when the next pending increment ends.
   void enqueue_waiter(LockWaiter& waiter) { waiters_.push_back(waiter); }

@@ -213,6 +213,10 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockMode mo
                                    LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant) {
   ShardTransaction& transaction = *target.transaction;
   const bool was_held = lock.is_held_by(transaction);
+  if (was_held && transaction.undo_log && lock.get_mode() != mode &&
+      lock.get_mode() != LockMode::kExclusive) {
+    transaction.undo_log->upgrades.emplace_back(&lock, lock.get_mode());
+  }
   if (lock.try_acquire(transaction, mode)) {
     if (!was_held) on_grant();
     co_return true;
@@ -398,6 +402,7 @@ void Execution::buffer_write(const Target& target, RowEntry& row, size_t key_siz
   count_written_bytes(target, row_size);
   if (row.writes.empty() || row.writes.back().command_id != request_.command_id()) {
     row.writes.push_back({.command_id = request_.command_id()});
+    if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
   }
   row.writes.back().value = std::move(value);
 }

@@ -34,6 +34,10 @@ class Execution final : public ShardAccess {
   // Locks the request's relation on each shard, or only waits for undecided DDL if the request
   // takes no locks. Throws kStalePlan if the relation has another version.
   Task<> open_relation();
+  // Records the state of the targets for a rollback to the request's savepoint.
+  void mark_savepoint();
+  // Undoes the writes and locks since the request's savepoint, once earlier requests have ended.
+  Task<> roll_back_to_savepoint();
   // Returns when no shard can have had another primary while this request read from it.
   Task<> confirm_leases();
   void cancel_execution();
@@ -99,6 +103,7 @@ class Execution final : public ShardAccess {
   Task<LockedRow> follow_key_changes(const Target& target, RelationId relation_id,
                                      std::string_view key, const RowEntry* row,
                                      LockWaitPolicy wait_policy);
+  Task<> undo_changes(const Target& target, const ShardTransaction::UndoLog::Mark& mark);
   void buffer_write(const Target& target, RowEntry& row, size_t key_size,
                     std::optional<std::string> value);
   static void count_written_bytes(const Target& target, size_t byte_count);

@@ -81,6 +81,7 @@ IncrementAction Execution::try_increment(const Target& target, RowTable::iterato
   if (!escrow->add_pending_increment(transaction.id, request_.command_id(), increment)) {
     return IncrementAction::kLockExclusively;
   }
+  if (transaction.undo_log) transaction.undo_log->changed_rows.push_back(&row->second);
   transaction.has_increments = true;
   return IncrementAction::kApply;
 }

@@ -121,8 +121,10 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   if (request.takes_locks()) {
     for (const auto& [primary, transaction, is_settled] : execution.get_targets()) {
       --transaction->running_request_count;
-      // A statement that failed halfway must never commit.
-      if (is_redirected || (failure && stream.has_started_program)) {
+      if (transaction->undo_log) transaction->ended.notify_all();
+      // A statement that failed halfway must never commit. After a savepoint, the coordinator
+      // rolls it back or aborts.
+      if (is_redirected || (failure && stream.has_started_program && request.savepoint_id() == 0)) {
         primary->finish_transaction(*transaction, 0);
       }
     }
@@ -153,6 +155,10 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
 
 Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, Stream& stream,
                                         proto::ExecuteResponse& response) {
+  if (request.takes_locks() && request.savepoint_id() != 0) {
+    stream.execution.mark_savepoint();
+    if (request.rolls_back()) co_return co_await stream.execution.roll_back_to_savepoint();
+  }
   co_await stream.execution.open_relation();
   if (request.program().empty()) co_return;
 

@@ -1,6 +1,7 @@
 #include "transaction/participant/key_changes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tessera {
 namespace {
@@ -13,6 +14,7 @@ constexpr size_t kEntryOverheadSize = 160;
 
 void PendingKeyChanges::record_move(RelationId relation_id, std::string_view old_key,
                                     std::string_view new_key) {
+  operations_.emplace_back(Key(relation_id, old_key), new_key);
   successors_.try_emplace(Key(relation_id, new_key));
   Key original(relation_id, old_key);
   if (auto moved = original_keys_.extract(original)) {
@@ -28,7 +30,21 @@ void PendingKeyChanges::record_move(RelationId relation_id, std::string_view old
 void PendingKeyChanges::record_deletion(RelationId relation_id, std::string_view key) {
   if (original_keys_.empty()) return;
   if (auto moved = original_keys_.extract(Key(relation_id, key))) {
+    operations_.emplace_back(Key(relation_id, key), std::nullopt);
     successors_[Key(relation_id, std::move(moved.mapped()))].reset();
+  }
+}
+
+void PendingKeyChanges::truncate_operations(size_t operation_count) {
+  if (operation_count == operations_.size()) return;
+  auto operations = std::exchange(*this, {}).operations_;
+  operations.resize(operation_count);
+  for (const auto& [key, new_key] : operations) {
+    if (new_key) {
+      record_move(key.first, key.second, *new_key);
+    } else {
+      record_deletion(key.first, key.second);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "common/ids.h"
 
@@ -24,8 +25,13 @@ class PendingKeyChanges {
   void record_move(RelationId relation_id, std::string_view old_key, std::string_view new_key);
   void record_deletion(RelationId relation_id, std::string_view key);
   [[nodiscard]] const Successors& get_successors() const { return successors_; }
+  [[nodiscard]] size_t get_operation_count() const { return operations_.size(); }
+  // Undoes the operations after the first `operation_count`.
+  void truncate_operations(size_t operation_count);
 
  private:
+  // The recorded keys in order, each with its new key unless the row was deleted.
+  std::vector<std::pair<Key, std::optional<std::string>>> operations_;
   Successors successors_;
   // The inverse of `successors_`.
   std::map<Key, std::string> original_keys_;

@@ -40,6 +40,11 @@ void Lock::release_lock(const ShardTransaction& transaction) {
   grant_waiters();
 }
 
+void Lock::downgrade_lock(LockMode mode) {
+  mode_ = mode;
+  grant_waiters();
+}
+
 void Lock::grant_waiters() {
   while (!waiters_.empty() && is_compatible(waiters_.front().transaction, waiters_.front().mode)) {
     LockWaiter& waiter = waiters_.front();

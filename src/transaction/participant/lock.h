@@ -51,6 +51,8 @@ class Lock {
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
+  // Returns the holders to the mode that they had before an upgrade.
+  void downgrade_lock(LockMode mode);
 
   [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const;
   // A lock without holders has no waiters either.

@@ -33,13 +33,16 @@ bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_coun
     unlock_row(transaction, row);
   }
   if (!transaction.rows.empty()) return false;
-  for (const auto& held : transaction.relation_locks) {
-    const auto lock = relation_locks_.find(held.relation_id);
+  release_relation_locks(transaction, 0);
+  return true;
+}
+
+void LockTable::release_relation_locks(ShardTransaction& transaction, size_t kept_count) {
+  for (auto& held = transaction.relation_locks; held.size() > kept_count; held.pop_back()) {
+    const auto lock = relation_locks_.find(held.back().relation_id);
     lock->second.release_lock(transaction);
     if (lock->second.is_free()) relation_locks_.erase(lock);
   }
-  transaction.relation_locks.clear();
-  return true;
 }
 
 void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterator row) {

@@ -29,6 +29,8 @@ class LockTable {
 
   // Releases one row lock, under which the transaction has changed nothing, before its end.
   void release_row_lock(ShardTransaction& transaction, RowTable::iterator row);
+  // Releases the relation locks after the first `kept_count`.
+  void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 
   RowTable& get_rows() { return rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.

@@ -73,6 +73,29 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
     std::optional<uint64_t> new_version;
   };
 
+  // What a rollback to a savepoint needs. Locks that were first acquired after a savepoint need no
+  // record, because `rows` and `relation_locks` are in order of acquisition.
+  struct UndoLog {
+    // The state before the first request that followed a savepoint.
+    struct Mark {
+      uint32_t savepoint_id = 0;
+      size_t row_count = 0;
+      size_t changed_row_count = 0;
+      size_t upgrade_count = 0;
+      size_t key_operation_count = 0;
+      size_t written_byte_count = 0;
+      bool has_writes = false;
+      bool has_increments = false;
+      absl::InlinedVector<RelationLock, 1> relation_locks;
+    };
+    // In ascending order of `savepoint_id`.
+    std::vector<Mark> marks;
+    // One element for each write and increment.
+    std::vector<RowEntry*> changed_rows;
+    // Each lock with the mode that the transaction held before.
+    std::vector<std::pair<Lock*, LockMode>> upgrades;
+  };
+
   // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
   [[nodiscard]] bool is_undecided() const {
     return state != State::kActive && state != State::kEnded;
@@ -117,7 +140,9 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   PendingKeyChanges key_changes;
   absl::InlinedVector<RelationLock, 1> relation_locks;
   absl::InlinedVector<LockWaiter*, 1> waiters;
-  // Notified when the state becomes kEnded.
+  // Null until a locking request follows a savepoint.
+  std::unique_ptr<UndoLog> undo_log;
+  // Notified when the state becomes kEnded and, with `undo_log`, when a locking request ends.
   WaitQueue ended;
 };
 

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "simulation/cluster/savepoint_rollback.h"
+
 namespace tessera {
 namespace {
 
@@ -166,6 +168,16 @@ Task<> AppendWorkload::append_in_block(SqlClient& client, int element) {
   }
   if (draw_below(100) == 0) co_await insert_attachments(client, element);
   for (const int key : append.keys) {
+    if (draw_below(4) == 0) {
+      // The history check reports any of these duplicate or foreign elements that survives.
+      co_await run_and_roll_back(
+          client,
+          fmt::format(
+              "UPDATE lists SET elements = elements || ' {0} {0}' WHERE key IN ({1}); SAVEPOINT "
+              "nested;"
+              "UPDATE lists SET elements = nullif('', repeat('x', key % 3)) WHERE key IN ({2})",
+              element, fmt::join(draw_keys(3), ", "), fmt::join(append.keys, ", ")));
+    }
     std::string old_value = "elements";
     if (draw_below(3) == 0) {
       // Writing back what was read loses an update unless the lock or the snapshot protects it.

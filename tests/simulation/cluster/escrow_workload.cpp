@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "simulation/cluster/savepoint_rollback.h"
+
 namespace tessera {
 namespace {
 
@@ -126,6 +128,13 @@ Task<bool> EscrowWorkload::transfer_in_block(SqlClient& client, int number) {
                                                    : "BEGIN");
   for (const auto& [account, amount] : changes) {
     co_await change_account(client, number, account, amount);
+    if (draw_below(5) == 0) {
+      co_await run_and_roll_back(
+          client, fmt::format("UPDATE wallets SET balance = balance - {}, digits = digits + 1e{} "
+                              "WHERE id IN ({}, {}) {}",
+                              amount, number, changes.front().first, changes.back().first,
+                              draw_below(3) == 0 ? "RETURNING balance" : ""));
+    }
     if (draw_below(8) == 0) {
       Read read;
       add_rows(

@@ -21,7 +21,7 @@ TEST_F(TransactionBlockTest, StatementsOfOneQueryShareATransaction) {
 
 TEST_F(TransactionBlockTest, FailedBlockReleasesItsLocksAndRejectsStatements) {
   expect_script(client, {{"BEGIN; UPDATE items SET quantity = 0", "C(BEGIN) C(UPDATE 3) Z(T)"},
-                         {"SAVEPOINT s", "E(0A000) Z(E)"},
+                         {"RELEASE s", "E(3B001) Z(E)"},
                          {"SELECT 1", "E(25P02) Z(E)"}});
   expect_script(other, {{"UPDATE items SET quantity = quantity + 1 WHERE id = 1 RETURNING quantity",
                          "T(quantity) D(11) C(UPDATE 1) Z(I)"}});

@@ -112,7 +112,7 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"DROP VIEW v", "DROP VIEW"},
       {"COPY t FROM '/file'", "server file"},
       {"COPY t FROM STDIN WHERE a > 1", "WHERE"},
-      {"SAVEPOINT s", "SAVEPOINT"},
+      {"PREPARE TRANSACTION 's'", "PREPARE TRANSACTION"},
       {"PREPARE TRANSACTION 'x'", "PREPARE TRANSACTION"},
       {"SET TIME ZONE INTERVAL '1' HOUR", "setting"},
   };

@@ -1,0 +1,61 @@
+#include "coordinator/savepoint_stack.h"
+
+namespace tessera {
+
+void SavepointStack::create_savepoint(std::string name) {
+  savepoints_.push_back(
+      {.name = std::move(name),
+       .id = session_.transaction.get_distributed_transaction().get_savepoint_id(),
+       .portal_number = portals_.allocate_savepoint_number(),
+       .settings = session_.settings.take_snapshot(),
+       .catalog_changes = session_.catalog.get_changes()});
+  truncate_stack(savepoints_.size());
+}
+
+void SavepointStack::release_savepoint(std::string_view name) {
+  const size_t index = find_savepoint(name);
+  session_.settings.restore_modes(savepoints_[index].settings);
+  truncate_stack(index);
+}
+
+Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
+  truncate_stack(find_savepoint(name) + 1);
+  DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+  try {
+    // An error has started a rollback already, possibly to a later savepoint.
+    co_await transaction.finish_rollback();
+    start_rollback();
+    co_await transaction.finish_rollback();
+  } catch (const SqlError&) {
+    remove_all_savepoints();
+    throw;
+  }
+}
+
+void SavepointStack::start_rollback() {
+  const Savepoint& savepoint = savepoints_.back();
+  portals_.remove_portals_since(savepoint.portal_number);
+  session_.settings.restore_snapshot(savepoint.settings);
+  session_.catalog.restore_changes(savepoint.catalog_changes);
+  session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
+}
+
+void SavepointStack::remove_all_savepoints() {
+  if (!is_empty()) truncate_stack(0);
+}
+
+size_t SavepointStack::find_savepoint(std::string_view name) const {
+  for (size_t count = savepoints_.size(); count > 0; --count) {
+    if (savepoints_[count - 1].name == name) return count - 1;
+  }
+  throw SqlError(SqlState::kInvalidSavepointSpecification, R"(savepoint "{}" does not exist)",
+                 name);
+}
+
+void SavepointStack::truncate_stack(size_t savepoint_count) {
+  savepoints_.resize(savepoint_count);
+  session_.transaction.set_savepoint_id(is_empty() ? 0 : savepoints_.back().id);
+  session_.settings.set_has_savepoint(!is_empty());
+}
+
+}  // namespace tessera
