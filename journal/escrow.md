@@ -46,7 +46,7 @@ let it pass. So the statement gives up its escrow lock and waits outside the que
 to end. That can starve, so the 17th ambiguous test takes the exclusive lock.
 
 A transaction reserves the lowest and highest total that it has had, not only its current total.
-This keeps its earlier totals valid outcomes.
+This keeps its earlier totals valid outcomes, to which a savepoint can return.
 
 The scan of an escrow update does not wait for prepared increments, since it uses no escrow value.
 The rare fallback to the exclusive lock must then read the row again even if it has no version above
@@ -81,7 +81,8 @@ times on a fresh cluster, and alternates the two modes. All audits were exact.
 In the simulation, transfer n also adds 10^n to a numeric escrow column. Any single row that is read
 then lists the transfers that it includes, and a doubled one shows as the digit 2. The first 5,000
 seeds (1.17 million acknowledged transfers, 3,035 prepared transactions committed after a failover,
-16,718 shard copies) found no violation.
+16,718 shard copies) found no violation. Neither did 6,000 more, half of them with shard moves
+(about 50,000 completed moves), nor 2,000 that also roll back to savepoints.
 
 That made the test suspect, so ten protections were removed one at a time (`mutations.toml`). Random
 seeds caught eight within 29 seeds. The chunk timestamps and the second read of the fallback needed
