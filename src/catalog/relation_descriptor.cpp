@@ -21,6 +21,30 @@ uint32_t check_column_index(uint32_t index, const RelationDescriptor& descriptor
   return index;
 }
 
+void encode_sequence(const SequenceDefinition& sequence, proto::StoredRelation::Sequence& stored) {
+  stored.set_start_value(sequence.start_value);
+  stored.set_increment(sequence.increment);
+  stored.set_min_value(sequence.min_value);
+  stored.set_max_value(sequence.max_value);
+  stored.set_cache_size(sequence.cache_size);
+  stored.set_is_cyclic(sequence.is_cyclic);
+  stored.set_owner_table(sequence.owner_table);
+  stored.set_owner_column(sequence.owner_column);
+  for (const std::string& name : sequence.dependent_tables) stored.add_dependent_tables(name);
+}
+
+SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored) {
+  return {.start_value = stored.start_value(),
+          .increment = stored.increment(),
+          .min_value = stored.min_value(),
+          .max_value = stored.max_value(),
+          .cache_size = stored.cache_size(),
+          .is_cyclic = stored.is_cyclic(),
+          .owner_table = stored.owner_table(),
+          .owner_column = stored.owner_column(),
+          .dependent_tables = {stored.dependent_tables().begin(), stored.dependent_tables().end()}};
+}
+
 }  // namespace
 
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
@@ -37,6 +61,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_is_not_null(column.is_not_null);
     stored_column.set_default_expression(column.default_expression);
     stored_column.set_is_escrow(column.is_escrow);
+    stored_column.set_identity(static_cast<uint32_t>(column.identity));
   }
   for (const uint32_t index : descriptor.primary_key) stored.add_primary_key(index);
   stored.set_primary_key_name(descriptor.primary_key_name);
@@ -50,6 +75,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   } else {
     stored.set_shard_id(descriptor.placement.shard_id);
   }
+  if (descriptor.sequence) encode_sequence(*descriptor.sequence, *stored.mutable_sequence());
   return stored.SerializeAsString();
 }
 
@@ -75,7 +101,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
                                   .type = {*type_id, column.type_modifier()},
                                   .is_not_null = column.is_not_null(),
                                   .default_expression = column.default_expression(),
-                                  .is_escrow = column.is_escrow()});
+                                  .is_escrow = column.is_escrow(),
+                                  .identity = static_cast<ColumnIdentity>(column.identity())});
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));
@@ -83,6 +110,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   for (const auto& check : stored.check_constraints()) {
     descriptor.check_constraints.push_back({check.name(), check.expression()});
   }
+  if (stored.has_sequence()) descriptor.sequence = decode_sequence(stored.sequence());
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id()};

@@ -12,6 +12,9 @@
 
 namespace tessera {
 
+// The numbers are stored.
+enum class ColumnIdentity : uint8_t { kNone = 0, kByDefault = 1, kAlways = 2 };
+
 struct ColumnDescriptor {
   std::string name;
   DataType type;
@@ -21,6 +24,8 @@ struct ColumnDescriptor {
   std::string default_expression;
   // Concurrent increments share the row's lock (docs/escrow.md). Ignored for a key column.
   bool is_escrow = false;
+  // The default of an identity column calls nextval.
+  ColumnIdentity identity = ColumnIdentity::kNone;
 
   bool operator==(const ColumnDescriptor&) const = default;
 };
@@ -49,6 +54,22 @@ struct RelationPlacement {
   bool operator==(const RelationPlacement&) const = default;
 };
 
+struct SequenceDefinition {
+  int64_t start_value = 1;
+  int64_t increment = 1;
+  int64_t min_value = 1;
+  int64_t max_value = 1;
+  int64_t cache_size = 1;
+  bool is_cyclic = false;
+  // The serial or identity column that the sequence is dropped with, or empty strings.
+  std::string owner_table;
+  std::string owner_column;
+  // The names of all tables whose defaults call the sequence, and possibly of dropped ones.
+  std::vector<std::string> dependent_tables;
+
+  bool operator==(const SequenceDefinition&) const = default;
+};
+
 // The definition of one version of a table. Immutable once shared.
 struct RelationDescriptor {
   RelationId id = 0;
@@ -62,6 +83,8 @@ struct RelationDescriptor {
   // Sorted by name, which is the order of evaluation.
   std::vector<CheckConstraint> check_constraints;
   RelationPlacement placement;
+  // If set, the relation is a sequence, which has no columns and is on no shard.
+  std::optional<SequenceDefinition> sequence = std::nullopt;
 
   bool operator==(const RelationDescriptor&) const = default;
 

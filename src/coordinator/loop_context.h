@@ -7,6 +7,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/plan_cache.h"
 #include "coordinator/row_encoder.h"
+#include "coordinator/sequences/sequence_state.h"
 #include "coordinator/setting_definitions.h"
 #include "sql/binder/stored_expressions.h"
 #include "transaction/distributed_transaction.h"
@@ -27,6 +28,7 @@ struct LoopContext {
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};
+  SequenceRanges sequence_ranges{};
 };
 
 }  // namespace tessera

@@ -32,6 +32,7 @@ struct SessionContext final : SessionServices {
   SessionSettings settings;
   SessionTransaction transaction;
   SessionCatalog catalog;
+  SessionSequenceValues sequence_values;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
   // Whether the running statement reads or writes a stored table.

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "coordinator/catalog/ddl.h"
+#include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/sequences/sequence_functions.h"
 #include "metadata/admin_client.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
@@ -24,19 +26,6 @@ struct Call {
 using Implementation = Task<Value> (*)(Call call);
 
 Value make_void() { return Value::from_string(""); }
-
-// Parses a table name as the regclass type does.
-ast::TableName parse_table_name(std::string_view text) {
-  const auto parts = split_identifiers(text, '.');
-  if (!parts || parts->empty() || parts->size() > 2) {
-    throw SqlError(SqlState::kInvalidName, "invalid name syntax");
-  }
-  ast::TableName table{.schema = parts->size() == 2 ? parts->front() : "", .name = parts->back()};
-  if (parts->size() == 2 && table.schema != "public" && table.schema != "pg_catalog") {
-    throw SqlError(SqlState::kInvalidSchemaName, R"(schema "{}" does not exist)", table.schema);
-  }
-  return table;
-}
 
 Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
   const ast::TableName table = parse_table_name(text);
@@ -186,6 +175,33 @@ Task<Value> change_setting(Call call) {
   co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));
 }
 
+Task<Value> call_nextval(Call call) {
+  co_return Value::from_integer(
+      co_await advance_sequence(call.session, parse_table_name(call.get_text(0))));
+}
+
+Task<Value> call_currval(Call call) {
+  co_return Value::from_integer(
+      co_await get_current_sequence_value(call.session, parse_table_name(call.get_text(0))));
+}
+
+Task<Value> call_lastval(Call call) {
+  co_return Value::from_integer(co_await get_last_sequence_value(call.session));
+}
+
+Task<Value> call_setval(Call call) {
+  co_await set_sequence_value(call.session, parse_table_name(call.get_text(0)),
+                              call.arguments[1].get_integer(), call.arguments[2].get_bool());
+  co_return call.arguments[1];
+}
+
+Task<Value> get_serial_sequence(Call call) {
+  const DescriptorPtr table = co_await resolve_table(call.session, call.get_text(0));
+  const std::optional<std::string> name =
+      co_await find_owned_sequence(call.session, *table, call.get_text(1));
+  co_return name ? Value::from_string(*name) : Value();
+}
+
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
 Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
@@ -273,6 +289,13 @@ FunctionTable::FunctionTable() {
   add_function("tessera_remove_node", {kText}, kVoid, kVolatile,
                run_admin_function<AdminRequest::REMOVE_NODE>)
       .argument_names = {"node_name"};
+
+  add_function("nextval", {kText}, kInt8, kVolatile, call_nextval);
+  add_function("currval", {kText}, kInt8, kVolatile, call_currval);
+  add_function("lastval", {}, kInt8, kVolatile, call_lastval);
+  add_function("setval", {kText, kInt8, kBool}, kInt8, kVolatile, call_setval).default_arguments = {
+      Value::from_bool(true)};
+  add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);
 
   add_function("pg_sleep", {kFloat8}, kVoid, kVolatile, sleep_for_seconds);
   add_function("current_setting", {kText, kBool}, kText, kStable, get_current_setting)

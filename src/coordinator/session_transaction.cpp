@@ -140,6 +140,13 @@ Task<> SessionTransaction::sleep_for(Duration duration) {
   throw_if_canceled();
 }
 
+Task<> SessionTransaction::wait_on_queue(WaitQueue& queue) {
+  constexpr Duration kCancellationPollInterval = 10ms;
+  co_await queue.wait_for_notification(loop_.event_loop,
+                                       loop_.event_loop.get_time() + kCancellationPollInterval);
+  throw_if_canceled();
+}
+
 Task<> SessionTransaction::yield_thread() {
   co_await loop_.event_loop.yield_thread();
   throw_if_canceled();

@@ -53,7 +53,7 @@ class SessionTransaction {
                                                  Row parameters, bool is_last_statement = false);
   // Runs `plan` to its end and returns its first row, if any.
   Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {});
-  // Like run_plan for a query, but in a separate transaction that sees all committed data.
+  // Like run_plan, but in a separate transaction that sees all committed data.
   Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);
 
@@ -64,6 +64,9 @@ class SessionTransaction {
   void cancel_statement(SqlError error);
   // Throws if the client statement is canceled before `duration` has passed.
   Task<> sleep_for(Duration duration);
+  // Returns after a notification of `queue` or a short timeout. Throws if the statement is
+  // canceled.
+  Task<> wait_on_queue(WaitQueue& queue);
   // Lets other sessions run, and throws if the client statement is canceled by then.
   Task<> yield_thread();
 

@@ -33,14 +33,6 @@ std::string format_transaction_mode(const SettingDefinition& definition,
       definition.name == "transaction_read_only" ? modes.is_read_only : modes.is_deferrable));
 }
 
-std::string quote_identifier(const std::string& name) {
-  const bool is_plain =
-      !name.empty() && !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, [](char byte) {
-        return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '_';
-      });
-  return is_plain ? name : '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
-
 // Splits at whitespace. A backslash makes the next character literal.
 std::vector<std::string> split_command_line(std::string_view text) {
   std::vector<std::string> words(1);
@@ -57,6 +49,14 @@ std::vector<std::string> split_command_line(std::string_view text) {
 }
 
 }  // namespace
+
+std::string quote_identifier(const std::string& name) {
+  const bool is_plain =
+      !name.empty() && !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, [](char byte) {
+        return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '_';
+      });
+  return is_plain ? name : '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
 
 SessionSettings::SessionSettings(
     std::shared_ptr<const SettingValues> defaults,

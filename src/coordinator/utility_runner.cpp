@@ -50,7 +50,11 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   }
   if (const auto* drop = compiled.find_node<ast::DropTableStatement>()) {
     co_await drop_tables(session_, *drop);
-    co_return "DROP TABLE";
+    co_return drop->is_sequence ? "DROP SEQUENCE" : "DROP TABLE";
+  }
+  if (const auto* create = compiled.find_node<ast::CreateSequenceStatement>()) {
+    co_await create_sequence(session_, *create);
+    co_return "CREATE SEQUENCE";
   }
   if (const auto* truncate = compiled.find_node<ast::TruncateStatement>()) {
     co_await truncate_tables(session_, *truncate);
@@ -170,16 +174,20 @@ std::string_view UtilityRunner::deallocate_statement(const ast::DeallocateStatem
   return "DEALLOCATE";
 }
 
-// There are no sequences and no temporary tables, and a plan never depends on statistics.
+// There are no temporary tables, and a plan never depends on statistics.
 std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& statement) {
   using enum ast::DiscardStatement::Target;
   if (statement.target == kPlans) return "DISCARD PLANS";
-  if (statement.target == kSequences) return "DISCARD SEQUENCES";
+  if (statement.target == kSequences) {
+    session_.sequence_values = {};
+    return "DISCARD SEQUENCES";
+  }
   if (statement.target == kTemporary) return "DISCARD TEMP";
   block_.reject_inside_block("DISCARD ALL");
   portals_.remove_all_portals();
   compiler_.remove_named_statements();
   session_.settings.reset_all_settings();
+  session_.sequence_values = {};
   return "DISCARD ALL";
 }
 
@@ -200,7 +208,7 @@ Task<> UtilityRunner::check_vacuum(const ast::VacuumStatement& statement) {
   if (statement.is_vacuum) block_.reject_inside_block("VACUUM");
   for (const ast::TableName& table : statement.tables) {
     if (is_virtual_table(table)) continue;
-    if (!co_await session_.catalog.find_table(table, SessionCatalog::Source::kCatalog)) {
+    if (!co_await session_.catalog.find_relation(table, SessionCatalog::Source::kCatalog)) {
       throw make_undefined_table_error(table);
     }
   }

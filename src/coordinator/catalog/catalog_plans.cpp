@@ -7,6 +7,7 @@ namespace tessera {
 namespace {
 
 constexpr RelationId kCatalogRelationId = 1;
+constexpr RelationId kSequenceStateRelationId = 2;
 
 std::shared_ptr<const StatementPlan> plan_internal_statement(
     std::string_view text, std::initializer_list<RelationDescriptor> descriptors) {
@@ -35,6 +36,25 @@ CatalogPlans::CatalogPlans() {
   insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2)");
   update_row = plan_text("UPDATE tessera_catalog SET descriptor = $2 WHERE name = $1");
   delete_row = plan_text("DELETE FROM tessera_catalog WHERE name = $1");
+
+  RelationDescriptor sequences{.id = kSequenceStateRelationId,
+                               .name = "tessera_sequences",
+                               .primary_key = {0},
+                               .primary_key_name = "tessera_sequences_pkey",
+                               .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
+  for (const char* name : {"id", "reset_count", "base", "reserved_count"}) {
+    sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
+  }
+  reserve_sequence_values = plan_internal_statement(
+      "INSERT INTO tessera_sequences AS stored VALUES ($1, 0, $2, $3) ON CONFLICT (id) DO UPDATE "
+      "SET reserved_count = stored.reserved_count + $3 RETURNING reset_count, base, reserved_count",
+      {sequences});
+  reset_sequence = plan_internal_statement(
+      "INSERT INTO tessera_sequences AS stored VALUES ($1, 1, $2, $3) ON CONFLICT (id) DO UPDATE "
+      "SET reset_count = stored.reset_count + 1, base = $2, reserved_count = $3",
+      {sequences});
+  select_sequence_reset_count = plan_internal_statement(
+      "SELECT reset_count FROM tessera_sequences WHERE id = $1", {sequences});
 }
 
 std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor source,
@@ -43,6 +63,10 @@ std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor sourc
   target.name = "target_table";
   // The rows have passed these checks already.
   target.check_constraints.clear();
+  for (ColumnDescriptor& column : target.columns) {
+    column.default_expression.clear();
+    column.identity = ColumnIdentity::kNone;
+  }
   return plan_internal_statement("INSERT INTO target_table SELECT * FROM source_table",
                                  {source, target});
 }

@@ -17,6 +17,14 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> insert_row;
   std::shared_ptr<const StatementPlan> update_row;
   std::shared_ptr<const StatementPlan> delete_row;
+
+  // A second built-in table has the state of each sequence that has been used, by its id ($1): the
+  // number of setval calls, a base value, and how many values from there on have been reserved.
+  // Reserves $3 values, initially from base $2, and returns the three columns.
+  std::shared_ptr<const StatementPlan> reserve_sequence_values;
+  // Sets the base to $2 and the reserved count to $3.
+  std::shared_ptr<const StatementPlan> reset_sequence;
+  std::shared_ptr<const StatementPlan> select_sequence_reset_count;
 };
 
 // Plans the insertion of all rows of `source` into `target`, which has the same columns.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "coordinator/catalog/column_options.h"
+#include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/sequences/sequence_options.h"
 #include "sql/planner/planner.h"
 #include "types/distribution.h"
 
@@ -62,54 +64,81 @@ void check_colocation(const RelationDescriptor& table, uint32_t column_index,
   }
 }
 
-}  // namespace
-
-Task<> create_table(SessionContext& session, const ast::CreateTableStatement& statement) {
-  session.transaction.check_writable("CREATE TABLE");
-  if (statement.table.schema == "pg_catalog") {
+// Validates the name of a new relation. Returns true if IF NOT EXISTS skips the creation.
+Task<bool> is_creation_skipped(SessionContext& session, const ast::TableName& name,
+                               bool if_not_exists) {
+  if (name.schema == "pg_catalog") {
     throw SqlError(SqlState::kInsufficientPrivilege,
-                   R"(permission denied to create "pg_catalog.{}")", statement.table.name);
+                   R"(permission denied to create "pg_catalog.{}")", name.name);
   }
-  if (statement.table.schema.empty() && !session.settings.get_values().has_public_in_search_path) {
+  if (name.schema.empty() && !session.settings.get_values().has_public_in_search_path) {
     throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
   }
-  const ast::TableName table{.schema = "public", .name = statement.table.name};
-  if (statement.if_not_exists) {
-    if (co_await session.catalog.find_table(table, SessionCatalog::Source::kCatalog)) {
-      SqlError notice = make_duplicate_table_error(table.name);
-      notice.message += ", skipping";
-      session.send_notice(NoticeSeverity::kNotice, notice);
-      co_return;
-    }
-  }
+  if (!if_not_exists) co_return false;
+  const ast::TableName table{.schema = "public", .name = name.name};
+  if (!co_await session.catalog.find_relation(table, SessionCatalog::Source::kCatalog))
+    co_return false;
+  SqlError notice = make_duplicate_table_error(table.name);
+  notice.message += ", skipping";
+  session.send_notice(NoticeSeverity::kNotice, notice);
+  co_return true;
+}
+
+}  // namespace
+
+Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement) {
+  session.transaction.check_writable("CREATE SEQUENCE");
+  if (co_await is_creation_skipped(session, statement.sequence, statement.if_not_exists)) co_return;
+  co_await insert_sequence(session, statement.sequence.name,
+                           resolve_sequence_options(statement.options, std::nullopt));
+}
+
+Task<> create_table(SessionContext& session, ast::CreateTableStatement statement) {
+  session.transaction.check_writable("CREATE TABLE");
+  if (co_await is_creation_skipped(session, statement.table, statement.if_not_exists)) co_return;
+  co_await create_column_sequences(session, statement);
   const auto relation = allocate_relation(
       session, build_relation_descriptor(statement, session.create_binding_context({})));
   relation->placement = {.shard_id =
                              get_shard_for_value(Value::from_string(relation->name),
                                                  session.loop.cluster_view.get_shard_count())};
   co_await session.catalog.insert_table(relation);
+  co_await add_sequence_dependencies(session, *relation);
   co_await create_on_shards(session, *relation);
 }
 
 Task<> drop_tables(SessionContext& session, const ast::DropTableStatement& statement) {
-  session.transaction.check_writable("DROP TABLE");
+  session.transaction.check_writable(statement.is_sequence ? "DROP SEQUENCE" : "DROP TABLE");
+  const std::string_view kind = statement.is_sequence ? "sequence" : "table";
   // All names are resolved first, because one can repeat.
   std::map<std::string, DescriptorPtr> relations;
   for (const ast::TableName& table : statement.tables) {
-    if (DescriptorPtr relation = co_await session.catalog.lock_table(table)) {
+    if (DescriptorPtr relation = co_await session.catalog.lock_relation(table)) {
+      if (relation->sequence.has_value() != statement.is_sequence) {
+        throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a {})", table.name, kind);
+      }
       relations[table.name] = std::move(relation);
     } else if (statement.if_exists) {
-      session.send_notice(
-          NoticeSeverity::kNotice,
-          {SqlState::kSuccessfulCompletion, R"(table "{}" does not exist, skipping)", table.name});
+      session.send_notice(NoticeSeverity::kNotice,
+                          {SqlState::kSuccessfulCompletion, R"({} "{}" does not exist, skipping)",
+                           kind, table.name});
     } else {
-      throw SqlError(SqlState::kUndefinedTable, R"(table "{}" does not exist)", table.name);
+      throw SqlError(SqlState::kUndefinedTable, R"({} "{}" does not exist)", kind, table.name);
     }
   }
+  std::vector<DescriptorPtr> sequences;
   for (const auto& [name, relation] : relations) {
+    if (statement.is_sequence) {
+      sequences.push_back(relation);
+      continue;
+    }
+    std::ranges::move(co_await lock_owned_sequences(session, *relation),
+                      std::back_inserter(sequences));
     co_await drop_from_shards(session, *relation);
     co_await session.catalog.delete_table(name);
   }
+  for (const DescriptorPtr& sequence : sequences)
+    co_await drop_sequence(session, *sequence, statement.is_cascading);
 }
 
 Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
@@ -121,6 +150,13 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     co_await drop_from_shards(session, *old_relation);
     co_await create_on_shards(session, *new_relation);
     co_await session.catalog.replace_table(new_relation);
+    if (!statement.restarts_identity) continue;
+    // A new id has no state yet, and a rollback returns to the old one.
+    const std::vector<DescriptorPtr> sequences =
+        co_await lock_owned_sequences(session, *old_relation);
+    for (const DescriptorPtr& sequence : sequences) {
+      co_await session.catalog.replace_table(allocate_relation(session, *sequence));
+    }
   }
 }
 

@@ -9,7 +9,8 @@
 // waits for the transactions that use it.
 namespace tessera {
 
-Task<> create_table(SessionContext& session, const ast::CreateTableStatement& statement);
+Task<> create_table(SessionContext& session, ast::CreateTableStatement statement);
+Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement);
 Task<> drop_tables(SessionContext& session, const ast::DropTableStatement& statement);
 Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement);
 Task<> alter_column_options(SessionContext& session,

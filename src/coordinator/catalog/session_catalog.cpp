@@ -30,6 +30,18 @@ SqlError make_concurrent_ddl_error(std::string_view name) {
 
 }  // namespace
 
+ast::TableName parse_table_name(std::string_view text) {
+  const auto parts = split_identifiers(text, '.');
+  if (!parts || parts->empty() || parts->size() > 2) {
+    throw SqlError(SqlState::kInvalidName, "invalid name syntax");
+  }
+  ast::TableName table{.schema = parts->size() == 2 ? parts->front() : "", .name = parts->back()};
+  if (parts->size() == 2 && table.schema != "public" && table.schema != "pg_catalog") {
+    throw SqlError(SqlState::kInvalidSchemaName, R"(schema "{}" does not exist)", table.schema);
+  }
+  return table;
+}
+
 SqlError make_undefined_table_error(const ast::TableName& table) {
   return {SqlState::kUndefinedTable, R"(relation "{}{}{}" does not exist)", table.schema,
           table.schema.empty() ? "" : ".", table.name};
@@ -45,6 +57,17 @@ bool SessionCatalog::is_user_table_name(const ast::TableName& table) const {
 }
 
 Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& table, Source source) {
+  DescriptorPtr relation = co_await find_relation(table, source);
+  // No shard checks the version of a cached sequence, which a table can have replaced.
+  if (relation && relation->sequence) relation = co_await find_relation(table, Source::kCatalog);
+  if (relation && relation->sequence) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(using sequence "{}" as a table is not supported)", table.name);
+  }
+  co_return relation;
+}
+
+Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& table, Source source) {
   if (!is_user_table_name(table)) co_return nullptr;
   if (const auto change = changes_.find(table.name); change != changes_.end()) {
     co_return change->second;
@@ -73,6 +96,13 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& table) {
+  DescriptorPtr relation = co_await lock_relation(table);
+  if (relation && relation->sequence)
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a table)", table.name);
+  co_return relation;
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& table) {
   if (is_virtual_table(table)) {
     throw SqlError(SqlState::kInsufficientPrivilege,
                    R"(permission denied: "{}" is a system catalog)", table.name);
@@ -81,7 +111,8 @@ Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& table) {
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan(
       loop_.catalog_plans.lock_row, make_name_parameters(table.name)));
   if (!descriptor && transaction_.is_repeatable_read()) {
-    if (co_await find_table(table, Source::kCatalog)) throw make_concurrent_ddl_error(table.name);
+    if (co_await find_relation(table, Source::kCatalog))
+      throw make_concurrent_ddl_error(table.name);
   }
   co_return descriptor;
 }

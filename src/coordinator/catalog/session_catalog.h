@@ -32,14 +32,18 @@ class SessionCatalog {
 
   // Whether `table` can only mean a user table.
   [[nodiscard]] bool is_user_table_name(const ast::TableName& table) const;
-  // Returns null if `table` is not a user table.
+  // Returns null if `table` is neither a user table nor a sequence.
+  Task<DescriptorPtr> find_relation(const ast::TableName& table, Source source = Source::kCache);
+  // The same, but throws 0A000 for a sequence.
   Task<DescriptorPtr> find_table(const ast::TableName& table, Source source = Source::kCache);
   // Returns the user tables among `tables`, without duplicates.
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> tables,
                                                Source source = Source::kCache);
 
   // Locks the table's catalog row until the transaction ends, and returns its newest descriptor, or
-  // null if `table` is not a user table.
+  // null if `table` is neither a user table nor a sequence.
+  Task<DescriptorPtr> lock_relation(const ast::TableName& table);
+  // The same, but throws 42809 for a sequence.
   Task<DescriptorPtr> lock_table(const ast::TableName& table);
   // Throws 42P07 if the name is in use.
   Task<> insert_table(DescriptorPtr descriptor);
@@ -65,6 +69,8 @@ class SessionCatalog {
   Changes changes_;
 };
 
+// Parses a name as the regclass type does.
+ast::TableName parse_table_name(std::string_view text);
 SqlError make_undefined_table_error(const ast::TableName& table);
 SqlError make_duplicate_table_error(std::string_view name);
 

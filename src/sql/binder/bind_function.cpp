@@ -139,7 +139,10 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
   ExpressionList values;
   for (const ast::Expression& argument : call.arguments) {
     const bool is_named = argument.kind == Syntax::kNamedArgument;
-    values.push_back(bind_expression(is_named ? argument.arguments[0] : argument));
+    // Session functions take a relation's name as text.
+    const bool is_relation =
+        argument.kind == Syntax::kCast && argument.type->name == "regclass" && values.empty();
+    values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
   }
 
   std::vector<const SessionFunctionDefinition*> candidates;

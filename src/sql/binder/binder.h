@@ -30,6 +30,9 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
 RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
                                          const BindingContext& context);
 
+// Returns table[_column]_label. As in PostgreSQL, the longer name is shortened until it fits.
+std::string join_name(std::string_view table, std::string_view column, std::string_view label);
+
 DataType bind_type(const ast::TypeName& type_name);
 
 }  // namespace tessera

@@ -76,13 +76,15 @@ ExpressionPtr get_default(const RelationDescriptor& relation, const StoredExpres
 // Builds the rows that are inserted into one table.
 class RowBuilder {
  public:
-  // `targets` has the column index of each supplied value.
+  // `targets` has the column index of each supplied value. `insert` is null for COPY.
   RowBuilder(StatementState& state, const RelationDescriptor& relation,
-             const StoredExpressions& stored, std::span<const uint32_t> targets)
+             const StoredExpressions& stored, std::span<const uint32_t> targets,
+             const ast::InsertStatement* insert = nullptr)
       : state_(state),
         relation_(relation),
         stored_(stored),
         targets_(targets),
+        insert_(insert),
         defaults_(relation.columns.size()) {}
 
   // Returns all columns. A null or missing element of `values` gives the default. `syntax` is
@@ -95,6 +97,7 @@ class RowBuilder {
         return state_.builder.coerce_to_column(std::move(values[index]),
                                                relation_.columns[targets_[index]]);
       });
+      if (!accepts_value(relation_.columns[targets_[index]])) row[targets_[index]] = nullptr;
     }
     for (size_t index = 0; index < row.size(); ++index) {
       if (row[index] != nullptr) continue;
@@ -105,10 +108,23 @@ class RowBuilder {
   }
 
  private:
+  // Returns false if the column gets its default although the statement supplies a value.
+  [[nodiscard]] bool accepts_value(const ColumnDescriptor& column) const {
+    if (column.identity == ColumnIdentity::kNone || insert_ == nullptr) return true;
+    if (insert_->overrides_user_value) return false;
+    if (column.identity == ColumnIdentity::kAlways && !insert_->overrides_system_value) {
+      throw SqlError(SqlState::kGeneratedAlways,
+                     R"(cannot insert a non-DEFAULT value into column "{}")", column.name)
+          .with_hint("The column is GENERATED ALWAYS. Use OVERRIDING SYSTEM VALUE.");
+    }
+    return true;
+  }
+
   StatementState& state_;
   const RelationDescriptor& relation_;
   const StoredExpressions& stored_;
   std::span<const uint32_t> targets_;
+  const ast::InsertStatement* insert_;
   // Set on first use, and shared by all rows.
   ExpressionList defaults_;
 };
@@ -146,7 +162,7 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
                                const RelationDescriptor& relation,
                                const StoredExpressions& stored) {
   const std::vector<uint32_t> targets = resolve_target_columns(relation, insert.columns);
-  RowBuilder row_builder(state, relation, stored, targets);
+  RowBuilder row_builder(state, relation, stored, targets, &insert);
   if (insert.source == nullptr) {
     return project_source(ValuesNode{.rows = {{}}}, row_builder.build_row({}));
   }
@@ -201,6 +217,10 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
                      column.name);
     }
     is_assigned[column_index] = true;
+    if (value != nullptr && column.identity == ColumnIdentity::kAlways) {
+      throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
+                     column.name);
+    }
     value = run_at_position(syntax[index].value.position, [&] {
       return value == nullptr ? get_default(relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);

@@ -25,18 +25,6 @@ std::string_view truncate_name(std::string_view text, size_t byte_count) {
   return text.substr(0, byte_count);
 }
 
-// Returns table[_column]_label. As in PostgreSQL, the longer name is shortened until it fits.
-std::string join_name(std::string_view table, std::string_view column, std::string_view label) {
-  const size_t available_length = kMaxNameLength - label.size() - (column.empty() ? 1 : 2);
-  size_t table_length = table.size();
-  size_t column_length = column.size();
-  while (table_length + column_length > available_length) {
-    --(table_length > column_length ? table_length : column_length);
-  }
-  return fmt::format("{}{}{}_{}", truncate_name(table, table_length), column.empty() ? "" : "_",
-                     truncate_name(column, column_length), label);
-}
-
 std::string choose_constraint_name(std::string_view table, std::string_view column,
                                    const std::string& label, const NameSet& used_names) {
   std::string name = join_name(table, column, label);
@@ -76,7 +64,13 @@ void add_column(const ast::ColumnDefinition& definition, RelationDescriptor& rel
     throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
                    format_type_name(type));
   }
-  relation.columns.push_back({.name = name, .type = type, .is_not_null = definition.is_not_null});
+  using enum ast::ColumnDefinition::Generation;
+  const ColumnIdentity identity = definition.generation == kIdentityAlways ? ColumnIdentity::kAlways
+                                  : definition.generation == kIdentityByDefault
+                                      ? ColumnIdentity::kByDefault
+                                      : ColumnIdentity::kNone;
+  relation.columns.push_back(
+      {.name = name, .type = type, .is_not_null = definition.is_not_null, .identity = identity});
 }
 
 void add_primary_key(const ast::PrimaryKeyConstraint& key, const NameSet& used_names,
@@ -134,6 +128,17 @@ void add_check(StatementState& state, const ast::CheckConstraint& check, NameSet
 }
 
 }  // namespace
+
+std::string join_name(std::string_view table, std::string_view column, std::string_view label) {
+  const size_t available_length = kMaxNameLength - label.size() - (column.empty() ? 1 : 2);
+  size_t table_length = table.size();
+  size_t column_length = column.size();
+  while (table_length + column_length > available_length) {
+    --(table_length > column_length ? table_length : column_length);
+  }
+  return fmt::format("{}{}{}_{}", truncate_name(table, table_length), column.empty() ? "" : "_",
+                     truncate_name(column, column_length), label);
+}
 
 RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
                                          const BindingContext& context) {

@@ -12,11 +12,11 @@ namespace {
 constexpr std::string_view kFunctionNames =
     " acosd acosh age asind asinh atan2d atand atanh bit_count cardinality clock_timestamp "
     "col_description convert convert_from convert_to corr cosd cosh cot cotd covar_pop covar_samp "
-    "cume_dist currval date_bin dense_rank factorial first_value format format_type "
-    "generate_subscripts get_bit get_byte hashtext is_normalized lag last_value lastval lead "
-    "min_scale mode nextval normalize nth_value ntile num_nonnulls num_nulls obj_description "
+    "cume_dist date_bin dense_rank factorial first_value format format_type "
+    "generate_subscripts get_bit get_byte hashtext is_normalized lag last_value lead "
+    "min_scale mode normalize nth_value ntile num_nonnulls num_nulls obj_description "
     "overlaps parse_ident percent_rank percentile_cont percentile_disc phraseto_tsquery "
-    "plainto_tsquery rank row_number row_to_json set_bit set_byte setseed setval sha224 sha384 "
+    "plainto_tsquery rank row_number row_to_json set_bit set_byte setseed sha224 sha384 "
     "sha512 similar_to_escape sind sinh string_to_array string_to_table tand tanh timeofday "
     "to_ascii to_char to_date to_json to_jsonb to_number to_regclass to_regtype to_tsquery "
     "to_tsvector trim_scale unistr unnest websearch_to_tsquery width_bucket ";

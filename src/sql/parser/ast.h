@@ -148,6 +148,9 @@ struct InsertStatement {
   std::shared_ptr<const SelectStatement> source;
   // Null without ON CONFLICT.
   std::shared_ptr<const OnConflictClause> on_conflict;
+  // OVERRIDING SYSTEM VALUE and OVERRIDING USER VALUE.
+  bool overrides_system_value = false;
+  bool overrides_user_value = false;
   std::vector<SelectItem> returning;
 };
 
@@ -183,11 +186,26 @@ struct DeleteStatement {
 
 // Data definition.
 
+// An option of COPY, EXPLAIN, VACUUM or a sequence. The parser does not validate it. COPY's old
+// syntax is mapped: `CSV HEADER` is {"format", "csv"}, {"header", "true"}.
+struct Option {
+  std::string name;
+  // A word, string or number as text; "*" for an asterisk. Absent without a scalar argument.
+  std::optional<std::string> value;
+  // A parenthesized list, as in FORCE_NULL (a, b).
+  std::vector<std::string> list;
+  int position = 0;
+};
+
 struct ColumnDefinition {
+  enum class Generation : uint8_t { kNone, kSerial, kIdentityByDefault, kIdentityAlways };
   ColumnName name;
   TypeName type;
   bool is_not_null = false;
   std::optional<Expression> default_value;
+  // The `type` of a serial column is its integer type.
+  Generation generation = Generation::kNone;
+  std::vector<Option> sequence_options;
 };
 
 struct PrimaryKeyConstraint {
@@ -212,28 +230,27 @@ struct CreateTableStatement {
   std::vector<CheckConstraint> checks;
 };
 
-// CASCADE and RESTRICT are equivalent here and in TRUNCATE, because nothing depends on a table.
+struct CreateSequenceStatement {
+  TableName sequence;
+  bool if_not_exists = false;
+  std::vector<Option> options;
+};
+
+// DROP TABLE or DROP SEQUENCE.
 struct DropTableStatement {
   std::vector<TableName> tables;
   bool if_exists = false;
+  bool is_sequence = false;
+  bool is_cascading = false;
 };
 
+// CASCADE and RESTRICT are equivalent, because there are no foreign keys.
 struct TruncateStatement {
   std::vector<TableName> tables;
+  bool restarts_identity = false;
 };
 
 // Utility statements.
-
-// An option of COPY, EXPLAIN or VACUUM. The parser does not validate names or values. The old
-// syntax is mapped: `CSV HEADER` is {"format", "csv"}, {"header", "true"}.
-struct Option {
-  std::string name;
-  // A word, string or number as text; "*" for an asterisk. Absent without a scalar argument.
-  std::optional<std::string> value;
-  // A parenthesized list, as in FORCE_NULL (a, b).
-  std::vector<std::string> list;
-  int position = 0;
-};
 
 // ALTER TABLE with only ALTER COLUMN ... SET (options) and RESET (options).
 struct AlterColumnOptionsStatement {
@@ -355,7 +372,7 @@ struct RejectedStatement {
 
 struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
-               CreateTableStatement, DropTableStatement, TruncateStatement,
+               CreateTableStatement, CreateSequenceStatement, DropTableStatement, TruncateStatement,
                AlterColumnOptionsStatement, CopyStatement, TransactionStatement,
                SetTransactionStatement, SetStatement, ShowStatement, DiscardStatement,
                PrepareStatement, ExecuteStatement, DeallocateStatement, VacuumStatement,

@@ -35,12 +35,24 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
       return "a foreign key";
     case CONSTR_EXCLUSION:
       return "EXCLUDE";
-    case CONSTR_IDENTITY:
-      return "an identity column";
     case CONSTR_GENERATED:
       return "a generated column";
     default:
       return "a DEFERRABLE or INITIALLY clause";
+  }
+}
+
+using Generation = ast::ColumnDefinition::Generation;
+
+void expand_serial_type(ast::ColumnDefinition& column) {
+  constexpr std::pair<std::string_view, std::string_view> kSerialTypes[] = {
+      {"smallserial", "int2"}, {"serial2", "int2"},   {"serial", "int4"},
+      {"serial4", "int4"},     {"bigserial", "int8"}, {"serial8", "int8"}};
+  for (const auto& [serial_name, integer_name] : kSerialTypes) {
+    if (column.type.name != serial_name) continue;
+    column.type.name = integer_name;
+    column.generation = Generation::kSerial;
+    column.is_not_null = true;
   }
 }
 
@@ -78,7 +90,8 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
   if (node.fdwoptions != nullptr) throw_unsupported("OPTIONS", node.location);
   ast::ColumnDefinition column{.name = {node.colname, node.location + 1},
                                .type = convert_type_name(*node.typeName)};
-  bool has_nullability = false;
+  expand_serial_type(column);
+  bool has_nullability = column.is_not_null;
   for (const ListCell& cell : get_cells(node.constraints)) {
     const auto& constraint = cast_node<Constraint>(cell.ptr_value);
     const auto throw_conflict = [&](std::string_view problem) {
@@ -86,6 +99,7 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
                         column.name.name, statement.table.name),
                constraint.location);
     };
+    const bool has_default = column.default_value || column.generation != Generation::kNone;
     if (constraint.contype == CONSTR_NULL || constraint.contype == CONSTR_NOTNULL) {
       const bool is_not_null = constraint.contype == CONSTR_NOTNULL;
       if (has_nullability && column.is_not_null != is_not_null) {
@@ -94,8 +108,16 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
       has_nullability = true;
       column.is_not_null = is_not_null;
     } else if (constraint.contype == CONSTR_DEFAULT) {
-      if (column.default_value) throw_conflict("multiple default values specified");
+      if (has_default) throw_conflict("multiple default values specified");
       column.default_value = convert_expression(constraint.raw_expr);
+    } else if (constraint.contype == CONSTR_IDENTITY) {
+      if (has_default) throw_conflict("both default and identity specified");
+      if (has_nullability && !column.is_not_null)
+        throw_conflict("conflicting NULL/NOT NULL declarations");
+      has_nullability = column.is_not_null = true;
+      column.generation = constraint.generated_when == 'a' ? Generation::kIdentityAlways
+                                                           : Generation::kIdentityByDefault;
+      column.sequence_options = convert_options(constraint.options);
     } else {
       add_constraint(constraint, {column.name.name}, statement);
     }
@@ -123,17 +145,23 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
   statement.primary_key = {std::move(name), std::move(key_columns), node.location + 1};
 }
 
+ast::CreateSequenceStatement Converter::convert_create_sequence(const CreateSeqStmt& node) {
+  if (node.sequence->relpersistence != 'p') throw_unsupported("a temporary or unlogged sequence");
+  return {convert_table_name(*node.sequence), node.if_not_exists, convert_options(node.options)};
+}
+
 ast::DropTableStatement Converter::convert_drop(const DropStmt& node) {
-  ast::DropTableStatement statement{.if_exists = node.missing_ok};
+  ast::DropTableStatement statement{.if_exists = node.missing_ok,
+                                    .is_sequence = node.removeType == OBJECT_SEQUENCE,
+                                    .is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.objects)) {
     statement.tables.push_back(convert_dropped_table(static_cast<const List*>(cell.ptr_value)));
   }
   return statement;
 }
 
-// RESTART IDENTITY has no effect, because no table owns a sequence.
 ast::TruncateStatement Converter::convert_truncate(const TruncateStmt& node) {
-  ast::TruncateStatement statement;
+  ast::TruncateStatement statement{.restarts_identity = node.restart_seqs};
   for (const ListCell& cell : get_cells(node.relations)) {
     statement.tables.push_back(convert_table_name(cast_node<RangeVar>(cell.ptr_value)));
   }

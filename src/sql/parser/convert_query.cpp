@@ -137,11 +137,12 @@ ast::TableName Converter::reference_table(const RangeVar& table) {
   return referenced_tables_.emplace_back(convert_table_name(table));
 }
 
-// OVERRIDING has no effect, because no table has identity columns.
 ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
   reject_with_clause(node.withClause);
   ast::InsertStatement insert{.table = reference_table(*node.relation),
                               .alias = get_alias_name(*node.relation)};
+  insert.overrides_system_value = node.override == OVERRIDING_SYSTEM_VALUE;
+  insert.overrides_user_value = node.override == OVERRIDING_USER_VALUE;
   insert.columns.reserve(list_length(node.cols));
   for (const ListCell& cell : get_cells(node.cols)) {
     insert.columns.push_back(convert_target_column(cast_node<ResTarget>(cell.ptr_value)));

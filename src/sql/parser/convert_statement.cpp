@@ -37,6 +37,8 @@ std::vector<std::string> format_values(const void* list) {
   return values;
 }
 
+}  // namespace
+
 std::vector<ast::Option> convert_options(const List* list) {
   std::vector<ast::Option> options;
   for (const ListCell& cell : get_cells(list)) {
@@ -53,6 +55,8 @@ std::vector<ast::Option> convert_options(const List* list) {
   }
   return options;
 }
+
+namespace {
 
 bool changes_only_column_options(const AlterTableStmt& node) {
   return node.objtype == OBJECT_TABLE &&
@@ -226,8 +230,13 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_CreateStmt:
       statement.node = convert_create_table(cast_node<CreateStmt>(node));
       return;
+    case T_CreateSeqStmt:
+      statement.node = convert_create_sequence(cast_node<CreateSeqStmt>(node));
+      return;
     case T_DropStmt:
-      if (cast_node<DropStmt>(node).removeType != OBJECT_TABLE) break;
+      if (const ObjectType type = cast_node<DropStmt>(node).removeType;
+          type != OBJECT_TABLE && type != OBJECT_SEQUENCE)
+        break;
       statement.node = convert_drop(cast_node<DropStmt>(node));
       return;
     case T_TruncateStmt:

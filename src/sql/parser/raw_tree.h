@@ -51,6 +51,7 @@ inline std::string copy_optional_string(const char* text) { return text != nullp
 // Returns the last part of a function, operator or type name, which can only be in pg_catalog.
 std::string get_builtin_name(const List* qualified_name, int location);
 std::vector<std::string> convert_names(const List* names);
+std::vector<ast::Option> convert_options(const List* list);
 ast::TableName convert_table_name(const RangeVar& table);
 ast::TypeName convert_type_name(const TypeName& type);
 
@@ -107,6 +108,7 @@ class Converter {
   void add_column(const ColumnDef& node, ast::CreateTableStatement& statement);
   void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                       ast::CreateTableStatement& statement);
+  static ast::CreateSequenceStatement convert_create_sequence(const CreateSeqStmt& node);
   static ast::DropTableStatement convert_drop(const DropStmt& node);
   static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
 

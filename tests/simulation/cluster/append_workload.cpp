@@ -40,6 +40,7 @@ std::string extract_transaction_id(const std::string& message) {
 Task<> AppendWorkload::create_tables(SqlClient& client) const {
   co_await client.execute_with_retries(fmt::format(
       "DROP TABLE IF EXISTS lists, attachments, tokens;"
+      "CREATE SEQUENCE IF NOT EXISTS numbers;"
       "CREATE TABLE tokens (slot int PRIMARY KEY, token int);"
       "SELECT create_distributed_table('tokens', 'slot');"
       "INSERT INTO tokens SELECT n, n FROM generate_series(1, {}) AS n;"
@@ -104,7 +105,8 @@ void AppendWorkload::check_error(const SqlError& error) {
 Task<> AppendWorkload::run_operation(SqlClient& client) {
   const int choice = draw_below(100);
   if (choice < 45) return run_append(client);
-  if (choice < 75) return run_read(client);
+  if (choice < 72) return run_read(client);
+  if (choice < 75) return draw_sequence_values(client);
   if (choice < 82) return run_token_move(client);
   if (choice < 85) return check_tokens(client);
   if (choice < 96) return run_lookup(client);
@@ -226,6 +228,21 @@ Task<> AppendWorkload::run_token_move(SqlClient& client) {
   }
   // After an error, this rolls back.
   co_await client.execute_query("COMMIT");
+}
+
+// A burst of calls makes the coordinator's loop reserve ranges.
+Task<> AppendWorkload::draw_sequence_values(SqlClient& client) {
+  const TextRows rows = co_await client.execute_query(fmt::format(
+      "SELECT nextval('numbers') FROM generate_series(1, {})", draw_below(8) == 0 ? 60 : 2));
+  int64_t previous_value = 0;
+  for (const auto& row : rows) {
+    const int64_t value = std::stoll(row[0]);
+    if (!sequence_values_.insert(value).second || value <= previous_value) {
+      history_.violations.push_back(
+          fmt::format("nextval returned {} twice or out of order", value));
+    }
+    previous_value = value;
+  }
 }
 
 Task<> AppendWorkload::check_tokens(SqlClient& client) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,7 @@ class AppendWorkload {
   Task<> append_in_block(SqlClient& client, int element);
   Task<> insert_attachments(SqlClient& client, int element);
   Task<> run_token_move(SqlClient& client);
+  Task<> draw_sequence_values(SqlClient& client);
   Task<> check_tokens(SqlClient& client);
   Task<> run_read(SqlClient& client);
   Task<> run_lookup(SqlClient& client);
@@ -56,6 +58,7 @@ class AppendWorkload {
   History history_;
   // By SQLSTATE.
   std::map<std::string, size_t> error_counts_;
+  std::set<int64_t> sequence_values_;
   bool is_stopping_ = false;
   int running_client_count_ = 0;
 };

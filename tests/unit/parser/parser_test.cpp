@@ -103,7 +103,7 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"CREATE TABLE t (a int REFERENCES u)", "foreign key"},
       {"CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
-      {"CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY)", "identity"},
+      {"CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)", "generated"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
       {"CREATE TABLE t (LIKE u)", "LIKE"},
       {"CREATE TABLE t AS SELECT 1", "CREATE TABLE AS"},

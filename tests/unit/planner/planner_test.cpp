@@ -126,7 +126,7 @@ TEST_F(Planner, NamesUnsupportedConstructs) {
       {"SELECT * FROM pg_class", "pg_class"},
       {"SELECT * FROM (SELECT * FROM t LIMIT 1) s FOR UPDATE", "FOR UPDATE"},
       {"UPDATE t SET c = pg_sleep(b)::text", "pg_sleep"},
-      {"CREATE TABLE u (a serial)", "serial"},
+      {"CREATE TABLE u (a money)", "money"},
   };
   for (const auto& [sql, construct] : test_cases) {
     const SqlError error = get_error(sql);

@@ -1,0 +1,34 @@
+# Sequences
+
+## Problem
+
+`nextval` must be durable and non-transactional, must work for a sequence that the calling
+transaction has just created, and must not cost a log sync per row. Applications and their tests
+also expect 1, 2, 3 from a new table, whichever connection inserts.
+
+## Options
+
+The rejected options were compared on paper only.
+
+- **A one-row relation per sequence.** The separate transaction that advances it would wait for the
+  relation lock of the uncommitted `CREATE`, which belongs to its own caller.
+- **Blocks from the controller.** That puts etcd on a transaction's path.
+- **Rows of one built-in distributed table, keyed by the sequence's id (chosen).** The first
+  `nextval` creates the row with an upsert, so the definition can be uncommitted. `RESTART IDENTITY`
+  is a new id, which makes it transactional for free.
+
+The row stores a base and a count of reserved values, not the last value. A reservation is then one
+addition in one autocommit request, and limits and cycles are arithmetic on the coordinator.
+
+## Range size
+
+A fixed range per event loop gives the second connection 1,001 as its first id. A fixed size of one
+costs a replicated log sync per row. So the size is one until a loop needs more than 32 reservations
+in a second, and doubles from there. It stays below 1/65,536 of the sequence's values, so a
+`smallserial` never loses any to a restart.
+
+## Known cost
+
+`DROP` leaves the state row, four integers. Deleting it in the dropping transaction would let a
+`nextval`, whose separate transaction the deadlock detector does not connect with its caller, wait
+in an undetected cycle. Deleting it afterwards would let a late `nextval` start again from 1.

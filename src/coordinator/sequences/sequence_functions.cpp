@@ -1,0 +1,221 @@
+#include "coordinator/sequences/sequence_functions.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+
+#include "coordinator/catalog/invalidation.h"
+
+namespace tessera {
+namespace {
+
+using Source = SessionCatalog::Source;
+
+// Bounds how long a loop that missed an invalidation uses a range from before DROP or setval.
+constexpr Duration kVerificationInterval = 1s;
+// Values are reserved one at a time, and so are consecutive across coordinators, until a loop needs
+// more reservations than this within kBurstInterval. Each further one is twice as large.
+constexpr int kMaxSingleReservationCount = 32;
+constexpr Duration kBurstInterval = 1s;
+constexpr int64_t kMaxReservationSize = 4096;
+// A reservation is at most this fraction of the sequence's values, because it can be lost.
+constexpr int64_t kMinReservationCount = 65536;
+// A full table is emptied, which also removes dropped sequences.
+constexpr size_t kMaxRangeCount = 65536;
+
+struct Sequence {
+  DescriptorPtr relation;
+  const SequenceDefinition* definition = nullptr;
+};
+
+Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& name,
+                                Source source) {
+  DescriptorPtr relation = co_await session.catalog.find_relation(name, source);
+  if (relation && !relation->sequence)
+    relation = co_await session.catalog.find_relation(name, Source::kCatalog);
+  if (!relation) throw make_undefined_table_error(name);
+  const auto& definition = relation->sequence;
+  if (!definition)
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", name.name);
+  co_return Sequence{relation, &*definition};
+}
+
+// `numbers` are the plan's parameters after the sequence's id.
+Task<Row> run_state_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
+                         RelationId id, std::vector<int64_t> numbers) {
+  Row parameters{Value::from_integer(static_cast<int64_t>(id))};
+  for (const int64_t number : numbers) parameters.push_back(Value::from_integer(number));
+  try {
+    co_return (
+        co_await session.transaction.run_plan_separately(std::move(plan), std::move(parameters)))
+        .value_or(Row());
+  } catch (const SqlError& error) {
+    // The unknown outcome is not that of the client's transaction.
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not change a sequence: its shard lost its primary")
+        .with_hint("The transaction did not commit and can be retried.");
+  }
+}
+
+// Returns the number of values from `first` to the sequence's limit.
+absl::int128 count_values_from(const SequenceDefinition& definition, int64_t first) {
+  const absl::int128 limit = definition.increment > 0 ? definition.max_value : definition.min_value;
+  return (limit - first) / definition.increment + 1;
+}
+
+int64_t get_cycle_start(const SequenceDefinition& definition) {
+  return definition.increment > 0 ? definition.min_value : definition.max_value;
+}
+
+int64_t compute_value(const Sequence& sequence, int64_t base, absl::int128 index) {
+  const SequenceDefinition& definition = *sequence.definition;
+  if (const absl::int128 count = count_values_from(definition, base); index >= count) {
+    if (!definition.is_cyclic) {
+      const bool is_ascending = definition.increment > 0;
+      throw SqlError(SqlState::kSequenceGeneratorLimitExceeded,
+                     R"(nextval: reached {} value of sequence "{}" ({}))",
+                     is_ascending ? "maximum" : "minimum", sequence.relation->name,
+                     is_ascending ? definition.max_value : definition.min_value);
+    }
+    base = get_cycle_start(definition);
+    index = (index - count) % count_values_from(definition, base);
+  }
+  return static_cast<int64_t>(base + index * definition.increment);
+}
+
+int64_t choose_reservation_size(const SequenceDefinition& definition, SequenceRange& range,
+                                TimePoint now) {
+  if (now - range.burst_start_time > kBurstInterval) {
+    // A loop that has used its ranges without a pause stays near their size.
+    range.reservation_size = now - range.burst_start_time > 2 * kBurstInterval
+                                 ? 1
+                                 : std::max<int64_t>(1, range.reservation_size / 2);
+    range.burst_start_time = now;
+    range.reservation_count = 0;
+  }
+  if (++range.reservation_count > kMaxSingleReservationCount) {
+    range.reservation_size = std::min(2 * range.reservation_size, kMaxReservationSize);
+  }
+  const absl::int128 limit =
+      count_values_from(definition, get_cycle_start(definition)) / kMinReservationCount;
+  return std::max(std::min(definition.cache_size, kMaxReservationSize),
+                  static_cast<int64_t>(std::min<absl::int128>(range.reservation_size, limit)));
+}
+
+Task<> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
+  const int64_t size = choose_reservation_size(*sequence.definition, range, session.get_time());
+  std::vector<int64_t> numbers{sequence.definition->start_value, size};
+  const Row state =
+      co_await run_state_plan(session, session.loop.catalog_plans.reserve_sequence_values,
+                              sequence.relation->id, std::move(numbers));
+  range.reset_count = state[0].get_integer();
+  range.base = state[1].get_integer();
+  range.end_index = state[2].get_integer();
+  range.next_index = range.end_index - size;
+}
+
+// Discards the range after a setval. Has no effect if `name` now means another sequence.
+Task<> verify_range(SessionContext& session, const ast::TableName& name, RelationId id,
+                    SequenceRange& range) {
+  const uint64_t generation = session.loop.descriptor_cache.get_generation();
+  const TimePoint start_time = session.get_time();
+  if ((co_await resolve_sequence(session, name, Source::kCatalog)).relation->id != id) co_return;
+  if (range.next_index < range.end_index) {
+    const Row state = co_await run_state_plan(
+        session, session.loop.catalog_plans.select_sequence_reset_count, id, {});
+    if (state.at(0).get_integer() != range.reset_count) range.next_index = range.end_index;
+  }
+  range.verified_generation = generation;
+  range.verification_time = start_time;
+}
+
+std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id) {
+  if (ranges.size() > kMaxRangeCount) ranges.clear();
+  std::shared_ptr<SequenceRange>& range = ranges[id];
+  if (!range) range = std::make_shared<SequenceRange>();
+  return range;
+}
+
+}  // namespace
+
+Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
+  // Later invalidations are concurrent with this call, so it need not observe them.
+  const uint64_t generation = session.loop.descriptor_cache.get_generation();
+  const TimePoint oldest_verification_time = session.get_time() - kVerificationInterval;
+  while (true) {
+    const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
+    session.transaction.check_writable("nextval()");
+    const RelationId id = sequence.relation->id;
+    const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
+    const bool is_verified = range->verified_generation >= generation &&
+                             range->verification_time >= oldest_verification_time;
+    if (!is_verified || range->next_index == range->end_index) {
+      if (range->is_busy) {
+        co_await session.transaction.wait_on_queue(range->released);
+        continue;
+      }
+      range->is_busy = true;
+      const absl::Cleanup release_range = [&] {
+        range->is_busy = false;
+        range->released.notify_all();
+      };
+      if (!is_verified) {
+        co_await verify_range(session, name, id, *range);
+        continue;
+      }
+      co_await reserve_values(session, sequence, *range);
+    }
+    const int64_t value = compute_value(sequence, range->base, range->next_index++);
+    session.sequence_values.current_values[id] = value;
+    session.sequence_values.last_id = id;
+    session.sequence_values.last_name = std::move(name.name);
+    co_return value;
+  }
+}
+
+Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name) {
+  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
+  const auto& values = session.sequence_values.current_values;
+  const auto value = values.find(sequence.relation->id);
+  if (value == values.end()) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   R"(currval of sequence "{}" is not yet defined in this session)", name.name);
+  }
+  co_return value->second;
+}
+
+Task<int64_t> get_last_sequence_value(SessionContext& session) {
+  const SessionSequenceValues& values = session.sequence_values;
+  if (values.last_id != 0) {
+    const ast::TableName name{.schema = "public", .name = values.last_name};
+    const DescriptorPtr relation = co_await session.catalog.find_relation(name);
+    if (relation && relation->id == values.last_id)
+      co_return values.current_values.at(values.last_id);
+  }
+  throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                 "lastval is not yet defined in this session");
+}
+
+Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
+                          bool is_called) {
+  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  session.transaction.check_writable("setval()");
+  const SequenceDefinition& definition = *sequence.definition;
+  if (value < definition.min_value || value > definition.max_value) {
+    throw SqlError(SqlState::kNumericValueOutOfRange,
+                   R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value,
+                   name.name, definition.min_value, definition.max_value);
+  }
+  LoopContext& loop = session.loop;
+  std::vector<int64_t> numbers{value, is_called ? 1 : 0};
+  co_await run_state_plan(session, loop.catalog_plans.reset_sequence, sequence.relation->id,
+                          std::move(numbers));
+  if (is_called) session.sequence_values.current_values[sequence.relation->id] = value;
+  loop.descriptor_cache.invalidate_name(name.name);
+  std::vector<std::string> names{name.name};
+  co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(names));
+}
+
+}  // namespace tessera

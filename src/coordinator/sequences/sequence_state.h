@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/ids.h"
+#include "runtime/wait_queue.h"
+
+namespace tessera {
+
+// The values of one sequence that an event loop has reserved for its sessions. An index counts
+// increments from `base`.
+struct SequenceRange {
+  int64_t base = 0;
+  int64_t next_index = 0;
+  int64_t end_index = 0;
+  // The number of setval calls before the reservation.
+  int64_t reset_count = 0;
+  // When the sequence was last known to exist with `reset_count`, and the descriptor cache's
+  // generation then; 0 if it never was.
+  TimePoint verification_time;
+  uint64_t verified_generation = 0;
+  // The reservations since `burst_start_time`, and the size of the last one.
+  TimePoint burst_start_time;
+  int reservation_count = 0;
+  int64_t reservation_size = 1;
+  // One session at a time waits for a shard, so that each session's values are in order.
+  bool is_busy = false;
+  WaitQueue released;
+};
+
+// By sequence id.
+using SequenceRanges = std::map<RelationId, std::shared_ptr<SequenceRange>>;
+
+// What currval and lastval return in one session.
+struct SessionSequenceValues {
+  std::map<RelationId, int64_t> current_values;
+  // The sequence of the last nextval.
+  RelationId last_id = 0;
+  std::string last_name;
+};
+
+}  // namespace tessera
