@@ -261,6 +261,7 @@ class NodeDescriber {
   std::string operator()(const InsertNode& node) {
     return describe_write("Insert", *node.relation, node.returning);
   }
+  std::string operator()(const RelocateNode& /*node*/) { return "Move Rows Between Shards"; }
   std::string operator()(const RoutedInsertNode& node) {
     const std::string_view name = !node.on_conflict ? "Routed Insert"
                                   : node.on_conflict->assignments.empty()

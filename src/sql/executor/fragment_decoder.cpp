@@ -208,7 +208,8 @@ class FragmentDecoder {
   [[nodiscard]] UpdateNode decode_update(const Message::Write& write) const {
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
-            .returning = get_expressions(write.returning())};
+            .returning = get_expressions(write.returning()),
+            .is_relocating = write.is_relocating()};
   }
 
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {

@@ -76,6 +76,9 @@ class OperatorFactory {
     }
     return result;
   }
+  OperatorPtr operator()(const RelocateNode& /*relocate*/) {
+    return create_relocate_operator(node_, create_input(), context_);
+  }
   OperatorPtr operator()(const RoutedInsertNode& /*insert*/) {
     return create_routed_insert_operator(node_, create_input(), context_);
   }

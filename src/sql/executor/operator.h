@@ -78,6 +78,10 @@ OperatorPtr create_update_operator(const UpdateNode& node, const RelationDescrip
 OperatorPtr create_delete_operator(const DeleteNode& node, const RelationDescriptor& relation,
                                    OperatorPtr input, ExecutionContext& context);
 
+// relocate_operator.cpp. `node` is a RelocateNode, and `input` is its first input.
+OperatorPtr create_relocate_operator(const PlanNode& node, OperatorPtr input,
+                                     ExecutionContext& context);
+
 // increment_operator.cpp. Like an update operator, for a `node` with `escrow`, except that the
 // input is `scan` itself and the escrow columns of the output are unspecified.
 OperatorPtr create_increment_operator(const UpdateNode& node, const ScanNode& scan,

@@ -129,6 +129,7 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const CopySourceNode& source) { return size_t{source.column_count}; },
           [](const ScanNode& scan) { return scan.relation->columns.size() + 2; },
           [](const RoutedLockNode& lock) { return lock.relation->columns.size() + 2; },
+          [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
           [&](const auto& other) -> size_t {

@@ -205,6 +205,8 @@ struct UpdateNode {
   ExpressionList returning;
   // The worker sets it to the result of analyze_escrow_update.
   std::shared_ptr<const EscrowUpdate> escrow = nullptr;
+  // A row whose new value belongs to another shard is only deleted. Requires a RelocateNode.
+  bool is_relocating = false;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
@@ -247,6 +249,15 @@ struct RoutedInsertNode {
   Fragment fragment;
 };
 
+// Completes an UPDATE of the distribution column. The first input has, for each updated row, the
+// `output_column_count` columns of RETURNING, the table's new columns and the row's old shard. The
+// second input is a RoutedInsert without input, which receives the rows that belong to another
+// shard.
+struct RelocateNode {
+  // With 0, there are no output rows.
+  uint32_t output_column_count = 0;
+};
+
 // FOR UPDATE on the coordinator. Each input row identifies a row of `relation` by the last two
 // columns of a Scan. Locks them in input order, as the parent requests them, and outputs the
 // newest versions that still pass `filter`, in the layout of a Scan.
@@ -261,10 +272,11 @@ struct RoutedLockNode {
   Fragment fragment;
 };
 
-using PlanOperation = std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode,
-                                   ScanNode, FilterNode, ProjectNode, AggregateNode, DistinctNode,
-                                   SortNode, LimitNode, LockNode, UpdateNode, DeleteNode,
-                                   InsertNode, GatherNode, RoutedInsertNode, RoutedLockNode>;
+using PlanOperation =
+    std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode, ScanNode,
+                 FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
+                 LockNode, UpdateNode, DeleteNode, InsertNode, RelocateNode, GatherNode,
+                 RoutedInsertNode, RoutedLockNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;

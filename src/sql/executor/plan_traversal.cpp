@@ -110,6 +110,7 @@ void for_each_expression(PlanOperation& operation,
                  [](VirtualTableNode&) {},
                  [](CopySourceNode&) {},
                  [](LockNode&) {},
+                 [](RelocateNode&) {},
                  [](GatherNode&) {},
              },
              operation);

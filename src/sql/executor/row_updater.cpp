@@ -12,20 +12,34 @@
 namespace tessera {
 
 RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
-                       const ExpressionList& check_constraints, ExecutionContext& context)
+                       const ExpressionList& check_constraints, ExecutionContext& context,
+                       bool is_relocating)
     : relation_(relation),
       assignments_(assignments),
       check_constraints_(check_constraints),
       context_(context),
-      assigns_primary_key_(std::ranges::any_of(assignments, [&](const Assignment& target) {
-        return std::ranges::count(relation.primary_key, target.column_index) > 0;
-      })) {}
+      assigns_primary_key_(std::ranges::any_of(assignments,
+                                               [&](const Assignment& target) {
+                                                 return std::ranges::count(relation.primary_key,
+                                                                           target.column_index) > 0;
+                                               })),
+      is_relocating_(is_relocating) {}
 
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
   apply_assignments(row);
   row = row.first(relation_.columns.size());
   check_row_constraints(relation_, check_constraints_, row, context_);
-  check_row_shard(row, shard_id);
+  if (relation_.is_hash_distributed() &&
+      get_row_shard(relation_, row, context_.shard_count) != shard_id) {
+    if (!is_relocating_) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          R"(moving a row of relation "{}" to another shard in ON CONFLICT is not supported)",
+          relation_.name);
+    }
+    context_.access->delete_relocated_row(shard_id, relation_.id, key);
+    return true;
+  }
   stored_row_.clear();
   stored_row_.reserve(get_row_memory_size(row));
   encode_row(row, stored_row_);
@@ -54,18 +68,6 @@ void RowUpdater::apply_assignments(std::span<Value> row) {
   for (size_t index = 0; index < values.size(); ++index) {
     row[assignments_[index].column_index] = std::move(values[index]);
   }
-}
-
-void RowUpdater::check_row_shard(std::span<const Value> row, ShardId shard_id) const {
-  if (!relation_.is_hash_distributed() ||
-      get_row_shard(relation_, row, context_.shard_count) == shard_id) {
-    return;
-  }
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 R"(changing the distribution column "{}" of relation "{}" is not supported)",
-                 relation_.columns[relation_.placement.distribution_column].name, relation_.name)
-      .with_detail("The new value belongs to another shard.")
-      .with_hint("Delete the row and insert it again in one transaction.");
 }
 
 }  // namespace tessera

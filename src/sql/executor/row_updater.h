@@ -11,8 +11,10 @@ namespace tessera {
 // Applies assignments to locked rows and writes them. All arguments of the constructor outlive it.
 class RowUpdater {
  public:
+  // `is_relocating` is as in UpdateNode.
   RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
-             const ExpressionList& check_constraints, ExecutionContext& context);
+             const ExpressionList& check_constraints, ExecutionContext& context,
+             bool is_relocating);
 
   // `row` starts with the relation's columns, which get the assigned values. Returns false if that
   // changes the row's key, in which case nothing is written until move_row.
@@ -22,13 +24,13 @@ class RowUpdater {
 
  private:
   void apply_assignments(std::span<Value> row);
-  void check_row_shard(std::span<const Value> row, ShardId shard_id) const;
 
   const RelationDescriptor& relation_;
   std::span<const Assignment> assignments_;
   const ExpressionList& check_constraints_;
   ExecutionContext& context_;
   bool assigns_primary_key_;
+  bool is_relocating_;
   std::string new_key_;
   std::string stored_row_;
 };

@@ -107,6 +107,12 @@ class ShardAccess {
   // Replaces a locked row by one with another key. Returns false like insert_row.
   virtual Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                               std::string_view new_key, std::string value) = 0;
+  // Deletes a locked row that the statement inserts on another shard. A statement that then locks
+  // it with an older snapshot gets 40001.
+  virtual void delete_relocated_row(ShardId shard_id, RelationId relation_id,
+                                    std::string_view key) {
+    write_row(shard_id, relation_id, key, std::nullopt);
+  }
   // Lets this request's cursors return outdated values of escrow columns instead of waiting for
   // other transactions' increments. lock_row still returns the newest version.
   virtual void ignore_pending_increments() {}

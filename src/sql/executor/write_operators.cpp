@@ -72,7 +72,8 @@ class InsertOperator final : public Operator {
     Row row = decode_row(conflict->value);
     std::ranges::move(row_, std::back_inserter(row));
     if (!evaluate_condition(action.condition, row, context_)) co_return false;
-    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
+    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_,
+                       /*is_relocating=*/false);
     if (!updater.update_row(shard_id_, key_, row)) co_await updater.move_row(shard_id_, key_, row);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
@@ -105,7 +106,7 @@ class UpdateOperator final : public Operator {
       : node_(node),
         input_(std::move(input)),
         context_(context),
-        updater_(relation, node.assignments, node.check_constraints, context) {}
+        updater_(relation, node.assignments, node.check_constraints, context, node.is_relocating) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);

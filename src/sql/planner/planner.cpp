@@ -1,6 +1,7 @@
 #include "sql/planner/planner.h"
 
 #include "sql/binder/binder.h"
+#include "sql/planner/relocation.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/select_planner.h"
@@ -30,9 +31,12 @@ StatementDefinition plan_node(BoundInsert&& insert) {
 StatementDefinition plan_node(BoundUpdate&& update) {
   UpdateNode node{std::move(update.assignments), std::move(update.check_constraints),
                   std::move(update.returning)};
+  PlanNodePtr relocation = prepare_relocation(update.relation, node);
+  PlanNodePtr root = plan_modification(
+      std::move(node), build_scan(std::move(update.relation), std::move(update.where)));
+  if (relocation) relocation->inputs[0] = std::move(root);
   return {.command = CommandKind::kUpdate,
-          .root = plan_modification(
-              std::move(node), build_scan(std::move(update.relation), std::move(update.where)))};
+          .root = relocation ? std::move(relocation) : std::move(root)};
 }
 
 StatementDefinition plan_node(BoundDelete&& deletion) {

@@ -353,6 +353,11 @@ Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId r
     auto change = history.find_change(relation_id, key, timestamp);
     if (!change && row->writes.empty()) co_return result;
     if (!change || !change->new_key) break;
+    if (change->new_key == kRelocatedKey) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "row to be locked was already moved to another shard due to concurrent update")
+          .with_hint("The transaction did not commit and can be retried.");
+    }
     timestamp = change->commit_timestamp;
     key = result.new_key.emplace(std::move(*change->new_key));
     row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
@@ -376,6 +381,12 @@ Task<bool> Execution::move_row(ShardId shard_id, RelationId relation_id, std::st
   get_target(shard_id).transaction->key_changes.record_move(relation_id, old_key, new_key);
   write_row(shard_id, relation_id, old_key, std::nullopt);
   co_return true;
+}
+
+void Execution::delete_relocated_row(ShardId shard_id, RelationId relation_id,
+                                     std::string_view key) {
+  get_target(shard_id).transaction->key_changes.record_move(relation_id, key, kRelocatedKey);
+  write_row(shard_id, relation_id, key, std::nullopt);
 }
 
 Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,

@@ -64,6 +64,8 @@ class Execution final : public ShardAccess {
                                                            bool locks_existing_row) override;
   Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                       std::string_view new_key, std::string value) override;
+  void delete_relocated_row(ShardId shard_id, RelationId relation_id,
+                            std::string_view key) override;
   void ignore_pending_increments() override;
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            IncrementCallback decide_increment) override;

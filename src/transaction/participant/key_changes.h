@@ -14,6 +14,9 @@
 // two, so that a READ COMMITTED statement with an older snapshot can follow the row.
 namespace tessera {
 
+// The new key of a row that has moved to another shard. No stored row has it.
+inline constexpr std::string_view kRelocatedKey;
+
 // The net effect of one transaction's primary key updates on one shard.
 class PendingKeyChanges {
  public:

@@ -209,6 +209,16 @@ Task<> AppendWorkload::insert_attachments(SqlClient& client, int element) {
 
 // Slots are deleted and inserted again many times, so garbage collection removes their tombstones.
 Task<> AppendWorkload::run_token_move(SqlClient& client) {
+  if (draw_below(3) == 0) {
+    const int slot = 1 + draw_below(kSlotCount);
+    try {
+      co_await client.execute_query(fmt::format("UPDATE tokens SET slot = {} WHERE token = {}",
+                                                slot, 1 + draw_below(kTokenCount)));
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kUniqueViolation) throw;
+    }
+    co_return;
+  }
   const TextRows deleted = co_await client.execute_query(fmt::format(
       "BEGIN ISOLATION LEVEL {}; DELETE FROM tokens WHERE slot = {} RETURNING token",
       draw_below(4) == 0 ? "REPEATABLE READ" : "READ COMMITTED", 1 + draw_below(kSlotCount)));
