@@ -202,6 +202,9 @@ Task<Value> get_serial_sequence(Call call) {
   co_return name ? Value::from_string(*name) : Value();
 }
 
+// No function takes an advisory lock, so there is none to release.
+Task<Value> release_advisory_locks(Call /*call*/) { co_return make_void(); }
+
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
 Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
@@ -302,6 +305,7 @@ FunctionTable::FunctionTable() {
       .default_arguments = {Value::from_bool(false)};
   add_function("set_config", {kText, kText, kBool}, kText, kVolatile, change_setting).is_strict =
       false;
+  add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("current_user", {}, kName, kStable, get_user);
   add_function("session_user", {}, kName, kStable, get_user);

@@ -64,6 +64,15 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_await alter_column_options(session_, *alter);
     co_return "ALTER TABLE";
   }
+  if (const auto* alter = compiled.find_node<ast::AddPrimaryKeyStatement>()) {
+    co_await add_table_primary_key(session_, *alter);
+    co_return "ALTER TABLE";
+  }
+  if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
+  if (compiled.find_node<ast::CloseAllStatement>() != nullptr) {
+    portals_.remove_all_portals();
+    co_return "CLOSE CURSOR ALL";
+  }
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";

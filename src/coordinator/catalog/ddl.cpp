@@ -5,6 +5,7 @@
 #include "coordinator/catalog/column_options.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_options.h"
+#include "sql/binder/binder.h"
 #include "sql/planner/planner.h"
 #include "types/distribution.h"
 
@@ -62,6 +63,37 @@ void check_colocation(const RelationDescriptor& table, uint32_t column_index,
         fmt::format("Their distribution columns have the types {} and {}.", format_type_name(type),
                     format_type_name(other_type)));
   }
+}
+
+// Returns null if IF EXISTS skips the statement.
+Task<DescriptorPtr> lock_altered_table(SessionContext& session, const ast::TableName& table,
+                                       bool if_exists) {
+  session.transaction.check_writable("ALTER TABLE");
+  DescriptorPtr relation = co_await session.catalog.lock_table(table);
+  if (relation) co_return relation;
+  if (!if_exists) throw make_undefined_table_error(table);
+  session.send_notice(
+      NoticeSeverity::kNotice,
+      {SqlState::kSuccessfulCompletion, R"(relation "{}" does not exist, skipping)", table.name});
+  co_return nullptr;
+}
+
+// Replaces a locked table by a new relation with the same columns and rows. `action` is for errors.
+Task<> rewrite_table(SessionContext& session, const RelationDescriptor& old_relation,
+                     DescriptorPtr new_relation, std::string_view action) {
+  // The copy needs a snapshot that is taken after the lock, unless nobody else can have written.
+  if (session.transaction.is_repeatable_read() &&
+      !(session.catalog.has_changed_table(old_relation.name) &&
+        old_relation.version == kFirstVersion)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "{} an existing table under REPEATABLE READ is not supported", action)
+        .with_hint("Use a READ COMMITTED transaction.");
+  }
+  co_await change_version(session, old_relation, old_relation.version, old_relation.version);
+  co_await create_on_shards(session, *new_relation);
+  co_await session.transaction.run_plan(plan_relation_copy(old_relation, *new_relation));
+  co_await drop_from_shards(session, old_relation);
+  co_await session.catalog.replace_table(new_relation);
 }
 
 // Validates the name of a new relation. Returns true if IF NOT EXISTS skips the creation.
@@ -162,15 +194,9 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
 
 Task<> alter_column_options(SessionContext& session,
                             const ast::AlterColumnOptionsStatement& statement) {
-  session.transaction.check_writable("ALTER TABLE");
-  const DescriptorPtr old_relation = co_await session.catalog.lock_table(statement.table);
-  if (!old_relation) {
-    if (!statement.if_exists) throw make_undefined_table_error(statement.table);
-    session.send_notice(NoticeSeverity::kNotice,
-                        {SqlState::kSuccessfulCompletion,
-                         R"(relation "{}" does not exist, skipping)", statement.table.name});
-    co_return;
-  }
+  const DescriptorPtr old_relation =
+      co_await lock_altered_table(session, statement.table, statement.if_exists);
+  if (!old_relation) co_return;
   const auto new_relation = std::make_shared<RelationDescriptor>(*old_relation);
   for (const auto& change : statement.changes) apply_column_option(change, *new_relation);
   ++new_relation->version;
@@ -194,21 +220,22 @@ Task<> distribute_table(SessionContext& session, ast::TableName table, std::stri
   }
   check_distribution_column(*old_relation, *column_index);
   if (colocated_table) check_colocation(*old_relation, *column_index, *colocated_table);
-  // The copy needs a snapshot that is taken after the lock, unless nobody else can have written.
-  if (session.transaction.is_repeatable_read() && !session.catalog.has_changed_table(table.name)) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "distributing an existing table under REPEATABLE READ is not supported")
-        .with_hint("Use a READ COMMITTED transaction.");
-  }
-
   const auto new_relation = allocate_relation(session, *old_relation);
   new_relation->placement = {.kind = RelationPlacement::Kind::kHashDistributed,
                              .distribution_column = *column_index};
-  co_await change_version(session, *old_relation, old_relation->version, old_relation->version);
-  co_await create_on_shards(session, *new_relation);
-  co_await session.transaction.run_plan(plan_relation_copy(*old_relation, *new_relation));
-  co_await drop_from_shards(session, *old_relation);
-  co_await session.catalog.replace_table(new_relation);
+  co_await rewrite_table(session, *old_relation, new_relation, "distributing");
+}
+
+Task<> add_table_primary_key(SessionContext& session,
+                             const ast::AddPrimaryKeyStatement& statement) {
+  const DescriptorPtr old_relation =
+      co_await lock_altered_table(session, statement.table, statement.if_exists);
+  if (!old_relation) co_return;
+  const auto new_relation = allocate_relation(session, *old_relation);
+  bind_added_primary_key(statement.key, *new_relation);
+  if (new_relation->is_hash_distributed())
+    check_distribution_column(*new_relation, new_relation->placement.distribution_column);
+  co_await rewrite_table(session, *old_relation, new_relation, "adding a primary key to");
 }
 
 }  // namespace tessera

@@ -16,6 +16,9 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
 Task<> alter_column_options(SessionContext& session,
                             const ast::AlterColumnOptionsStatement& statement);
 
+// Rewrites the table, because rows are stored by their primary key.
+Task<> add_table_primary_key(SessionContext& session, const ast::AddPrimaryKeyStatement& statement);
+
 // Replaces a table on one shard by a hash-distributed one with the same rows. `colocated_table`,
 // if not null, must be distributed by a column of the same type.
 Task<> distribute_table(SessionContext& session, ast::TableName table, std::string column_name,

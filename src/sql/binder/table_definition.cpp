@@ -140,6 +140,16 @@ std::string join_name(std::string_view table, std::string_view column, std::stri
                      truncate_name(column, column_length), label);
 }
 
+void bind_added_primary_key(const ast::PrimaryKeyConstraint& key, RelationDescriptor& relation) {
+  if (!relation.primary_key.empty()) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   "multiple primary keys for table \"{}\" are not allowed", relation.name);
+  }
+  NameSet used_names;
+  for (const CheckConstraint& check : relation.check_constraints) used_names.insert(check.name);
+  add_primary_key(key, used_names, relation);
+}
+
 RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
                                          const BindingContext& context) {
   if (statement.table.schema == "pg_catalog") {

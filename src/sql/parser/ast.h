@@ -264,6 +264,19 @@ struct AlterColumnOptionsStatement {
   std::vector<Change> changes;
 };
 
+// ALTER TABLE with only ADD PRIMARY KEY.
+struct AddPrimaryKeyStatement {
+  TableName table;
+  bool if_exists = false;
+  PrimaryKeyConstraint key;
+};
+
+// UNLISTEN, which has no effect because no session can listen.
+struct UnlistenStatement {};
+
+// CLOSE ALL.
+struct CloseAllStatement {};
+
 struct Statement;
 
 // COPY FROM STDIN or COPY TO STDOUT.
@@ -373,10 +386,10 @@ struct RejectedStatement {
 struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                CreateTableStatement, CreateSequenceStatement, DropTableStatement, TruncateStatement,
-               AlterColumnOptionsStatement, CopyStatement, TransactionStatement,
-               SetTransactionStatement, SetStatement, ShowStatement, DiscardStatement,
-               PrepareStatement, ExecuteStatement, DeallocateStatement, VacuumStatement,
-               ExplainStatement, RejectedStatement>
+               AlterColumnOptionsStatement, AddPrimaryKeyStatement, UnlistenStatement,
+               CloseAllStatement, CopyStatement, TransactionStatement, SetTransactionStatement,
+               SetStatement, ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
+               DeallocateStatement, VacuumStatement, ExplainStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

@@ -1,7 +1,20 @@
+#include <absl/strings/numbers.h>
+
 #include "sql/parser/raw_tree.h"
 
 namespace tessera::raw_tree {
 namespace {
+
+// fillfactor only tunes the layout of heap pages, which do not exist here.
+void validate_storage_parameter(const ast::Option& option) {
+  if (option.name != "fillfactor") throw_unsupported("storage parameter " + option.name);
+  const std::string text = option.value.value_or("true");
+  int percentage = 0;
+  if (!absl::SimpleAtoi(text, &percentage) || percentage < 10 || percentage > 100) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   R"(value {} of option "fillfactor" is not an integer from 10 to 100)", text);
+  }
+}
 
 void reject_table_options(const CreateStmt& node) {
   if (node.relation->relpersistence == 't') throw_unsupported("a temporary table");
@@ -10,7 +23,8 @@ void reject_table_options(const CreateStmt& node) {
   if (node.partspec != nullptr) throw_unsupported("PARTITION BY");
   if (node.inhRelations != nullptr) throw_unsupported("INHERITS");
   if (node.ofTypename != nullptr) throw_unsupported("a typed table");
-  if (node.options != nullptr) throw_unsupported("a storage parameter");
+  for (const ast::Option& option : convert_options(node.options))
+    validate_storage_parameter(option);
   if (node.oncommit != ONCOMMIT_NOOP) throw_unsupported("ON COMMIT");
   if (node.tablespacename != nullptr) throw_unsupported("TABLESPACE");
   if (node.accessMethod != nullptr) throw_unsupported("a table access method");
@@ -148,6 +162,20 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
 ast::CreateSequenceStatement Converter::convert_create_sequence(const CreateSeqStmt& node) {
   if (node.sequence->relpersistence != 'p') throw_unsupported("a temporary or unlogged sequence");
   return {convert_table_name(*node.sequence), node.if_not_exists, convert_options(node.options)};
+}
+
+std::optional<ast::AddPrimaryKeyStatement> Converter::convert_key_addition(
+    const AlterTableStmt& node) {
+  if (node.objtype != OBJECT_TABLE || list_length(node.cmds) != 1) return std::nullopt;
+  const auto& command = cast_node<AlterTableCmd>(linitial(node.cmds));
+  if (command.subtype != AT_AddConstraint) return std::nullopt;
+  const auto& key = cast_node<Constraint>(command.def);
+  if (key.contype != CONSTR_PRIMARY) return std::nullopt;
+  reject_constraint_options(key);
+  return ast::AddPrimaryKeyStatement{
+      convert_table_name(*node.relation),
+      node.missing_ok,
+      {copy_optional_string(key.conname), convert_names(key.keys), key.location + 1}};
 }
 
 ast::DropTableStatement Converter::convert_drop(const DropStmt& node) {

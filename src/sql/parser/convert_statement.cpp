@@ -242,7 +242,18 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_TruncateStmt:
       statement.node = convert_truncate(cast_node<TruncateStmt>(node));
       return;
+    case T_UnlistenStmt:
+      statement.node = ast::UnlistenStatement{};
+      return;
+    case T_ClosePortalStmt:
+      if (cast_node<ClosePortalStmt>(node).portalname != nullptr) break;
+      statement.node = ast::CloseAllStatement{};
+      return;
     case T_AlterTableStmt:
+      if (auto addition = convert_key_addition(cast_node<AlterTableStmt>(node))) {
+        statement.node = std::move(*addition);
+        return;
+      }
       if (!changes_only_column_options(cast_node<AlterTableStmt>(node))) break;
       statement.node = convert_column_options(cast_node<AlterTableStmt>(node));
       return;

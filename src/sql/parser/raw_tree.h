@@ -109,6 +109,9 @@ class Converter {
   void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                       ast::CreateTableStatement& statement);
   static ast::CreateSequenceStatement convert_create_sequence(const CreateSeqStmt& node);
+  // Returns nothing for other forms of ALTER TABLE.
+  static std::optional<ast::AddPrimaryKeyStatement> convert_key_addition(
+      const AlterTableStmt& node);
   static ast::DropTableStatement convert_drop(const DropStmt& node);
   static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
 
