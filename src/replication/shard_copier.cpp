@@ -11,6 +11,8 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kMinFlushInterval = 500ms;
+constexpr Duration kMaxFlushDelay = 5s;
 constexpr size_t kMaxConcurrentImports = 4;
 constexpr size_t kStatePartSize = size_t{1} << 20;
 // An export keeps table files on the disk.
@@ -43,7 +45,8 @@ void ShardCopier::release_import_slot() {
   import_finished_.notify_all();
 }
 
-Task<> ShardCopier::flush_store() {
+Task<> ShardCopier::flush_store(bool can_wait) {
+  const TimePoint deadline = loop_.get_time() + (can_wait ? kMaxFlushDelay : 0s);
   // A flush that is already running can have missed the caller's writes.
   const uint64_t required_count = started_flush_count_ + 1;
   while (finished_flush_count_ < required_count) {
@@ -51,9 +54,17 @@ Task<> ShardCopier::flush_store() {
       co_await flush_finished_.wait_for_notification(loop_.get_event_loop());
       continue;
     }
+    const TimePoint now = loop_.get_time();
+    if (now < deadline &&
+        (now < flush_end_time_ + kMinFlushInterval || loop_.get_store().has_compaction_backlog())) {
+      co_await flush_finished_.wait_for_notification(loop_.get_event_loop(),
+                                                     now + kReplicationTickInterval);
+      continue;
+    }
     ++started_flush_count_;
     co_await loop_.get_store().flush_writes();
     ++finished_flush_count_;
+    flush_end_time_ = loop_.get_time();
     flush_finished_.notify_all();
   }
 }

@@ -45,8 +45,9 @@ class ShardCopier {
   // `replica`. Returns the state machine's state and its last entry, or nothing after a failure.
   Task<std::optional<std::pair<proto::LogBase, std::string>>> import_shard(PeerLink& source,
                                                                            ShardReplica& replica);
-  // Like MvccStore::flush_writes, but concurrent callers share one flush.
-  Task<> flush_store();
+  // Like MvccStore::flush_writes, but concurrent callers share one flush. Each flush adds a table
+  // file that has to be compacted, so one that `can_wait` is spaced out and yields to compactions.
+  Task<> flush_store(bool can_wait = false);
 
   // ---- Source ----
 
@@ -81,6 +82,7 @@ class ShardCopier {
   WaitQueue import_finished_;
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
+  TimePoint flush_end_time_ = TimePoint::min();
   WaitQueue flush_finished_;
   // By copy id. Each belongs to its serve_export task.
   std::map<uint64_t, Export*> exports_;

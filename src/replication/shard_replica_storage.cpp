@@ -146,7 +146,7 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
     is_data_missing_ = false;
     needs_checkpoint_ = true;
     write_checkpoint();
-    co_await copier.flush_store();
+    co_await copier.flush_store(/*can_wait=*/!is_appointed());
   }
   is_copying_ = false;
   if (takeover_ != nullptr) takeover_->handle_copy_end(source);
@@ -176,7 +176,7 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   is_data_missing_ = false;
   needs_checkpoint_ = true;
   write_checkpoint();
-  co_await loop_.get_copier().flush_store();
+  co_await loop_.get_copier().flush_store(/*can_wait=*/true);
   is_copying_ = false;
   advance_takeover();
 }

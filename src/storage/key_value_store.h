@@ -73,6 +73,8 @@ class KeyValueStore {
   virtual void compact_entries() = 0;
   // True while compactions are behind.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // True well before is_overloaded, while batches that can wait should.
+  [[nodiscard]] virtual bool has_compaction_backlog() const = 0;
   // Returns the bytes of the memory budget that are reserved for the write buffers of all loops.
   [[nodiscard]] virtual size_t get_write_buffer_budget() const = 0;
 };

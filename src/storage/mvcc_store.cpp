@@ -126,6 +126,9 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
 
+  [[nodiscard]] bool has_compaction_backlog() const override {
+    return context_.key_value_store.has_compaction_backlog();
+  }
   [[nodiscard]] bool is_overloaded() const override {
     return pipeline_.is_overloaded() || context_.key_value_store.is_overloaded();
   }

@@ -88,6 +88,8 @@ class MvccStore {
   virtual Task<> flush_writes() = 0;
   // True while flushes or compactions are behind. Writers must then pause: the store never stalls.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // True while further flushes would soon overload the store.
+  [[nodiscard]] virtual bool has_compaction_backlog() const = 0;
   // Allows the removal of versions that no snapshot at or above `horizon` can see. The horizon is
   // worker-wide, never decreases, is durable before it is used, and travels with a shard's copy.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;

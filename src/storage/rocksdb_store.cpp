@@ -29,6 +29,7 @@ namespace {
 
 // A non-blocking cursor becomes incomplete after skipping this many deleted entries in one move.
 constexpr uint64_t kMaxSkippedEntryCount = 256;
+constexpr int kBacklogLevel0FileCount = 8;
 constexpr int kOverloadLevel0FileCount = 36;
 constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
 // A batch's deleted ranges are compacted at once if they have this size, and are at least
@@ -247,6 +248,7 @@ class RocksDbStore final : public KeyValueStore {
   [[nodiscard]] bool is_overloaded() const override {
     return is_overloaded_ && !has_background_error_;
   }
+  [[nodiscard]] bool has_compaction_backlog() const override { return has_backlog_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
 
  private:
@@ -365,6 +367,7 @@ class RocksDbStore final : public KeyValueStore {
     database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);
+    has_backlog_ = std::stoi(level0_file_count) >= kBacklogLevel0FileCount;
     is_overloaded_ = std::stoi(level0_file_count) >= kOverloadLevel0FileCount ||
                      compaction_byte_count >= kOverloadCompactionByteCount;
   }
@@ -377,6 +380,7 @@ class RocksDbStore final : public KeyValueStore {
   // Keeps an older measurement from overwriting a newer one.
   std::mutex overload_mutex_;
   std::atomic<bool> is_overloaded_ = false;
+  std::atomic<bool> has_backlog_ = false;
   std::mutex background_status_mutex_;
   rocksdb::Status background_status_;
   std::atomic<bool> has_background_error_ = false;

@@ -31,6 +31,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   void discard_range(std::string_view start_key, std::string_view end_key) override;
   void compact_entries() override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] bool has_compaction_backlog() const override { return is_overloaded_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
