@@ -120,6 +120,7 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .max_epoch = header.max_epoch(),
                      .max_id_block = header.max_id_block(),
                      .cluster_id = header.cluster_id(),
+                     .failover_version = header.map_version(),
                      .max_move_id = header.max_move_id(),
                      .max_operation_id = header.max_operation_id()};
   // Bucket keys sort by index, so the shards arrive in id order.

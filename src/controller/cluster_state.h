@@ -23,6 +23,8 @@ struct ClusterState {
   // Indexed by ShardId. Empty until the shards have been placed.
   std::vector<proto::ClusterShardRecord> shards;
   uint64_t cluster_id = 0;
+  // No node or primary has changed since this version, except by planned transfers. Not stored.
+  uint64_t failover_version = 0;
 
   std::map<ShardId, proto::ShardMove> active_moves;
   // The most recent ones, in the order in which they finished.

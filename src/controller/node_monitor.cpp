@@ -168,16 +168,20 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   response.set_is_leader(true);
   response.set_map_version(state.version);
   response.set_shard_count(state.shards.size());
-  std::map<NodeId, uint32_t> primary_counts;
-  for (const proto::ClusterShardRecord& shard : state.shards) ++primary_counts[shard.primary()];
+  // While shards move, the nodes rarely all have the very latest map.
+  const auto is_ready = [&](const proto::ClusterNodeRecord& node) {
+    return !state.shards.empty() && !node.is_removed() && is_responsive(node) &&
+           has_reported_on(node, state.failover_version);
+  };
   for (const auto& [id, node] : state.nodes) {
-    if (node.is_removed() || !is_responsive(node)) continue;
-    const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
-    if (state.shards.empty() || heartbeat.map_version() != state.version) continue;
-    response.add_ready_nodes(node.name());
-    response.set_serving_shard_count(response.serving_shard_count() +
-                                     std::min(primary_counts[id], heartbeat.serving_shard_count()));
+    if (is_ready(node)) response.add_ready_nodes(node.name());
   }
+  response.set_serving_shard_count(
+      std::ranges::count_if(state.shards, [&](const proto::ClusterShardRecord& shard) {
+        const proto::ClusterNodeRecord& primary = state.nodes.at(shard.primary());
+        return is_ready(primary) &&
+               !find_status(primary)->unserved_start_times.contains(shard.id());
+      }));
   return response;
 }
 

@@ -41,6 +41,9 @@ class StatePlanner {
     update_transfer_targets();
     // Ids wait for the placement: by then the workers have reported the blocks in their data.
     allocate_id_blocks();
+    for (const auto& [id, node] : next_.nodes) {
+      next_.failover_version = std::max(next_.failover_version, node.version());
+    }
   }
 
  private:
@@ -195,6 +198,7 @@ class StatePlanner {
 
   void start_epoch(proto::ClusterShardRecord& shard, NodeId primary) {
     if (epoch_ == 0) epoch_ = ++next_.max_epoch;
+    if (primary != shard.transfer_target()) next_.failover_version = next_.version;
     shard.set_epoch(epoch_);
     shard.set_primary(primary);
     shard.clear_transfer_target();

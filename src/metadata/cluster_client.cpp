@@ -21,7 +21,6 @@ constexpr Duration kMissingLeaderLogInterval = 5s;
 constexpr Duration kFreeSpaceInterval = 1s;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
-  request.set_serving_shard_count(request.serving_shard_count() + report.serving_shard_count);
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
   request.mutable_unserved_shards()->Add(report.unserved_shards.begin(),
                                          report.unserved_shards.end());

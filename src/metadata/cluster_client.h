@@ -39,9 +39,7 @@ struct ShardProgress {
 
 // What one event loop contributes to its node's heartbeat.
 struct LoopReport {
-  // Workers: the shards whose primary is here and serves requests in its appointed epoch.
-  uint32_t serving_shard_count = 0;
-  // Workers: the other shards whose primary is here.
+  // Workers: the shards whose primary is here and does not serve requests.
   std::vector<ShardId> unserved_shards;
   // Workers: replicas that have not caught up with their primary.
   std::vector<ShardId> lagging_shards;

@@ -315,7 +315,6 @@ void ReplicationLoop::fill_report(LoopReport& report) {
       report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
     }
     if (replica != nullptr && replica->is_serving()) {
-      ++report.serving_shard_count;
       if (auto progress = replica->get_primary()->create_progress_report()) {
         report.shard_progress.push_back(std::move(*progress));
       }

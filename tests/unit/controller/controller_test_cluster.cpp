@@ -25,7 +25,6 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
     if (node.is_lagging) report.lagging_shards.push_back(id);
     if (shard.primary == node.get_id() &&
         shard.primary_incarnation == view.get_local_incarnation()) {
-      ++report.serving_shard_count;
       if (!node.can_add_members && shard.replicas.size() > kReplicaCount) {
         report.shard_progress.push_back(
             {.shard_id = id,

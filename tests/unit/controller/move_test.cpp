@@ -95,6 +95,14 @@ TEST_F(MoveTest, DrainsThroughControllerRestartsWithABoundedHistory) {
   for (ShardId id = 0; id < 1600; ++id) ASSERT_FALSE(has_replica(id, *cluster_.workers[0]));
 }
 
+TEST_F(MoveTest, ReportsAReadyClusterWhileShardsMove) {
+  const auto outcome = cluster_.start_request(AdminRequest::REBALANCE);
+  for (int poll_count = 0; poll_count < 20; ++poll_count) {
+    ASSERT_TRUE(cluster_.wait_until_ready(50ms));
+  }
+  EXPECT_FALSE(outcome->error.has_value());
+}
+
 TEST_F(MoveTest, RunsMovesOfOneShardInTurn) {
   const auto first = cluster_.start_request(AdminRequest::MOVE_SHARD, spare_->name, 0);
   simulator_.run_for(100ms);
