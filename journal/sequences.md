@@ -32,3 +32,16 @@ in a second, and doubles from there. It stays below 1/65,536 of the sequence's v
 `DROP` leaves the state row, four integers. Deleting it in the dropping transaction would let a
 `nextval`, whose separate transaction the deadlock detector does not connect with its caller, wait
 in an undetected cycle. Deleting it afterwards would let a late `nextval` start again from 1.
+
+## Measurement
+
+Autocommit single-row inserts from 32 pgbench clients, 2 s per run, alternating a `bigserial` key
+with an explicit random one, on a machine that other jobs saturated:
+
+| Version | Serial / explicit throughput in three runs |
+|---|---|
+| Any session function forces a separate commit request | 1.21, 0.40, 1.05 |
+| An `INSERT` commits in its own request, because its functions have all run | 1.06, 1.00, 1.06 |
+
+The noise exceeds the difference between the versions. The runs show only that the sequence does not
+serialize the inserts.

@@ -90,7 +90,9 @@ void SessionTransaction::begin_statement(bool is_last_statement) {
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
     std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement) {
   // A session function can fail, or run further statements, after the plan's last request.
-  begin_statement(is_last_statement && !plan->has_session_calls);
+  // An INSERT has called all of its functions before that.
+  begin_statement(is_last_statement &&
+                  (!plan->has_session_calls || plan->command == CommandKind::kInsert));
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
                          *transaction_, services_);
 }

@@ -351,5 +351,25 @@ TEST_F(Escrow, AlterTableValidatesItsOptionsAndIsTransactional) {
   EXPECT_EQ(read_amount(), "13");
 }
 
+TEST_F(Escrow, RollbackToSavepointReturnsIncrementsAndTheExclusiveLock) {
+  create_stock("int CHECK (amount >= 0)", "10");
+  SqlClient& holder = begin_with(make_increment("-2") + "SAVEPOINT s;" + make_increment("-7"));
+  EXPECT_EQ(run_query(make_increment("-5")), kWaits);
+  const Reply ambiguous = last_reply_;
+  EXPECT_EQ(run_query(holder, "ROLLBACK TO s"), "");
+  EXPECT_EQ(poll_reply(ambiguous), "");
+
+  EXPECT_EQ(run_query(holder,
+                      "INSERT INTO stock VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = "
+                      "stock.amount * 100 RETURNING amount"),
+            "300");
+  EXPECT_EQ(run_query(make_increment("-1")), kWaits);
+  const Reply blocked = last_reply_;
+  EXPECT_EQ(run_query(holder, "ROLLBACK TO s"), "");
+  EXPECT_EQ(poll_reply(blocked), "");
+  EXPECT_EQ(run_query(holder, "COMMIT"), "");
+  EXPECT_EQ(read_amount(), "2");
+}
+
 }  // namespace
 }  // namespace tessera

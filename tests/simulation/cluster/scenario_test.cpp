@@ -35,6 +35,26 @@ void write_behind_partition(ScenarioCluster& cluster, const Account& account,
   ASSERT_EQ(cluster.run_with_retries(statement), "");
 }
 
+TEST(Scenario, SavepointDoesNotRecoverFromALostPrimary) {
+  for (const bool writes_after_savepoint : {false, true}) {
+    ScenarioCluster cluster;
+    const Account& lost = cluster.accounts[0];
+    const Account& other = cluster.find_remote_account(lost);
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(
+                  client, "BEGIN;" + make_deposit(other) + make_deposit(lost) + "SAVEPOINT s"),
+              "");
+    lost.primary->crash_process();
+    EXPECT_EQ(cluster.run_query(
+                  client, writes_after_savepoint ? make_deposit(lost) : make_balance_query(lost)),
+              "error 40001");
+    EXPECT_EQ(cluster.run_query(client, "ROLLBACK TO s; COMMIT"), "error 40001");
+    EXPECT_EQ(cluster.run_with_retries(
+                  "SELECT sum(balance) FROM (SELECT * FROM accounts FOR UPDATE) AS locked"),
+              "0");
+  }
+}
+
 TEST(Scenario, DeposedPrimaryGivesNoAnswerFromItsOldState) {
   const std::vector<std::pair<std::string, std::string>> writes_and_queries = {
       {"UPDATE accounts SET balance = 1 WHERE id = 0", "SELECT balance FROM accounts WHERE id = 0"},
