@@ -4,6 +4,8 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/select_list.h"
+#include "sql/binder/window_binder.h"
 #include "sql/functions/registry.h"
 
 namespace tessera {
@@ -19,14 +21,9 @@ void reject_aggregate_clauses(const ast::Expression& call) {
   throw SqlError(SqlState::kWrongObjectType, "{} specified, but {} is not an aggregate function",
                  call.call->is_star       ? call.text + "(*)"
                  : call.call->is_distinct ? "DISTINCT"
+                 : call.call->window      ? "OVER"
                                           : "FILTER",
                  call.text);
-}
-
-// Volatile calls are never equal, because each draws its own values.
-bool are_operands_equal(const ExpressionPtr& left, const ExpressionPtr& right) {
-  if (left == nullptr || right == nullptr) return left == right;
-  return left->volatility != Volatility::kVolatile && are_expressions_equal(*left, *right);
 }
 
 // Returns the index of `call` in `aggregates`, to which it is added unless it is a repetition.
@@ -90,6 +87,10 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
                    kMaxArgumentCount);
   }
   if (is_series_call(call)) return bind_series_column(call);
+  const bool has_window = call.call != nullptr && call.call->window != nullptr;
+  if (find_window_function(call.text) || (has_window && is_aggregate_name(call.text))) {
+    return bind_window_call(call);
+  }
   if (is_aggregate_name(call.text)) return bind_aggregate(call);
   if (absl::c_any_of(state_.context.session_functions,
                      [&](const auto& function) { return function.name == call.text; })) {
@@ -111,12 +112,61 @@ ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
     throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in {}",
                    rules_.name);
   }
-  AggregateCall aggregate{.arguments = bind_expressions(call.arguments)};
-  for (const ExpressionPtr& argument : aggregate.arguments) {
-    if (argument->contains_kind(ExpressionKind::kAggregate)) {
-      throw SqlError(SqlState::kGroupingError, "aggregate function calls cannot be nested");
-    }
+  AggregateCall aggregate = bind_aggregate_call(call);
+  ExpressionList operands = aggregate.arguments;
+  if (aggregate.filter) operands.push_back(aggregate.filter);
+  const auto has_kind = [&](ExpressionKind kind) {
+    return absl::c_any_of(operands,
+                          [&](const auto& operand) { return operand->contains_kind(kind); });
+  };
+  if (has_kind(ExpressionKind::kAggregate)) {
+    throw SqlError(SqlState::kGroupingError, "aggregate function calls cannot be nested");
   }
+  if (has_kind(ExpressionKind::kWindowCall)) {
+    throw SqlError(SqlState::kGroupingError,
+                   "aggregate function calls cannot contain window function calls");
+  }
+  if (has_kind(ExpressionKind::kVariable) && !has_kind(ExpressionKind::kColumn)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "an aggregate of only an enclosing query's columns is not supported");
+  }
+  const DataType type = aggregate.function->result_type;
+  return make_expression(ExpressionKind::kAggregate, type, {},
+                         add_aggregate(std::move(aggregate), *rules_.aggregates));
+}
+
+ExpressionPtr ExpressionBinder::bind_window_call(const ast::Expression& call) {
+  if (call.call == nullptr || call.call->window == nullptr) {
+    throw SqlError(SqlState::kWrongObjectType, "window function {} requires an OVER clause",
+                   call.text);
+  }
+  if (rules_.windows == nullptr) {
+    throw SqlError(SqlState::kWindowingError, "window functions are not allowed in {}",
+                   rules_.name);
+  }
+  const std::optional<WindowFunction> function = find_window_function(call.text);
+  if (call.call->is_distinct || (function && call.call->filter)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "{} is not implemented for this window function",
+                   call.call->is_distinct ? "DISTINCT" : "FILTER");
+  }
+  ExpressionBinder binder(state_, scope_, {"window function calls", rules_.aggregates});
+  if (function) {
+    WindowCall bound{.function = *function, .arguments = binder.bind_expressions(call.arguments)};
+    const DataType type = resolve_window_call(builder_, bound);
+    return rules_.windows->add_call(std::move(bound), type, *call.call->window);
+  }
+  const AggregateCall aggregate = binder.bind_aggregate_call(call);
+  return rules_.windows->add_call(
+      {WindowFunction::kAggregate, aggregate.function, aggregate.arguments, aggregate.filter},
+      aggregate.function->result_type, *call.call->window);
+}
+
+AggregateCall ExpressionBinder::bind_aggregate_call(const ast::Expression& call) {
+  ClauseRules argument_rules = rules_;
+  argument_rules.set_returning_calls = nullptr;
+  AggregateCall aggregate{
+      .arguments =
+          ExpressionBinder(state_, scope_, argument_rules).bind_expressions(call.arguments)};
   const ResolvedFunction function = resolve_function(call.text, list_types(aggregate.arguments));
   if (call.arguments.empty() && (call.call == nullptr || !call.call->is_star)) {
     throw SqlError(SqlState::kWrongObjectType,
@@ -129,8 +179,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
     aggregate.filter = ExpressionBinder(state_, scope_, {.name = "FILTER"})
                            .bind_condition(*call.call->filter, "FILTER");
   }
-  return make_expression(ExpressionKind::kAggregate, function.result_type, {},
-                         add_aggregate(std::move(aggregate), *rules_.aggregates));
+  return aggregate;
 }
 
 ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& call) {
@@ -205,14 +254,26 @@ GenerateSeriesNode ExpressionBinder::bind_series(const ast::Expression& call) {
 }
 
 ExpressionPtr ExpressionBinder::bind_series_column(const ast::Expression& call) {
-  if (rules_.series == nullptr || rules_.series->has_value() ||
+  if (rules_.set_returning_calls == nullptr ||
       builder_.get_conditional_depth() != clause_conditional_depth_) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "set-returning functions are not supported in this context")
-        .with_hint("Call generate_series in FROM, or once in a SELECT without FROM.");
+        .with_hint("Call generate_series in FROM or in the select list.");
   }
-  *rules_.series = ExpressionBinder(state_, scope_, {.name = "generate_series"}).bind_series(call);
-  return make_column(0, (*rules_.series)->start->type.id);
+  ClauseRules argument_rules = rules_;
+  argument_rules.set_returning_calls = nullptr;
+  const GenerateSeriesNode series =
+      ExpressionBinder(state_, scope_, argument_rules).bind_series(call);
+  std::vector<GenerateSeriesNode>& calls = *rules_.set_returning_calls;
+  const auto match = absl::c_find_if(calls, [&](const GenerateSeriesNode& other) {
+    return are_operands_equal(other.start, series.start) &&
+           are_operands_equal(other.stop, series.stop) &&
+           are_operands_equal(other.step, series.step);
+  });
+  const size_t index = match - calls.begin();
+  if (match == calls.end()) calls.push_back(series);
+  validate_output_count(calls.size());
+  return make_expression(ExpressionKind::kSetReturningCall, series.start->type.id, {}, index);
 }
 
 ExpressionPtr ExpressionBinder::bind_value_function(const ast::Expression& function) {

@@ -144,7 +144,8 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
   for (const ast::Expression& argument : std::span(expression.arguments).subspan(1)) {
     Operand element = bind_operand(argument);
     if (value.is_row || element.is_row ||
-        element.fields[0]->contains_kind(ExpressionKind::kColumn)) {
+        element.fields[0]->contains_kind(ExpressionKind::kColumn) ||
+        element.fields[0]->contains_kind(ExpressionKind::kSubplan)) {
       other_elements.push_back(std::move(element));
     } else {
       constant_elements.push_back(std::move(element.fields[0]));

@@ -4,6 +4,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/with_binder.h"
 
 namespace tessera {
 namespace {
@@ -14,38 +15,52 @@ BoundStatement make_query_statement(BoundSelect select) {
   return statement;
 }
 
-BoundStatement bind_node(StatementState& state, const ast::Statement& statement) {
-  const auto& node = statement.node;
-  if (const auto* select = std::get_if<ast::SelectStatement>(&node)) {
-    return make_query_statement(bind_select(state, *select, nullptr));
-  }
-  if (const auto* insert = std::get_if<ast::InsertStatement>(&node)) {
-    return bind_insert(state, *insert);
-  }
-  if (const auto* update = std::get_if<ast::UpdateStatement>(&node)) {
-    return bind_update(state, *update);
-  }
-  if (const auto* deletion = std::get_if<ast::DeleteStatement>(&node)) {
-    return bind_delete(state, *deletion);
-  }
-  if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
-  throw SqlError(SqlState::kFeatureNotSupported, "a utility statement has no plan");
+template <typename Syntax>
+BoundStatement bind_modification(StatementState& state, const Syntax& syntax,
+                                 const Scope* outer_scope,
+                                 BoundStatement (*bind_clauses)(StatementState&, const Syntax&)) {
+  const WithScope with(state, syntax.with, outer_scope);
+  state.command_scope = &with.get_scope();
+  BoundStatement statement = bind_clauses(state, syntax);
+  state.command_scope = nullptr;
+  return statement;
 }
 
 BoundStatement finish_statement(StatementState& state, BoundStatement statement) {
   statement.parameter_types = state.builder.finish_statement();
   statement.subqueries = std::move(state.subqueries);
+  statement.ctes = std::move(state.ctes);
+  statement.variable_count = state.variable_count;
   statement.depends_on_session = !state.builder.get_datetime_literals().empty();
   return statement;
 }
 
 }  // namespace
 
+BoundStatement bind_command(StatementState& state, const ast::Statement& statement,
+                            const Scope* outer_scope) {
+  const auto& node = statement.node;
+  if (const auto* select = std::get_if<ast::SelectStatement>(&node)) {
+    return make_query_statement(bind_select(state, *select, outer_scope));
+  }
+  if (const auto* insert = std::get_if<ast::InsertStatement>(&node)) {
+    return bind_modification(state, *insert, outer_scope, bind_insert);
+  }
+  if (const auto* update = std::get_if<ast::UpdateStatement>(&node)) {
+    return bind_modification(state, *update, outer_scope, bind_update);
+  }
+  if (const auto* deletion = std::get_if<ast::DeleteStatement>(&node)) {
+    return bind_modification(state, *deletion, outer_scope, bind_delete);
+  }
+  if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
+  throw SqlError(SqlState::kFeatureNotSupported, "a utility statement has no plan");
+}
+
 BoundStatement bind_statement(const ast::Statement& statement, const BindingContext& context,
                               std::span<const DataType> declared_parameter_types,
                               bool allows_undeclared_parameters) {
   StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
-  return finish_statement(state, bind_node(state, statement));
+  return finish_statement(state, bind_command(state, statement, nullptr));
 }
 
 BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,

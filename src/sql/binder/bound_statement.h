@@ -15,14 +15,45 @@ inline constexpr size_t kMaxOutputCount = 1664;
 inline constexpr size_t kMaxTableColumnCount = 1600;
 
 struct BoundSelect;
+struct BoundJoin;
+struct BoundSetOperation;
 
 struct BoundTable {
   std::shared_ptr<const RelationDescriptor> relation;
 };
 
 // The rows of a FROM clause. Without one, it is a ValuesNode with one empty row.
-using BoundSource = std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode,
-                                 BoundTable, std::unique_ptr<BoundSelect>>;
+using BoundSource =
+    std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode, BoundTable,
+                 std::unique_ptr<BoundSelect>, std::unique_ptr<BoundJoin>,
+                 std::unique_ptr<BoundSetOperation>, CteScanNode, WorkTableNode>;
+
+// The columns of all FROM items of a query are numbered consecutively. Those of a table are
+// followed by the shard and the key of its row, as in a Scan.
+struct BoundFromItem {
+  BoundSource source;
+  uint32_t first_column = 0;
+  uint32_t column_count = 0;
+  // For LATERAL: the variables that `source` uses, with values over earlier items.
+  std::vector<VariableBinding> lateral_bindings;
+
+  [[nodiscard]] bool has_column(uint32_t index) const {
+    return index >= first_column && index - first_column < column_count;
+  }
+};
+
+struct BoundJoin {
+  JoinKind kind = JoinKind::kInner;
+  BoundFromItem left;
+  BoundFromItem right;
+  // Can be null.
+  ExpressionPtr condition;
+  // As the source of a BoundFromItem, it numbers its columns from 0 like any other source.
+  bool has_own_numbering = false;
+};
+
+// A kWindowCall has the index of its window times this number, plus the index of the call.
+inline constexpr uint32_t kWindowIndexFactor = 1U << 16;
 
 struct BoundSortKey {
   // An index in BoundSelect::outputs.
@@ -38,17 +69,49 @@ struct BoundSelect {
   ExpressionPtr where;
   // Its mode is kComplete.
   std::optional<AggregateNode> grouping;
-  // `having` and `outputs` use the output of `grouping`, or without it the source's columns.
+  // The expressions from here to `outputs` use the output of `grouping`, or without it the source's
+  // columns.
   ExpressionPtr having;
+  std::vector<WindowNode> windows;
+  std::vector<GenerateSeriesNode> set_returning_calls;
   // One for each of `columns`, followed by the sort keys that are not among those.
   ExpressionList outputs;
   std::vector<ResultColumn> columns;
   bool is_distinct = false;
   std::vector<BoundSortKey> order_by;
+  // DISTINCT ON: indexes in `outputs`.
+  std::vector<uint32_t> distinct_on;
   std::optional<LockWaitPolicy> lock_policy;
+  // If `source` is a join: the first column of each table to lock.
+  std::vector<uint32_t> locked_tables;
   ExpressionPtr limit;
   ExpressionPtr offset;
 };
+
+struct BoundSetOperation {
+  SetOperationNode operation;
+  // Their columns have the same types.
+  std::vector<BoundSelect> operands;
+  // If set, the last operand reads this work table.
+  std::optional<uint32_t> work_table_index;
+};
+
+// Expressions that later steps evaluate. A step that renumbers the columns updates them.
+using ExpressionUses = std::vector<ExpressionPtr*>;
+
+ExpressionUses list_uses(std::span<ExpressionPtr> expressions);
+// The group keys, and the arguments and filters of the aggregates.
+ExpressionUses list_uses(AggregateNode& grouping);
+// The keys, and the arguments and filters of the calls.
+ExpressionUses list_uses(WindowNode& window);
+// Those of the windows, the set-returning calls and the outputs.
+ExpressionUses list_output_uses(BoundSelect& select);
+// The expressions over the source's columns, except `where`.
+ExpressionUses list_source_uses(BoundSelect& select);
+
+uint32_t count_source_columns(const BoundSource& source);
+// Returns the inner join of two items that have adjacent columns, without a condition.
+BoundFromItem join_items(BoundFromItem left, BoundFromItem right);
 
 // Also COPY FROM.
 struct BoundInsert {
@@ -62,6 +125,8 @@ struct BoundInsert {
 
 struct BoundUpdate {
   std::shared_ptr<const RelationDescriptor> relation;
+  // Its columns follow those of `relation`, which is the first item.
+  std::optional<BoundFromItem> from;
   ExpressionPtr where;
   std::vector<Assignment> assignments;
   ExpressionList check_constraints;
@@ -70,17 +135,38 @@ struct BoundUpdate {
 
 struct BoundDelete {
   std::shared_ptr<const RelationDescriptor> relation;
+  // As in BoundUpdate.
+  std::optional<BoundFromItem> from;
   ExpressionPtr where;
   ExpressionList returning;
 };
 
+using BoundCommand = std::variant<BoundSelect, BoundInsert, BoundUpdate, BoundDelete>;
+
 struct BoundSubquery {
   Subquery::Kind kind = Subquery::Kind::kScalar;
   BoundSelect select;
+  // As in Subquery.
+  bool is_correlated = false;
+  std::vector<uint32_t> variables;
+  bool is_volatile = false;
+};
+
+struct BoundCte {
+  BoundCommand command;
+  // It must run only once, even if it has one reference.
+  bool is_materialized = false;
+  // It uses variables or a work table, and therefore has at most one reference.
+  bool is_correlated = false;
+  uint32_t reference_count = 0;
+  // The subqueries that were complete when it was. Only those can be part of it.
+  size_t earlier_subquery_count = 0;
 };
 
 struct BoundStatement {
-  std::variant<BoundSelect, BoundInsert, BoundUpdate, BoundDelete> node;
+  BoundCommand node;
+  std::vector<BoundCte> ctes;
+  uint32_t variable_count = 0;
   // Each one can use those before it.
   std::vector<BoundSubquery> subqueries;
   std::vector<ResultColumn> result_columns;

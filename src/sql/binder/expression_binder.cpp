@@ -6,8 +6,6 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
-#include "sql/binder/select_binder.h"
-#include "sql/parser/parser.h"
 
 namespace tessera {
 namespace {
@@ -106,6 +104,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kScalarSubquery:
     case Syntax::kExistsSubquery:
     case Syntax::kInSubquery:
+    case Syntax::kQuantifiedSubquery:
       return bind_subquery(expression);
     case Syntax::kDefault:
       throw SqlError(SqlState::kSyntaxError, "DEFAULT is not allowed in this context");
@@ -124,8 +123,7 @@ ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use column reference in {}",
                    rules_.name);
   }
-  const uint32_t index = scope_.resolve_column(reference);
-  return make_column(index, scope_.get_column(index).type);
+  return scope_.resolve_column(reference);
 }
 
 ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
@@ -196,55 +194,6 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
       ExpressionKind::kCase, type,
       {builder_.build_call(equality, {value, operands[1]}), make_constant({}, type), value});
   return make_expression(ExpressionKind::kLet, type, {operands[0], std::move(result)});
-}
-
-ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression) {
-  if (!rules_.allows_subqueries) {
-    throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
-  }
-  const size_t earlier_volatile_call_count = state_.volatile_call_count;
-  const auto add_subquery = [&](Subquery::Kind kind, BoundSelect select) {
-    const uint32_t new_index = state_.subqueries.size();
-    if (state_.volatile_call_count == earlier_volatile_call_count) {
-      const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
-      const auto [entry, is_new] = state_.subquery_indexes.try_emplace(
-          {kind, type, format_subquery(*expression.subquery)}, new_index);
-      if (!is_new) return entry->second;
-    }
-    state_.subqueries.push_back({kind, std::move(select)});
-    return new_index;
-  };
-  if (expression.kind == Syntax::kExistsSubquery) {
-    // The select list is never evaluated.
-    const ExpressionBuilder::ConditionalRegion region(builder_);
-    const uint32_t index =
-        add_subquery(Subquery::Kind::kExists, bind_select(state_, *expression.subquery, &scope_));
-    return make_expression(ExpressionKind::kSubquery, TypeId::kBool, {}, index);
-  }
-
-  BoundSelect select = bind_select(state_, *expression.subquery, &scope_);
-  if (expression.kind == Syntax::kScalarSubquery) {
-    if (select.columns.size() != 1) {
-      throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
-    }
-    const DataType type = select.columns[0].type;
-    state_.subquery_column_names[expression.subquery.get()] = select.columns[0].name;
-    return make_expression(ExpressionKind::kSubquery, type, {},
-                           add_subquery(Subquery::Kind::kScalar, std::move(select)));
-  }
-
-  ExpressionPtr value = bind_expression(expression.arguments[0]);
-  if (select.columns.size() != 1) {
-    throw SqlError(SqlState::kSyntaxError, "subquery has too {} columns",
-                   select.columns.empty() ? "few" : "many");
-  }
-  ExpressionList operands = {std::move(value), make_column(0, select.columns[0].type)};
-  builder_.coerce_arguments(operands,
-                            resolve_equality(operands[0]->type, operands[1]->type).argument_types);
-  const uint32_t index =
-      add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
-  return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
-                                                          TypeId::kBool, {operands[0]}, index));
 }
 
 ExpressionPtr bind_where(StatementState& state, const Scope& scope,

@@ -10,14 +10,18 @@
 
 namespace tessera {
 
+class WindowBinder;
+
 // What the expressions of one clause can contain.
 struct ClauseRules {
   // The clause in error messages, such as "WHERE".
   std::string_view name;
   // Receives the calls that kAggregate nodes refer to. Null if aggregates are not allowed.
   std::vector<AggregateCall>* aggregates = nullptr;
-  // Receives one call of generate_series, which becomes column 0. Null if that is not supported.
-  std::optional<GenerateSeriesNode>* series = nullptr;
+  // Receives the calls that kSetReturningCall nodes refer to. Null if they are not allowed.
+  std::vector<GenerateSeriesNode>* set_returning_calls = nullptr;
+  // Null if window functions are not allowed.
+  WindowBinder* windows = nullptr;
   bool allows_columns = true;
   bool allows_subqueries = true;
 };
@@ -55,7 +59,12 @@ class ExpressionBinder {
   ExpressionPtr bind_unified_list(const ast::Expression& expression, ExpressionKind kind,
                                   std::string_view construct);
   ExpressionPtr bind_nullif(const ast::Expression& expression);
+
+  // bind_subquery.cpp
   ExpressionPtr bind_subquery(const ast::Expression& expression);
+  // Returns the boolean that `select` must output for its test with IN, ANY or ALL.
+  ExpressionPtr compare_with_subquery(const ast::Expression& expression, const BoundSelect& select,
+                                      Correlation& correlation);
 
   // bind_predicate.cpp
   Operand bind_operand(const ast::Expression& expression);
@@ -74,6 +83,8 @@ class ExpressionBinder {
   // bind_function.cpp
   ExpressionPtr bind_function(const ast::Expression& call);
   ExpressionPtr bind_aggregate(const ast::Expression& call);
+  AggregateCall bind_aggregate_call(const ast::Expression& call);
+  ExpressionPtr bind_window_call(const ast::Expression& call);
   ExpressionPtr bind_session_function(const ast::Expression& call);
   ExpressionPtr bind_series_column(const ast::Expression& call);
   ExpressionPtr bind_value_function(const ast::Expression& function);

@@ -203,6 +203,11 @@ TypeList list_types(std::span<const ExpressionPtr> expressions) {
   return types;
 }
 
+bool are_operands_equal(const ExpressionPtr& left, const ExpressionPtr& right) {
+  if (left == nullptr || right == nullptr) return left == right;
+  return left->volatility != Volatility::kVolatile && are_expressions_equal(*left, *right);
+}
+
 ExpressionPtr make_connective(ExpressionKind kind, ExpressionList operands) {
   if (operands.size() == 1) return std::move(operands[0]);
   return make_expression(kind, TypeId::kBool, std::move(operands));

@@ -93,6 +93,10 @@ class ExpressionBuilder {
 using TypeList = absl::InlinedVector<TypeId, 4>;
 TypeList list_types(std::span<const ExpressionPtr> expressions);
 
+// Whether two calls can share these operands, either of which can be null. Volatile ones are never
+// equal, because each draws its own values.
+bool are_operands_equal(const ExpressionPtr& left, const ExpressionPtr& right);
+
 // Returns the kAnd or kOr of `operands`, or the operand if there is only one.
 ExpressionPtr make_connective(ExpressionKind kind, ExpressionList operands);
 // Returns NOT `operand` if `is_negated`, and otherwise `operand`.

@@ -138,7 +138,7 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
                    rows.size(), relation.columns.size(), kMaxInsertValueCount)
         .with_hint("Use COPY or several statements.");
   }
-  const Scope scope;
+  const Scope scope(state.command_scope);
   ExpressionBinder binder(state, scope, {.name = "VALUES"});
   ValuesNode values;
   values.rows.reserve(rows.size());
@@ -168,13 +168,13 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
   }
   const ast::SelectStatement& source = *insert.source;
   if (!source.values.empty() && source.order_by.empty() && !source.limit && !source.offset &&
-      !source.locking) {
+      !source.locking && source.with.tables.empty()) {
     validate_values_sizes(source.values);
     validate_value_count(insert, targets.size(), source.values[0].size());
     return bind_inserted_values(state, relation, source.values, row_builder);
   }
 
-  BoundSelect select = bind_untyped_select(state, source, nullptr);
+  BoundSelect select = bind_untyped_select(state, source, state.command_scope);
   validate_value_count(insert, targets.size(), select.columns.size());
   ExpressionList values;
   for (uint32_t index = 0; index < select.columns.size(); ++index) {
@@ -251,7 +251,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   const auto relation = resolve_target_table(state.context, insert.table);
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   BoundSelect rows = bind_inserted_rows(state, insert, *relation, *stored);
-  Scope scope;
+  Scope scope(state.command_scope);
   scope.add_table(*relation, insert.alias);
   std::optional<ConflictAction> on_conflict;
   if (insert.on_conflict) {
@@ -266,12 +266,13 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
   const auto relation = resolve_target_table(state.context, update.table);
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
-  Scope scope;
-  scope.add_table(*relation, update.alias);
+  FromClause from_clause(state, state.command_scope);
+  auto from = from_clause.bind_target(*relation, update.alias, update.from);
+  const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = bind_where(state, scope, update.where);
   SelectList returning = bind_returning(state, scope, update.returning);
   return {
-      .node = BoundUpdate{relation, std::move(where),
+      .node = BoundUpdate{relation, std::move(from), std::move(where),
                           bind_assignments(state, scope, *relation, *stored, update.assignments),
                           stored->checks, std::move(returning.outputs)},
       .result_columns = std::move(returning.columns)};
@@ -279,11 +280,13 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
 
 BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {
   const auto relation = resolve_target_table(state.context, deletion.table);
-  Scope scope;
-  scope.add_table(*relation, deletion.alias);
+  FromClause from_clause(state, state.command_scope);
+  auto from = from_clause.bind_target(*relation, deletion.alias, deletion.from);
+  const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = bind_where(state, scope, deletion.where);
   SelectList returning = bind_returning(state, scope, deletion.returning);
-  return {.node = BoundDelete{relation, std::move(where), std::move(returning.outputs)},
+  return {.node = BoundDelete{relation, std::move(from), std::move(where),
+                              std::move(returning.outputs)},
           .result_columns = std::move(returning.columns)};
 }
 

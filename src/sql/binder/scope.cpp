@@ -7,104 +7,193 @@
 namespace tessera {
 namespace {
 
-[[noreturn]] void throw_correlated_subquery() {
-  throw SqlError(SqlState::kFeatureNotSupported, "a correlated subquery is not supported");
+[[noreturn]] void throw_missing_relation(std::string_view name) {
+  throw SqlError(SqlState::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
 }
 
 }  // namespace
 
+ExpressionPtr Correlation::capture_value(ExpressionPtr value, std::string_view qualifier,
+                                         std::string_view name) {
+  is_correlated = true;
+  if (!is_expression && value->kind == ExpressionKind::kVariable) return value;
+  const DataType type = value->type;
+  const size_t index =
+      name.empty() ? names.size() : absl::c_find(names, std::pair(qualifier, name)) - names.begin();
+  if (index == names.size()) {
+    names.emplace_back(qualifier, name);
+    bindings.push_back({variable_count++, std::move(value)});
+  }
+  return make_expression(ExpressionKind::kVariable, type, {}, bindings[index].variable_index);
+}
+
 void Scope::add_table(const RelationDescriptor& relation, std::string_view alias,
                       std::span<const std::string> column_aliases) {
-  const std::string_view name = alias.empty() ? relation.name : alias;
-  const size_t first_column = columns_.size();
-  columns_.reserve(first_column + relation.columns.size());
+  const Relation entry{alias.empty() ? relation.name : alias, &relation, column_count_};
+  const size_t column_offset = columns_.size();
+  columns_.reserve(column_offset + relation.columns.size());
   int16_t column_number = 0;
   for (const ColumnDescriptor& column : relation.columns) {
-    columns_.push_back({name, column.name, column.type, relation.id, ++column_number});
+    columns_.push_back({entry.name, column.name, column.type, relation.id, ++column_number,
+                        /*needs_qualifier=*/false, column_count_++, nullptr});
   }
-  finish_relation(name, first_column, column_aliases);
+  finish_relation(entry, column_offset, column_aliases);
 }
 
 void Scope::add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                               std::span<const std::string> column_aliases) {
-  const size_t first_column = columns_.size();
+  const size_t column_offset = columns_.size();
   for (const ResultColumn& column : columns) {
-    columns_.push_back({alias, column.name, column.type, column.relation_id, column.column_number});
+    columns_.push_back({alias, column.name, column.type, column.relation_id, column.column_number,
+                        /*needs_qualifier=*/false, column_count_++, nullptr});
   }
-  finish_relation(alias, first_column, column_aliases);
+  finish_relation({alias}, column_offset, column_aliases);
 }
 
-void Scope::finish_relation(std::string_view name, size_t first_column,
+void Scope::merge_columns(Mark start, std::vector<Column> columns) {
+  columns_.erase(std::remove_if(columns_.begin() + start.column_offset, columns_.end(),
+                                [](const Column& column) { return column.relation_name.empty(); }),
+                 columns_.end());
+  for (Column& column : std::span(columns_).subspan(start.column_offset)) {
+    column.needs_qualifier = true;
+  }
+  for (Column& column : columns) columns_.emplace_back(std::move(column)).relation_name = {};
+}
+
+void Scope::add_join_alias(Mark start, std::string_view alias,
+                           std::span<const std::string> column_aliases) {
+  std::vector<Column> columns = list_columns(start, get_mark());
+  columns_.resize(start.column_offset);
+  // The tables remain, without names, for the rules on grouping and locking.
+  for (Relation& relation : std::span(relations_).subspan(start.relation_offset)) {
+    relation.name = {};
+  }
+  for (Column& column : columns) columns_.emplace_back(std::move(column)).relation_name = alias;
+  finish_relation({alias}, start.column_offset, column_aliases);
+}
+
+void Scope::finish_relation(Relation relation, size_t column_offset,
                             std::span<const std::string> column_aliases) {
-  if (column_aliases.size() > columns_.size() - first_column) {
+  if (column_aliases.size() > columns_.size() - column_offset) {
     throw SqlError(SqlState::kInvalidColumnReference,
-                   "table \"{}\" has {} columns available but {} columns specified", name,
-                   columns_.size() - first_column, column_aliases.size());
+                   "table \"{}\" has {} columns available but {} columns specified", relation.name,
+                   columns_.size() - column_offset, column_aliases.size());
   }
-  for (const std::string& alias : column_aliases) columns_[first_column++].name = alias;
-  relation_names_.push_back(name);
+  for (const std::string& alias : column_aliases) columns_[column_offset++].name = alias;
+  relations_.push_back(relation);
 }
 
-bool Scope::has_relation(std::string_view name) const {
-  return absl::c_linear_search(relation_names_, name);
+void Scope::validate_relation_names(Mark start, Mark middle) const {
+  for (size_t index = start.relation_offset; index < middle.relation_offset; ++index) {
+    for (const Relation& other : get_relations().subspan(middle.relation_offset)) {
+      if (other.name.empty() || other.name != relations_[index].name) continue;
+      throw SqlError(SqlState::kDuplicateAlias, "table name \"{}\" specified more than once",
+                     other.name);
+    }
+  }
 }
 
-std::optional<uint32_t> Scope::find_column(const ast::Expression& reference) const {
-  std::optional<uint32_t> match;
-  for (uint32_t index = 0; index < columns_.size(); ++index) {
-    const Column& column = columns_[index];
+std::vector<Scope::Column> Scope::list_columns(Mark start, Mark end) const {
+  std::vector<Column> columns;
+  columns.reserve(end.column_offset - start.column_offset);
+  std::copy_if(columns_.begin() + start.column_offset, columns_.begin() + end.column_offset,
+               std::back_inserter(columns),
+               [](const Column& column) { return !column.needs_qualifier; });
+  return columns;
+}
+
+std::string Scope::format_column(uint32_t index) const {
+  const auto column = absl::c_find_if(
+      columns_, [&](const Column& other) { return !other.merged_value && other.index == index; });
+  return column == columns_.end() ? "?" : fmt::format("{}.{}", column->relation_name, column->name);
+}
+
+const Scope::Relation* Scope::find_relation(std::string_view name) const {
+  for (const Relation& relation : get_relations().subspan(visible_start_.relation_offset)) {
+    if (relation.name == name) return &relation;
+  }
+  return nullptr;
+}
+
+const Scope::Column* Scope::find_column(const ast::Expression& reference) const {
+  const Column* match = nullptr;
+  for (const Column& column : std::span(columns_).subspan(visible_start_.column_offset)) {
     if (column.name != reference.text) continue;
-    if (!reference.qualifier.empty() && column.relation_name != reference.qualifier) continue;
-    if (match) {
+    if (reference.qualifier.empty() ? column.needs_qualifier
+                                    : column.relation_name != reference.qualifier) {
+      continue;
+    }
+    if (match != nullptr) {
       throw SqlError(SqlState::kAmbiguousColumn, "column reference \"{}\" is ambiguous",
                      reference.text);
     }
-    match = index;
+    match = &column;
   }
   return match;
 }
 
-uint32_t Scope::resolve_column(const ast::Expression& reference) const {
-  if (const auto index = find_column(reference)) return *index;
-  validate_qualifier(reference.qualifier);
-  if (is_system_column_name(reference.text) && !relation_names_.empty()) {
+ExpressionPtr Scope::find_value(const ast::Expression& reference) const {
+  if (const Column* column = find_column(reference)) return column->make_value();
+  const bool is_qualified = !reference.qualifier.empty();
+  const bool has_relation =
+      is_qualified ? find_relation(reference.qualifier) != nullptr : !relations_.empty();
+  if (has_relation && is_system_column_name(reference.text)) {
     throw SqlError(SqlState::kFeatureNotSupported, "system column \"{}\" is not supported",
                    reference.text);
   }
-  if (!reference.qualifier.empty()) {
+  if (has_relation && is_qualified) {
     throw SqlError(SqlState::kUndefinedColumn, "column {}.{} does not exist", reference.qualifier,
                    reference.text);
   }
-  for (const Scope* outer = parent_; outer != nullptr; outer = outer->parent_) {
-    if (outer->find_column(reference)) throw_correlated_subquery();
-  }
-  if (has_relation(reference.text)) {
+  if (parent_ == nullptr && is_qualified) throw_missing_relation(reference.qualifier);
+  ExpressionPtr value = parent_ == nullptr ? nullptr : parent_->find_value(reference);
+  if (value == nullptr || correlation_ == nullptr) return value;
+  return correlation_->capture_value(std::move(value), reference.qualifier, reference.text);
+}
+
+ExpressionPtr Scope::resolve_column(const ast::Expression& reference) const {
+  if (ExpressionPtr value = find_value(reference)) return value;
+  for (const Scope* scope = this; scope != nullptr; scope = scope->parent_) {
+    if (scope->find_relation(reference.text) == nullptr) continue;
     throw SqlError(SqlState::kFeatureNotSupported, "a whole-row reference is not supported");
   }
   throw SqlError(SqlState::kUndefinedColumn, "column \"{}\" does not exist", reference.text);
 }
 
-std::vector<uint32_t> Scope::expand_star(const ast::Expression& star) const {
-  validate_qualifier(star.qualifier);
-  if (relation_names_.empty()) {
+std::vector<Scope::Column> Scope::expand_star(const ast::Expression& star) const {
+  if (star.qualifier.empty()) {
+    if (!relations_.empty()) return list_columns({}, get_mark());
     throw SqlError(SqlState::kSyntaxError, "SELECT * with no tables specified is not valid");
   }
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < columns_.size(); ++index) {
-    if (star.qualifier.empty() || columns_[index].relation_name == star.qualifier) {
-      indexes.push_back(index);
-    }
+  std::vector<Column> columns;
+  if (find_relation(star.qualifier) != nullptr) {
+    std::copy_if(columns_.begin() + visible_start_.column_offset, columns_.end(),
+                 std::back_inserter(columns),
+                 [&](const Column& column) { return column.relation_name == star.qualifier; });
+    return columns;
   }
-  return indexes;
+  if (parent_ == nullptr) throw_missing_relation(star.qualifier);
+  columns = parent_->expand_star(star);
+  if (correlation_ == nullptr) return columns;
+  for (Column& column : columns) {
+    column.merged_value = correlation_->capture_value(column.make_value());
+  }
+  return columns;
 }
 
-void Scope::validate_qualifier(std::string_view qualifier) const {
-  if (qualifier.empty() || has_relation(qualifier)) return;
-  for (const Scope* outer = parent_; outer != nullptr; outer = outer->parent_) {
-    if (outer->has_relation(qualifier)) throw_correlated_subquery();
+CommonTableName* Scope::find_common_table(std::string_view name) const {
+  for (CommonTableName* table : common_tables_) {
+    if (table->syntax->name == name) return table;
   }
-  throw SqlError(SqlState::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
-                 qualifier);
+  CommonTableName* table = parent_ == nullptr ? nullptr : parent_->find_common_table(name);
+  if (table == nullptr || correlation_ == nullptr) return table;
+  const bool is_work_table = table->state == CommonTableName::State::kInRecursiveTerm;
+  if (is_work_table && correlation_->is_expression) {
+    throw SqlError(SqlState::kInvalidRecursion,
+                   "recursive reference to query \"{}\" must not appear within a subquery", name);
+  }
+  correlation_->is_correlated |= is_work_table || table->is_correlated;
+  return table;
 }
 
 bool is_system_column_name(std::string_view name) {

@@ -13,21 +13,82 @@
 
 namespace tessera {
 
-// The names that one query level can use: the columns of its FROM items, numbered consecutively.
-// All names are borrowed and must outlive the scope.
+// What a nested query takes from the queries around it. Each such value becomes a variable.
+struct Correlation {
+  // The number of variables of the statement.
+  uint32_t& variable_count;
+  // The query is a subquery in an expression, which also has its own variable for each variable of
+  // an enclosing query, so that `bindings` determine its result.
+  bool is_expression = false;
+  std::vector<VariableBinding> bindings;
+  // Parallel to `bindings`: the qualifier and name of the reference, or empty strings.
+  std::vector<std::pair<std::string_view, std::string_view>> names;
+  // Also set by uses that have no binding: outer variables, work tables and correlated WITH
+  // queries.
+  bool is_correlated = false;
+
+  // Returns the expression that stands for `value` within the query.
+  ExpressionPtr capture_value(ExpressionPtr value, std::string_view qualifier = {},
+                              std::string_view name = {});
+};
+
+// The name of a WITH query.
+struct CommonTableName {
+  enum class State : uint8_t {
+    // A later query of WITH RECURSIVE.
+    kPending,
+    // The query itself, outside of its recursive term.
+    kInNonRecursiveTerm,
+    kInRecursiveTerm,
+    kBound,
+  };
+  const ast::CommonTable* syntax = nullptr;
+  State state = State::kPending;
+  std::vector<ResultColumn> columns;
+  // In StatementState::ctes, or with kInRecursiveTerm that of the work table.
+  uint32_t index = 0;
+  bool is_correlated = false;
+  bool has_recursive_reference = false;
+};
+
+// The names that one query level can use: the columns of its FROM items, numbered consecutively,
+// and WITH queries. All names are borrowed and must outlive the scope.
 class Scope {
  public:
   struct Column {
+    // Empty for a column of a join without an alias.
     std::string_view relation_name;
     std::string_view name;
     DataType type;
     // As in ResultColumn.
     RelationId relation_id = 0;
     int16_t column_number = 0;
+    // A join with USING has replaced it, except in qualified references.
+    bool needs_qualifier = false;
+    uint32_t index = 0;
+    // For a column of USING, which has no `index`.
+    ExpressionPtr merged_value;
+
+    [[nodiscard]] ExpressionPtr make_value() const {
+      return merged_value ? merged_value : make_column(index, type);
+    }
+  };
+  struct Relation {
+    std::string_view name;
+    // Null unless it is a table.
+    const RelationDescriptor* table = nullptr;
+    uint32_t first_column = 0;
+  };
+  // A position between two FROM items.
+  struct Mark {
+    size_t column_offset = 0;
+    size_t relation_offset = 0;
   };
 
-  // `parent` is the scope of the enclosing query, if any.
-  explicit Scope(const Scope* parent = nullptr) : parent_(parent) {}
+  // `parent` is the scope of the enclosing query, if any. A query that can use the parent's columns
+  // needs a scope with a `correlation` between the two.
+  explicit Scope(const Scope* parent = nullptr, Correlation* correlation = nullptr)
+      : parent_(parent), correlation_(correlation) {}
 
   // Add a FROM item whose first columns are renamed to `column_aliases`. An empty `alias` stands
   // for the table's name.
@@ -35,27 +96,51 @@ class Scope {
                  std::span<const std::string> column_aliases = {});
   void add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                          std::span<const std::string> column_aliases = {});
+  // Numbers the shard and key columns of the last table, which have no names.
+  void add_row_identity() { column_count_ += 2; }
+  // Replaces the unqualified names since `start` with `columns`.
+  void merge_columns(Mark start, std::vector<Column> columns);
+  // Replaces all names since `start` with one relation.
+  void add_join_alias(Mark start, std::string_view alias,
+                      std::span<const std::string> column_aliases);
+  // Throws 42712 if a relation from `start` to `middle` has the name of a later one.
+  void validate_relation_names(Mark start, Mark middle) const;
+  // Hides the names before `start`, until the next call.
+  void set_visible_start(Mark start) { visible_start_ = start; }
+  void add_common_table(CommonTableName& name) { common_tables_.push_back(&name); }
 
   [[nodiscard]] const Scope* get_parent() const { return parent_; }
-  [[nodiscard]] const Column& get_column(uint32_t index) const { return columns_[index]; }
-  [[nodiscard]] bool has_relation(std::string_view name) const;
+  [[nodiscard]] Mark get_mark() const { return {columns_.size(), relations_.size()}; }
+  [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
+  [[nodiscard]] std::span<const Relation> get_relations() const { return relations_; }
+  // Returns the columns between two marks that need no qualifier.
+  [[nodiscard]] std::vector<Column> list_columns(Mark start, Mark end) const;
+  // For error messages.
+  [[nodiscard]] std::string format_column(uint32_t index) const;
+  [[nodiscard]] const Relation* find_relation(std::string_view name) const;
 
   // Looks up a kColumn in this level only. Throws 42702 if several columns match.
-  [[nodiscard]] std::optional<uint32_t> find_column(const ast::Expression& reference) const;
-  // As find_column, but throws if there is none: 0A000 if it belongs to an enclosing query.
-  [[nodiscard]] uint32_t resolve_column(const ast::Expression& reference) const;
-  // Returns the indexes of the columns that a kStar stands for.
-  [[nodiscard]] std::vector<uint32_t> expand_star(const ast::Expression& star) const;
+  [[nodiscard]] const Column* find_column(const ast::Expression& reference) const;
+  // Also searches the enclosing queries. Throws if there is no such column.
+  [[nodiscard]] ExpressionPtr resolve_column(const ast::Expression& reference) const;
+  // Returns the columns that a kStar stands for.
+  [[nodiscard]] std::vector<Column> expand_star(const ast::Expression& star) const;
+  // Searches all levels. Throws 42P19 for a recursive reference from within a subquery.
+  [[nodiscard]] CommonTableName* find_common_table(std::string_view name) const;
 
  private:
-  void finish_relation(std::string_view name, size_t first_column,
+  void finish_relation(Relation relation, size_t column_offset,
                        std::span<const std::string> column_aliases);
-  // Throws unless `qualifier` is empty or names a FROM item of this level.
-  void validate_qualifier(std::string_view qualifier) const;
+  // Returns null if an unqualified name is unknown.
+  [[nodiscard]] ExpressionPtr find_value(const ast::Expression& reference) const;
 
   const Scope* parent_;
-  absl::InlinedVector<std::string_view, 1> relation_names_;
+  Correlation* correlation_;
+  absl::InlinedVector<Relation, 1> relations_;
   std::vector<Column> columns_;
+  uint32_t column_count_ = 0;
+  Mark visible_start_;
+  std::vector<CommonTableName*> common_tables_;
 };
 
 // Whether PostgreSQL reserves `name` for a column that every table has, such as ctid.

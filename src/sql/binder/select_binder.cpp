@@ -6,6 +6,8 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/select_list.h"
+#include "sql/binder/window_binder.h"
+#include "sql/binder/with_binder.h"
 
 namespace tessera {
 namespace {
@@ -35,10 +37,14 @@ uint32_t add_distinct_expression(ExpressionPtr expression, ExpressionList& list)
 class SelectBinder {
  public:
   SelectBinder(StatementState& state, const ast::SelectStatement& select, const Scope* outer_scope)
-      : state_(state), syntax_(select), from_(state, select, outer_scope) {}
+      : state_(state),
+        syntax_(select),
+        from_(state, outer_scope),
+        windows_(state, from_.get_scope(), select.windows, aggregates_) {}
 
   BoundSelect bind_clauses() {
-    select_.source = from_.take_source();
+    if (state_.cte_depth > 0 && !syntax_.from.empty()) state_.count_plan_level();
+    select_.source = from_.bind_source(syntax_);
     bind_outputs();
     select_.where = bind_where(state_, get_scope(), syntax_.where);
     if (syntax_.having) {
@@ -55,8 +61,10 @@ class SelectBinder {
     if (select_.is_distinct) {
       for (ExpressionPtr& output : select_.outputs) prepare_key(output);
     }
+    if (!syntax_.distinct_on.empty()) bind_distinct_on();
     select_.offset = bind_row_count(syntax_.offset, "OFFSET");
     select_.limit = bind_row_count(syntax_.limit, "LIMIT");
+    select_.windows = windows_.finish_windows();
     finish_grouping();
     if (syntax_.locking) bind_locking(*syntax_.locking);
     return std::move(select_);
@@ -68,14 +76,16 @@ class SelectBinder {
 
   void bind_outputs() {
     static const ast::SelectItem kAllColumns{.expression = {.kind = Syntax::kStar}};
-    std::optional<GenerateSeriesNode> series;
-    SelectList list = bind_select_list(
-        state_, get_scope(), {"SELECT", &aggregates_, syntax_.from ? nullptr : &series},
-        syntax_.values.empty() ? std::span(syntax_.items) : std::span(&kAllColumns, 1));
+    const bool has_items = syntax_.values.empty() && !syntax_.set_operation;
+    SelectList list =
+        bind_select_list(state_, get_scope(), get_output_rules("SELECT"),
+                         has_items ? std::span(syntax_.items) : std::span(&kAllColumns, 1));
     select_.outputs = std::move(list.outputs);
     select_.columns = std::move(list.columns);
-    has_series_output_ = series.has_value();
-    if (series) select_.source = std::move(*series);
+  }
+
+  ClauseRules get_output_rules(std::string_view clause) {
+    return {clause, &aggregates_, &select_.set_returning_calls, &windows_};
   }
 
   // Interprets a key of `clause` as the name or the position of an output column, if it is one.
@@ -112,23 +122,53 @@ class SelectBinder {
     }
   }
 
-  void bind_sort_key(const ast::SortItem& item) {
-    std::optional<uint32_t> index = find_output(item.expression, "ORDER BY");
+  // Returns the index of the output for a key of `clause`, which is added if necessary.
+  uint32_t bind_output_key(const ast::Expression& syntax, std::string_view clause) {
+    std::optional<uint32_t> index = find_output(syntax, clause);
     if (!index) {
-      ExpressionPtr key = make_binder({"ORDER BY", &aggregates_}).bind_expression(item.expression);
+      ExpressionPtr key = make_binder(get_output_rules(clause)).bind_expression(syntax);
+      if (syntax_.set_operation) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
+            .with_detail("Only result column names can be used, not expressions or functions.");
+      }
       prepare_key(key);
       index = add_distinct_expression(std::move(key), select_.outputs);
     }
     prepare_key(select_.outputs[*index]);
-    if (syntax_.is_distinct && *index >= select_.columns.size()) {
+    return *index;
+  }
+
+  // The keys that ORDER BY lacks are appended to it.
+  void bind_distinct_on() {
+    std::vector<uint32_t>& keys = select_.distinct_on;
+    for (const ast::Expression& key : syntax_.distinct_on) {
+      const uint32_t index =
+          run_at_position(key.position, [&] { return bind_output_key(key, "DISTINCT ON"); });
+      if (!absl::c_linear_search(keys, index)) keys.push_back(index);
+      add_sort_key({.output_index = index});
+    }
+    for (const BoundSortKey& key : std::span(select_.order_by).first(keys.size())) {
+      if (absl::c_linear_search(keys, key.output_index)) continue;
+      throw SqlError(SqlState::kInvalidColumnReference,
+                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+  }
+
+  // A repeated key cannot change the order.
+  void add_sort_key(const BoundSortKey& key) {
+    if (std::ranges::count(select_.order_by, key.output_index, &BoundSortKey::output_index) == 0) {
+      select_.order_by.push_back(key);
+    }
+  }
+
+  void bind_sort_key(const ast::SortItem& item) {
+    const uint32_t index = bind_output_key(item.expression, "ORDER BY");
+    if (syntax_.is_distinct && index >= select_.columns.size()) {
       throw SqlError(SqlState::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
-    // A repeated key cannot change the order.
-    if (absl::c_none_of(select_.order_by,
-                        [&](const BoundSortKey& key) { return key.output_index == *index; })) {
-      select_.order_by.push_back({*index, item.is_descending, item.nulls_first});
-    }
+    add_sort_key({index, item.is_descending, item.nulls_first});
   }
 
   // Unlike in ORDER BY, an input column hides an output column of the same name.
@@ -137,12 +177,20 @@ class SelectBinder {
       for (const ast::Expression& field : key.arguments) bind_group_key(field);
       return;
     }
-    const bool is_input_column = is_unqualified_name(key) && get_scope().find_column(key);
+    const bool is_input_column =
+        is_unqualified_name(key) && get_scope().find_column(key) != nullptr;
     const auto index = is_input_column ? std::nullopt : find_output(key, "GROUP BY");
     ExpressionPtr input_key = index ? nullptr : make_binder({"GROUP BY"}).bind_expression(key);
     ExpressionPtr& bound_key = index ? select_.outputs[*index] : input_key;
     if (bound_key->contains_kind(ExpressionKind::kAggregate)) {
       throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (bound_key->contains_kind(ExpressionKind::kWindowCall)) {
+      throw SqlError(SqlState::kWindowingError, "window functions are not allowed in GROUP BY");
+    }
+    if (bound_key->contains_kind(ExpressionKind::kSetReturningCall)) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a set-returning function in GROUP BY is not supported");
     }
     prepare_key(bound_key);
     add_distinct_expression(bound_key, group_keys_);
@@ -164,23 +212,20 @@ class SelectBinder {
 
   void finish_grouping() {
     if (aggregates_.empty() && group_keys_.empty() && !select_.having) return;
-    if (has_series_output_) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "a set-returning function in the select list of a grouped query is not "
-                     "supported");
-    }
     select_.grouping = {AggregateMode::kComplete, std::move(group_keys_), std::move(aggregates_)};
     apply_grouping(get_scope(), select_);
   }
 
   void bind_locking(const ast::LockingClause& locking) {
-    const char* conflict = !syntax_.values.empty()     ? "VALUES"
-                           : select_.is_distinct       ? "DISTINCT clause"
-                           : !syntax_.group_by.empty() ? "GROUP BY clause"
-                           : select_.having            ? "HAVING clause"
-                           : select_.grouping          ? "aggregate functions"
-                           : has_series_output_        ? "set-returning functions"
-                                                       : nullptr;
+    const char* conflict = !syntax_.values.empty() ? "VALUES"
+                           : syntax_.set_operation ? "UNION/INTERSECT/EXCEPT"
+                           : select_.is_distinct || !select_.distinct_on.empty() ? "DISTINCT clause"
+                           : !syntax_.group_by.empty()                           ? "GROUP BY clause"
+                           : select_.having                                      ? "HAVING clause"
+                           : select_.grouping                     ? "aggregate functions"
+                           : !select_.windows.empty()             ? "window functions"
+                           : !select_.set_returning_calls.empty() ? "set-returning functions"
+                                                                  : nullptr;
     if (conflict != nullptr) {
       throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE is not allowed with {}", conflict);
     }
@@ -189,16 +234,39 @@ class SelectBinder {
         throw_at_position(table.position, SqlState::kSyntaxError,
                           "FOR UPDATE must specify unqualified relation names");
       }
-      if (!get_scope().has_relation(table.name)) {
+      if (get_scope().find_relation(table.name) == nullptr) {
         throw_at_position(table.position, SqlState::kUndefinedTable,
                           "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
                           table.name);
       }
     }
+    ++state_.locking_clause_count;
+    // WITH queries are not locked.
+    if (std::holds_alternative<CteScanNode>(select_.source) && locking.tables.empty()) return;
+    if (std::holds_alternative<CteScanNode>(select_.source) ||
+        std::holds_alternative<std::unique_ptr<BoundJoin>>(select_.source)) {
+      select_locked_tables(locking);
+      if (select_.locked_tables.empty()) return;
+    }
     using Policy = ast::LockingClause::WaitPolicy;
     select_.lock_policy = locking.wait_policy == Policy::kWait     ? LockWaitPolicy::kWait
                           : locking.wait_policy == Policy::kNoWait ? LockWaitPolicy::kNoWait
                                                                    : LockWaitPolicy::kSkipLocked;
+  }
+
+  void select_locked_tables(const ast::LockingClause& locking) {
+    for (const Scope::Relation& relation : get_scope().get_relations()) {
+      const bool is_named =
+          std::ranges::count(locking.tables, relation.name, &ast::TableName::name) > 0;
+      if (is_named ? relation.table == nullptr : locking.tables.empty() && from_.has_subquery()) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "FOR UPDATE of a join's items other than tables is not supported")
+            .with_hint("Name the tables to lock after OF.");
+      }
+      if (relation.table != nullptr && (is_named || locking.tables.empty())) {
+        select_.locked_tables.push_back(relation.first_column);
+      }
+    }
   }
 
   StatementState& state_;
@@ -207,14 +275,15 @@ class SelectBinder {
   BoundSelect select_;
   ExpressionList group_keys_;
   std::vector<AggregateCall> aggregates_;
-  bool has_series_output_ = false;
+  WindowBinder windows_;
 };
 
 }  // namespace
 
 BoundSelect bind_untyped_select(StatementState& state, const ast::SelectStatement& select,
                                 const Scope* outer_scope) {
-  return SelectBinder(state, select, outer_scope).bind_clauses();
+  const WithScope with(state, select.with, outer_scope);
+  return SelectBinder(state, select, &with.get_scope()).bind_clauses();
 }
 
 BoundSelect bind_select(StatementState& state, const ast::SelectStatement& select,

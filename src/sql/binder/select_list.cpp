@@ -59,18 +59,18 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
   list.columns.reserve(items.size());
   for (const auto& [expression, alias] : items) {
     if (expression.kind == Syntax::kStar) {
-      for (const uint32_t index :
+      for (const Scope::Column& column :
            run_at_position(expression.position, [&] { return scope.expand_star(expression); })) {
-        const Scope::Column& column = scope.get_column(index);
-        list.outputs.push_back(make_column(index, column.type));
+        list.outputs.push_back(column.make_value());
         list.columns.push_back(describe_column(column, column.name));
       }
     } else {
       const ExpressionPtr& output = list.outputs.emplace_back(binder.bind_expression(expression));
       const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;
-      list.columns.push_back(expression.kind == Syntax::kColumn
-                                 ? describe_column(scope.get_column(output->index), name)
-                                 : ResultColumn{name, output->type});
+      const Scope::Column* column =
+          expression.kind == Syntax::kColumn ? scope.find_column(expression) : nullptr;
+      list.columns.push_back(column != nullptr ? describe_column(*column, name)
+                                               : ResultColumn{name, output->type});
     }
     validate_output_count(list.outputs.size());
   }

@@ -4,6 +4,15 @@
 
 namespace tessera {
 
+void StatementState::count_plan_level() {
+  constexpr size_t kMaxPlanLevelCount = 1000;
+  if (++plan_level_count <= kMaxPlanLevelCount) return;
+  throw SqlError(SqlState::kStatementTooComplex, "statement is too complex")
+      .with_detail(fmt::format(
+          "It has more than {} joins, windows, correlated subqueries and queries within WITH.",
+          kMaxPlanLevelCount));
+}
+
 ResolvedTable resolve_table(const BindingContext& context, const ast::TableName& name) {
   if (name.schema != "public") {
     for (const auto& relation : context.virtual_tables) {

@@ -10,6 +10,7 @@
 #include "sql/binder/binding_context.h"
 #include "sql/binder/bound_statement.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/scope.h"
 #include "sql/parser/ast.h"
 
 namespace tessera {
@@ -31,6 +32,24 @@ struct StatementState {
   size_t volatile_call_count = 0;
   // The column name of each scalar subquery, which the select item around it inherits.
   absl::flat_hash_map<const ast::SelectStatement*, std::string> subquery_column_names;
+  std::vector<BoundCte> ctes;
+  // The index in `ctes` of each reference so far.
+  std::vector<uint32_t> cte_references;
+  // The query of WITH RECURSIVE that each UNION defines, while it is bound.
+  absl::flat_hash_map<const ast::SelectStatement*, CommonTableName*> recursive_unions;
+  // The WITH queries that INSERT, UPDATE or DELETE can use, or null.
+  const Scope* command_scope = nullptr;
+  uint32_t variable_count = 0;
+  uint32_t work_table_count = 0;
+  // Locking clauses and modifying WITH queries.
+  size_t locking_clause_count = 0;
+  // The WITH queries that are being bound.
+  int cte_depth = 0;
+  size_t plan_level_count = 0;
+
+  // Counts a construct that makes the plan deeper without nesting in the text. Throws 54001 beyond
+  // a limit for the statement.
+  void count_plan_level();
 };
 
 struct ResolvedTable {

@@ -13,11 +13,11 @@ namespace {
 
 using Arguments = absl::InlinedVector<Value, 3>;
 
-// The evaluator is synchronous. At a session call it unwinds with a PendingCall; the caller awaits
-// the call, records its result and evaluates again. Volatile results are recorded too, so that each
-// repetition takes the same branches and no function runs twice.
+// The evaluator is synchronous. At a session call or a subplan it unwinds with a PendingCall; the
+// caller awaits the call, records its result and evaluates again. Volatile results are recorded
+// too, so that each repetition takes the same branches and no function runs twice.
 struct PendingCall {
-  const SessionFunction* function;
+  const Expression* node;
   Arguments arguments;
 };
 
@@ -93,7 +93,10 @@ class Evaluator {
         return *let_value_;
       case ExpressionKind::kSubquery:
         return context_.subqueries[node.index].get_values()[0];
+      case ExpressionKind::kVariable:
+        return context_.variables[node.index];
       case ExpressionKind::kSessionCall:
+      case ExpressionKind::kSubplan:
         return evaluate_session_call(node);
       default:
         fail_evaluation(node);
@@ -143,9 +146,15 @@ class Evaluator {
   [[gnu::noinline]] Value evaluate_session_call(const Expression& node) {
     if (call_log_ == nullptr) fail_evaluation(node);
     Arguments arguments;
-    if (evaluate_arguments(node, arguments) && node.session_function->is_strict) return {};
+    const bool is_subplan = node.kind == ExpressionKind::kSubplan;
+    if (evaluate_arguments(node, arguments) && !is_subplan && node.session_function->is_strict) {
+      return {};
+    }
     if (call_log_->next_index == call_log_->results.size()) {
-      throw PendingCall{node.session_function, std::move(arguments)};
+      const Value* result =
+          is_subplan ? context_.subplan_runner->find_result(node.index, arguments) : nullptr;
+      if (result == nullptr) throw PendingCall{&node, std::move(arguments)};
+      call_log_->results.push_back(*result);
     }
     return call_log_->results[call_log_->next_index++];
   }
@@ -195,7 +204,9 @@ class Evaluator {
     Value operand_storage;
     const Value& operand = evaluate_operand(*node.children[0], operand_storage);
     if (node.kind == ExpressionKind::kInSubquery) {
-      return search_sorted_values(operand, context_.subqueries[node.index].get_values());
+      const SubqueryResult& result = context_.subqueries[node.index];
+      if (result.is_unrestricted) return Value::from_bool(true);
+      return search_sorted_values(operand, result.get_values());
     }
     if (!node.sorted_constants.empty()) return search_sorted_values(operand, node.sorted_constants);
     if (operand.is_null()) return {};
@@ -255,7 +266,10 @@ Task<Value> evaluate_session_expression(const Expression& expression, std::span<
     } catch (PendingCall& pending_call) {
       call = std::move(pending_call);
     }
-    call_log.results.push_back(co_await services.call_function(*call.function, call.arguments));
+    Task<Value> result = call.node->kind == ExpressionKind::kSubplan
+                             ? context.subplan_runner->run_subplan(call.node->index, call.arguments)
+                             : services.call_function(*call.node->session_function, call.arguments);
+    call_log.results.push_back(co_await result);
   }
 }
 

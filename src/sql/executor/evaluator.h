@@ -22,6 +22,8 @@ struct SubqueryResult {
   Row values;
   // If set, it is thrown by each use of the result.
   std::unique_ptr<SqlError> error;
+  // For Subquery::Kind::kJoinKeys: every value counts as a member.
+  bool is_unrestricted = false;
 
   [[nodiscard]] const Row& get_values() const {
     if (error) throw SqlError(*error);
@@ -29,11 +31,23 @@ struct SubqueryResult {
   }
 };
 
+// Evaluates kSubplan nodes. `arguments` are the values of the node's children.
+class SubplanRunner {
+ public:
+  virtual ~SubplanRunner() = default;
+  // Returns the result if an earlier run has determined it, and otherwise nullptr.
+  virtual const Value* find_result(uint32_t index, std::span<const Value> arguments) = 0;
+  virtual Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) = 0;
+};
+
 // Everything that an expression reads besides its input row.
 struct EvaluationContext {
   FunctionContext functions;
   Row parameters;
   std::vector<SubqueryResult> subqueries;
+  // Coordinators only. A fragment receives its variables as parameters.
+  Row variables;
+  SubplanRunner* subplan_runner = nullptr;
 };
 
 // `expression` has no session calls. Throws SqlError.
@@ -54,7 +68,7 @@ inline bool evaluate_condition(const ExpressionPtr& condition, std::span<const V
   return !condition || evaluate_expression(*condition, row, context).is_true();
 }
 
-// Evaluates an expression that can have session calls, as lazily as evaluate_expression.
+// Evaluates an expression that can suspend, as lazily as evaluate_expression.
 Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
                                         EvaluationContext& context, SessionServices& services);
 

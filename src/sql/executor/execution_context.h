@@ -12,6 +12,9 @@
 
 namespace tessera {
 
+class CteStore;
+class RowBatch;
+
 // The state that the operators of one statement (on a coordinator) or one request (on a worker)
 // share.
 struct ExecutionContext : EvaluationContext {
@@ -29,6 +32,9 @@ struct ExecutionContext : EvaluationContext {
   const StatementPlan* plan = nullptr;
   ShardDispatcher* dispatcher = nullptr;
   SessionServices* services = nullptr;
+  CteStore* ctes = nullptr;
+  // The rows of each WorkTableNode, which its recursive union sets.
+  std::vector<const RowBatch*> work_tables;
   // Cleared by the first request.
   bool allows_whole_statement = false;
 
@@ -69,6 +75,7 @@ class MemoryReservation {
     byte_count_ -= byte_count;
     context_.reserved_byte_count -= byte_count;
   }
+  void release_all_bytes() { release_bytes(byte_count_); }
 
  private:
   ExecutionContext& context_;

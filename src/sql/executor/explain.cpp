@@ -103,8 +103,14 @@ std::string format_case(const Texts& operands) {
     case ExpressionKind::kSubquery:
       return fmt::format("(InitPlan {})", node.index + 1);
     case ExpressionKind::kInSubquery:
-      return fmt::format("({} IN (InitPlan {}))", operands[0], node.index + 1);
+      return fmt::format("({} IN (Set {}))", operands[0], node.index + 1);
+    case ExpressionKind::kVariable:
+      return fmt::format("outer{}", node.index + 1);
+    case ExpressionKind::kSubplan:
+      return fmt::format("(SubPlan {}({}))", node.index + 1, join_texts(operands));
     case ExpressionKind::kAggregate:
+    case ExpressionKind::kWindowCall:
+    case ExpressionKind::kSetReturningCall:
       break;
   }
   return fmt::format("(aggregate {})", node.index + 1);
@@ -140,11 +146,15 @@ struct Description {
   Texts columns;
 };
 
-// Describes one node, given the columns of its input.
+// Describes one node, given the columns of its first two inputs.
 class NodeDescriber {
  public:
-  NodeDescriber(const PlanNode& node, Texts input_columns, uint32_t shard_count)
-      : node_(node), columns_(std::move(input_columns)), shard_count_(shard_count) {}
+  NodeDescriber(const PlanNode& node, Texts input_columns, Texts right_columns,
+                uint32_t shard_count)
+      : node_(node),
+        columns_(std::move(input_columns)),
+        right_columns_(std::move(right_columns)),
+        shard_count_(shard_count) {}
 
   Description describe_node() {
     lines_.emplace_back();
@@ -185,6 +195,7 @@ class NodeDescriber {
     }
     add_property("Key Columns", key_columns);
     add_expression("Filter", node.filter);
+    if (node.reads_input_keys) return "Input Key Lookup on " + node.relation->name;
     const char* method = key_columns.empty()                                   ? "Seq Scan"
                          : equality_count == node.relation->primary_key.size() ? "Key Lookup"
                                                                                : "Key Range Scan";
@@ -288,6 +299,66 @@ class NodeDescriber {
     }
     return fmt::format("Gather (shards: {} {})", shards, shard_count_);
   }
+  std::string operator()(const KeyedGatherNode& node) {
+    columns_ = right_columns_;
+    return node.is_ordered ? "Ordered Keyed Gather" : "Keyed Gather";
+  }
+  std::string operator()(const JoinNode& node) {
+    Texts keys;
+    for (const JoinKey& key : node.keys) {
+      keys.push_back(fmt::format("{} = {}", format_expression(*key.left, columns_),
+                                 format_expression(*key.right, right_columns_)));
+      if (key.key_set_index) keys.back() += fmt::format(" (Set {})", *key.key_set_index + 1);
+    }
+    add_property("Join Key", keys);
+    return describe_join(keys.empty() ? "Nested Loop" : node.is_lookup ? "Lookup" : "Hash", node);
+  }
+  std::string operator()(const LateralJoinNode& node) {
+    Texts bindings;
+    for (const auto& [variable_index, value] : node.bindings) {
+      bindings.push_back(
+          fmt::format("outer{} = {}", variable_index + 1, format_expression(*value, columns_)));
+    }
+    add_property("Variables", bindings);
+    return describe_join("Lateral", node);
+  }
+  std::string operator()(const SetOperationNode& node) {
+    if (node.kind == SetOperationKind::kUnion) return "Append";
+    return fmt::format("{}{}", node.kind == SetOperationKind::kExcept ? "Except" : "Intersect",
+                       node.is_all ? " All" : "");
+  }
+  std::string operator()(const RecursiveUnionNode& node) {
+    return node.is_all ? "Recursive Union All" : "Recursive Union";
+  }
+  std::string operator()(const WorkTableNode& node) {
+    columns_ = list_numbered_columns(node.column_count);
+    return "Work Table Scan";
+  }
+  std::string operator()(const CteScanNode& node) {
+    columns_ = list_numbered_columns(node.column_count);
+    return fmt::format("CTE Scan on CTE {}", node.cte_index + 1);
+  }
+  std::string operator()(const WindowNode& node) {
+    add_expressions("Partition Key", node.partition_keys);
+    Texts calls;
+    for (const WindowCall& call : node.calls) {
+      calls.push_back(fmt::format("{}({})",
+                                  call.aggregate != nullptr
+                                      ? call.aggregate->name
+                                      : kWindowFunctionNames[static_cast<size_t>(call.function)],
+                                  join_texts(format_expressions(call.arguments, columns_))));
+    }
+    add_property("Functions", calls);
+    columns_.insert(columns_.end(), calls.begin(), calls.end());
+    return "Window";
+  }
+  std::string operator()(const ProjectSetNode& node) {
+    for (const GenerateSeriesNode& call : node.calls) {
+      add_expressions("Arguments", {call.start, call.stop, call.step});
+      columns_.emplace_back("generate_series");
+    }
+    return "Project Set";
+  }
 
  private:
   void add_property(std::string_view name, const Texts& values) {
@@ -308,6 +379,15 @@ class NodeDescriber {
     return fmt::format("{} FILTER (WHERE {})", text, format_expression(*call.filter, columns_));
   }
 
+  std::string describe_join(std::string_view method, const JoinDefinition& join) {
+    constexpr std::string_view kKindNames[] = {"", "Left ", "Full ", "Semi ", "Anti "};
+    columns_.insert(columns_.end(), right_columns_.begin(), right_columns_.end());
+    add_expression("Join Filter", join.condition);
+    const Texts pair_columns = std::exchange(columns_, {});
+    for (const uint32_t index : join.output_columns) columns_.push_back(pair_columns.at(index));
+    return fmt::format("{} {}Join", method, kKindNames[static_cast<size_t>(join.kind)]);
+  }
+
   std::string describe_write(std::string_view command, const RelationDescriptor& relation,
                              const ExpressionList& returning) {
     columns_ = format_expressions(returning, list_scan_columns(relation));
@@ -317,6 +397,7 @@ class NodeDescriber {
 
   const PlanNode& node_;
   Texts columns_;
+  Texts right_columns_;
   uint32_t shard_count_;
   Texts lines_;
 };
@@ -328,10 +409,13 @@ void append_input_lines(const Texts& input_lines, Texts& lines) {
 }
 
 Description describe_tree(const PlanNode& node, uint32_t shard_count) {
-  Description input;
-  if (!node.inputs.empty()) input = describe_tree(*node.inputs[0], shard_count);
-  Description result = NodeDescriber(node, std::move(input.columns), shard_count).describe_node();
-  append_input_lines(input.lines, result.lines);
+  std::vector<Description> inputs(std::max<size_t>(node.inputs.size(), 2));
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    inputs[index] = describe_tree(*node.inputs[index], shard_count);
+  }
+  Description result =
+      NodeDescriber(node, inputs[0].columns, inputs[1].columns, shard_count).describe_node();
+  for (const Description& input : inputs) append_input_lines(input.lines, result.lines);
   return result;
 }
 
@@ -339,9 +423,20 @@ Description describe_tree(const PlanNode& node, uint32_t shard_count) {
 
 std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_count) {
   Texts lines = describe_tree(*plan.root, shard_count).lines;
+  const auto append_tree = [&](std::string_view title, size_t index, const PlanNodePtr& root) {
+    if (!root) return;
+    lines.push_back(fmt::format("{} {}", title, index + 1));
+    append_input_lines(describe_tree(*root, shard_count).lines, lines);
+  };
   for (size_t index = 0; index < plan.subqueries.size(); ++index) {
-    lines.push_back(fmt::format("InitPlan {}", index + 1));
-    append_input_lines(describe_tree(*plan.subqueries[index].root, shard_count).lines, lines);
+    const Subquery& subquery = plan.subqueries[index];
+    append_tree(subquery.is_correlated                 ? "SubPlan"
+                : subquery.kind == Subquery::Kind::kIn ? "Set"
+                                                       : "InitPlan",
+                index, subquery.root);
+  }
+  for (size_t index = 0; index < plan.ctes.size(); ++index) {
+    append_tree("CTE", index, plan.ctes[index].root);
   }
   return lines;
 }

@@ -13,6 +13,8 @@ namespace {
 Volatility get_node_volatility(const Expression& node) {
   switch (node.kind) {
     case ExpressionKind::kParameter:
+    case ExpressionKind::kVariable:
+    case ExpressionKind::kSubplan:
     case ExpressionKind::kSubquery:
     case ExpressionKind::kInSubquery:
       return Volatility::kStable;

@@ -69,6 +69,15 @@ enum class ExpressionKind : uint8_t {
   kSessionCall = 21,
   // The binder's reference to its aggregate call `index`. The planner replaces it with a kColumn.
   kAggregate = 22,
+  // EvaluationContext::variables[index]: a value from the current row of an enclosing query.
+  kVariable = 23,
+  // The result of the correlated subquery StatementDefinition::subqueries[index], with one child
+  // for each of its variables. Like a session call, it suspends the evaluation.
+  kSubplan = 24,
+  // The binder's references to its window call `index` and to its set-returning call `index`. The
+  // planner replaces them with kColumns.
+  kWindowCall = 25,
+  kSetReturningCall = 26,
 };
 
 struct Expression;
@@ -107,10 +116,16 @@ struct Expression {
   [[nodiscard]] bool contains_kind(ExpressionKind node_kind) const {
     return ((kind_mask >> static_cast<int>(node_kind)) & 1) != 0;
   }
-  // Whether every evaluation within one statement has the same result.
+  // Whether it needs evaluate_session_expression.
+  [[nodiscard]] bool can_suspend() const {
+    return contains_kind(ExpressionKind::kSessionCall) || contains_kind(ExpressionKind::kSubplan);
+  }
+  // Whether every evaluation within one execution of an operator has the same result.
   [[nodiscard]] bool is_row_independent() const {
     return volatility != Volatility::kVolatile && !contains_kind(ExpressionKind::kColumn) &&
-           !contains_kind(ExpressionKind::kAggregate) && !has_free_let_value;
+           !contains_kind(ExpressionKind::kAggregate) && !contains_kind(ExpressionKind::kSubplan) &&
+           !contains_kind(ExpressionKind::kWindowCall) &&
+           !contains_kind(ExpressionKind::kSetReturningCall) && !has_free_let_value;
   }
 };
 

@@ -59,13 +59,23 @@ class FragmentDecoder {
     for (const Message::Expression& message : program_.expressions()) {
       expressions_.push_back(decode_expression(message));
     }
-    PlanNodePtr root;
+    for (const std::string& bytes : program_.joined_relations()) {
+      joined_relations_.push_back(
+          std::make_shared<const RelationDescriptor>(decode_relation_descriptor(bytes)));
+    }
+    std::vector<PlanNodePtr> stack;
     for (const Message::Operation& message : program_.operations()) {
       const bool is_source = message.has_scan() || message.has_insert_rows();
-      check_field(is_source == (root == nullptr), "order of operations");
-      root = make_plan_node(decode_operation(message), std::move(root));
+      const size_t input_count = is_source ? 0 : message.has_join() ? 2 : 1;
+      check_field(stack.size() >= input_count, "order of operations");
+      PlanNodePtr node = make_plan_node(decode_operation(message));
+      node->inputs.assign(std::move_iterator(stack.end() - input_count),
+                          std::move_iterator(stack.end()));
+      stack.resize(stack.size() - input_count);
+      stack.push_back(std::move(node));
     }
-    check_field(root != nullptr, "operation count");
+    check_field(stack.size() == 1, "operation count");
+    PlanNodePtr root = std::move(stack[0]);
     select_scan_columns(*root);
     if (auto* update = std::get_if<UpdateNode>(&root->operation)) {
       const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
@@ -134,6 +144,8 @@ class FragmentDecoder {
     switch (message.kind_case()) {
       case Message::Operation::kScan:
         return decode_scan(message.scan());
+      case Message::Operation::kJoin:
+        return decode_join(message.join());
       case Message::Operation::kFilterCondition:
         return FilterNode{get_expression(message.filter_condition())};
       case Message::Operation::kProject:
@@ -161,9 +173,16 @@ class FragmentDecoder {
   }
 
   [[nodiscard]] ScanNode decode_scan(const Message::Scan& scan) const {
-    ScanNode node{.relation = relation_,
+    const uint32_t number = scan.relation_number();
+    check_field(number <= joined_relations_.size(), "relation number");
+    ScanNode node{.relation = number == 0 ? relation_ : joined_relations_[number - 1],
                   .filter = find_expression(scan.filter()),
-                  .reads_input_keys = scan.reads_input_keys()};
+                  .reads_input_keys = scan.reads_input_keys(),
+                  .recheck_guard = find_expression(scan.recheck_guard())};
+    for (const uint32_t index : scan.input_parameters()) {
+      check_field(index < program_.parameter_count(), "parameter index");
+      node.input_variables.push_back(index);
+    }
     for (const Message::Restriction& message : scan.restrictions()) {
       ColumnRestriction restriction{.column_index = message.column_index(),
                                     .equal_values = get_expressions(message.equal_values()),
@@ -177,6 +196,22 @@ class FragmentDecoder {
         restriction.subquery_type = decode_type_id(message.subquery_type_oid());
       }
       node.restrictions.push_back(std::move(restriction));
+    }
+    return node;
+  }
+
+  [[nodiscard]] JoinNode decode_join(const Message::Join& join) const {
+    JoinNode node;
+    node.kind = decode_enum(join.kind(), JoinKind::kAnti, "join kind");
+    node.condition = find_expression(join.condition());
+    node.output_columns.assign(join.output_columns().begin(), join.output_columns().end());
+    node.is_lookup = join.is_lookup();
+    for (const Message::JoinKey& key : join.keys()) {
+      node.keys.push_back(
+          {.left = get_expression(key.left()), .right = get_expression(key.right())});
+      if (!key.has_key_set_index()) continue;
+      check_field(key.key_set_index() < program_.subquery_count(), "subquery index");
+      node.keys.back().key_set_index = key.key_set_index();
     }
     return node;
   }
@@ -239,6 +274,7 @@ class FragmentDecoder {
 
   const Message& program_;
   std::shared_ptr<const RelationDescriptor> relation_;
+  std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations_;
   // Indexed by expression id.
   ExpressionList expressions_;
 };

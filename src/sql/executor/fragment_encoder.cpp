@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/sql_error.h"
@@ -31,20 +32,25 @@ struct Renumbering {
   std::vector<uint32_t> original_indexes;
 };
 
+// Workers get defaults and checks in bound form, and do not need their text.
+std::string encode_worker_descriptor(RelationDescriptor descriptor) {
+  for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
+  for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
+  return encode_relation_descriptor(descriptor);
+}
+
 class FragmentEncoder {
  public:
   Fragment encode_program(const PlanNode& root,
                           std::shared_ptr<const RelationDescriptor> relation) {
+    relation_id_ = relation->id;
     encode_node(root);
-    // Workers get these expressions in bound form, and do not need their text.
-    RelationDescriptor descriptor = *relation;
-    for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
-    for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
     program_.set_format_version(kFragmentFormatVersion);
-    program_.set_relation(encode_relation_descriptor(descriptor));
+    program_.set_relation(encode_worker_descriptor(*relation));
     program_.set_parameter_count(parameters_.original_indexes.size());
     program_.set_subquery_count(subqueries_.original_indexes.size());
     return {.relation = std::move(relation),
+            .joined_relations = std::move(joined_relations_),
             .program = program_.SerializeAsString(),
             .parameter_indexes = std::move(parameters_.original_indexes),
             .subquery_indexes = std::move(subqueries_.original_indexes),
@@ -77,6 +83,10 @@ class FragmentEncoder {
       case ExpressionKind::kParameter:
         message.set_index(parameters_.map_index(node.index));
         break;
+      case ExpressionKind::kVariable:
+        message.set_kind(static_cast<uint32_t>(ExpressionKind::kParameter));
+        message.set_index(parameters_.map_index(node.index | Fragment::kVariableFlag));
+        break;
       case ExpressionKind::kSubquery:
       case ExpressionKind::kInSubquery:
         message.set_index(subqueries_.map_index(node.index));
@@ -106,6 +116,11 @@ class FragmentEncoder {
     Message::Scan& scan = *operation.mutable_scan();
     scan.set_filter(encode_expression(node.filter));
     scan.set_reads_input_keys(node.reads_input_keys);
+    scan.set_relation_number(add_relation(node.relation));
+    scan.set_recheck_guard(encode_expression(node.recheck_guard));
+    for (const uint32_t index : node.input_variables) {
+      scan.add_input_parameters(parameters_.map_index(index | Fragment::kVariableFlag));
+    }
     for (const ColumnRestriction& restriction : node.restrictions) {
       Message::Restriction& message = *scan.add_restrictions();
       message.set_column_index(restriction.column_index);
@@ -119,6 +134,30 @@ class FragmentEncoder {
       message.set_is_lower_exclusive(!restriction.is_lower_inclusive);
       message.set_is_upper_exclusive(!restriction.is_upper_inclusive);
     }
+  }
+
+  // Returns Scan::relation_number.
+  uint32_t add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
+    if (relation->id == relation_id_) return 0;
+    const auto known = std::ranges::find(joined_relations_, relation->id, &RelationDescriptor::id);
+    if (known != joined_relations_.end()) return known - joined_relations_.begin() + 1;
+    program_.add_joined_relations(encode_worker_descriptor(*relation));
+    joined_relations_.push_back(relation);
+    return joined_relations_.size();
+  }
+
+  void encode_operation(const JoinNode& node, Message::Operation& operation) {
+    Message::Join& join = *operation.mutable_join();
+    join.set_kind(static_cast<uint32_t>(node.kind));
+    for (const JoinKey& key : node.keys) {
+      Message::JoinKey& message = *join.add_keys();
+      message.set_left(encode_expression(key.left));
+      message.set_right(encode_expression(key.right));
+      if (key.key_set_index) message.set_key_set_index(subqueries_.map_index(*key.key_set_index));
+    }
+    join.set_condition(encode_expression(node.condition));
+    join.mutable_output_columns()->Assign(node.output_columns.begin(), node.output_columns.end());
+    join.set_is_lookup(node.is_lookup);
   }
 
   void encode_operation(const FilterNode& node, Message::Operation& operation) {
@@ -209,6 +248,8 @@ class FragmentEncoder {
   google::protobuf::Arena arena_;
   Message& program_ = *google::protobuf::Arena::CreateMessage<Message>(&arena_);
   absl::flat_hash_map<const Expression*, uint32_t> ids_;
+  RelationId relation_id_ = 0;
+  std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations_;
   Renumbering parameters_;
   Renumbering subqueries_;
   bool takes_locks_ = false;

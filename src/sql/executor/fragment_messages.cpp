@@ -18,7 +18,8 @@ void encode_integer(uint64_t number, std::string& output) {
 
 int64_t decode_integer(std::string_view& input) { return decode_value(input).get_integer(); }
 
-// A result is a SQLSTATE, followed by its values if that is 0 and by a message otherwise.
+// A result is a SQLSTATE, followed by its values if that is 0 and by a message otherwise. A value
+// count of -1 stands for an unrestricted result.
 void encode_subquery_result(const SubqueryResult& result, std::string& output) {
   if (result.error) {
     encode_integer(static_cast<uint32_t>(result.error->sqlstate), output);
@@ -26,6 +27,7 @@ void encode_subquery_result(const SubqueryResult& result, std::string& output) {
     return;
   }
   encode_integer(0, output);
+  if (result.is_unrestricted) return encode_value(Value::from_integer(-1), output);
   encode_integer(result.values.size(), output);
   for (const Value& value : result.values) encode_value(value, output);
 }
@@ -37,7 +39,9 @@ SubqueryResult decode_subquery_result(std::string_view& input) {
         SqlError(static_cast<SqlState>(sqlstate), "{}", decode_value(input).get_string()));
     return result;
   }
-  for (int64_t remaining = decode_integer(input); remaining > 0; --remaining) {
+  const int64_t value_count = decode_integer(input);
+  result.is_unrestricted = value_count < 0;
+  for (int64_t index = 0; index < value_count; ++index) {
     result.values.push_back(decode_value(input));
   }
   return result;
@@ -61,7 +65,10 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
   encode_integer(functions.generate_random_bits(), output);
   encode_integer(functions.generate_random_bits(), output);
   for (const uint32_t index : fragment.parameter_indexes) {
-    encode_value(context.parameters[index], output);
+    encode_value((index & Fragment::kVariableFlag) != 0
+                     ? context.variables[index ^ Fragment::kVariableFlag]
+                     : context.parameters[index],
+                 output);
   }
   for (const uint32_t index : fragment.subquery_indexes) {
     encode_subquery_result(context.subqueries[index], output);

@@ -13,7 +13,7 @@
 //
 //   ShardRequest::arguments   encode_arguments, or empty to check only the relation's version
 //   input of an Insert        for each row: its ordinal (encode_value), then the row
-//   input of a keyed Scan     for each row: its key (encode_value)
+//   input of a keyed Scan     for each row: its key, then its input variables (encode_value)
 //   result batch              the affected row count (4 bytes), then the rows
 namespace tessera {
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/executor/cte_store.h"
 #include "sql/executor/plan_traversal.h"
 
 namespace tessera {
@@ -84,6 +85,29 @@ class OperatorFactory {
   }
   OperatorPtr operator()(const RoutedLockNode& /*lock*/) {
     return create_routed_lock_operator(node_, create_input(), context_);
+  }
+  OperatorPtr operator()(const KeyedGatherNode& /*gather*/) {
+    return create_keyed_gather_operator(node_, create_input(), context_);
+  }
+  OperatorPtr operator()(const JoinNode& /*join*/) { return create_join_operator(node_, context_); }
+  OperatorPtr operator()(const LateralJoinNode& /*join*/) {
+    return create_lateral_join_operator(node_, context_);
+  }
+  OperatorPtr operator()(const SetOperationNode& /*operation*/) {
+    return create_set_operator(node_, context_);
+  }
+  OperatorPtr operator()(const RecursiveUnionNode& /*recursion*/) {
+    return create_recursive_union_operator(node_, context_);
+  }
+  OperatorPtr operator()(const WorkTableNode& table) {
+    return create_work_table_operator(table, context_);
+  }
+  OperatorPtr operator()(const CteScanNode& scan) { return context_.ctes->create_scan(scan); }
+  OperatorPtr operator()(const WindowNode& window) {
+    return create_window_operator(window, create_input(), context_);
+  }
+  OperatorPtr operator()(const ProjectSetNode& project) {
+    return create_project_set_operator(project, create_input(), context_);
   }
 
  private:

@@ -42,7 +42,11 @@ OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context);
 
 // source_operators.cpp
 OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& context);
-OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context);
+// The arguments of `node` use the columns of `row`, which must outlive the first batch.
+OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context,
+                                   std::span<const Value> row = {});
+OperatorPtr create_project_set_operator(const ProjectSetNode& node, OperatorPtr input,
+                                        ExecutionContext& context);
 OperatorPtr create_source_operator(std::unique_ptr<RowSource> source, size_t column_count,
                                    ExecutionContext& context);
 
@@ -64,6 +68,18 @@ OperatorPtr create_sort_operator(std::span<const SortKey> keys, OperatorPtr inpu
 // aggregate_operator.cpp
 OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
                                       ExecutionContext& context);
+
+// join_operators.cpp and set_operators.cpp. `node` has the operation of that name, and the operator
+// creates those of its inputs when it needs them.
+OperatorPtr create_join_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_lateral_join_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_set_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_recursive_union_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_work_table_operator(const WorkTableNode& node, ExecutionContext& context);
+
+// window_operator.cpp
+OperatorPtr create_window_operator(const WindowNode& node, OperatorPtr input,
+                                   ExecutionContext& context);
 
 // scan_operators.cpp. The input of a lock operator has the rows of `scan`.
 OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context);
@@ -89,6 +105,8 @@ OperatorPtr create_increment_operator(const UpdateNode& node, const ScanNode& sc
 
 // gather_operators.cpp and routed_insert_operator.cpp. `node` has the operation of that name.
 OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_keyed_gather_operator(const PlanNode& node, OperatorPtr input,
+                                         ExecutionContext& context);
 OperatorPtr create_routed_lock_operator(const PlanNode& node, OperatorPtr input,
                                         ExecutionContext& context);
 OperatorPtr create_routed_insert_operator(const PlanNode& node, OperatorPtr input,

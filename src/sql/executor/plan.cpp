@@ -27,34 +27,51 @@ class PlanFinalizer {
   void finalize_plan() {
     const size_t defined_subquery_count = plan_.subqueries.size();
     for (uint32_t index = 0; index < defined_subquery_count; ++index) {
+      if (!plan_.subqueries[index].root) continue;
       finalize_node(*plan_.subqueries[index].root, /*is_in_fragment=*/false);
-      plan_.subquery_order.push_back(index);
+      if (plan_.subqueries[index].is_correlated) {
+        repeats_scans_ = true;
+      } else {
+        plan_.subquery_order.push_back(index);
+      }
     }
+    for (uint32_t index = 0; index < plan_.ctes.size(); ++index) finalize_cte(index);
     finalize_node(*plan_.root, /*is_in_fragment=*/false);
-    plan_.has_several_cursors |= plan_.scans.size() > 1;
+    plan_.has_several_cursors |= plan_.scans.size() > 1 || (repeats_scans_ && !plan_.scans.empty());
   }
 
  private:
   void finalize_node(PlanNode& node, bool is_in_fragment) {
     PlanOperation& operation = node.operation;
     auto* gather = std::get_if<GatherNode>(&operation);
+    auto* keyed_gather = std::get_if<KeyedGatherNode>(&operation);
     for (const PlanNodePtr& input : node.inputs) {
-      finalize_node(*input, is_in_fragment || gather != nullptr);
+      finalize_node(*input, is_in_fragment || gather != nullptr ||
+                                (keyed_gather != nullptr && input == node.inputs[1]));
     }
-    const bool can_await = !is_in_fragment && (std::holds_alternative<ValuesNode>(operation) ||
-                                               std::holds_alternative<FilterNode>(operation) ||
-                                               std::holds_alternative<ProjectNode>(operation));
+    JoinDefinition* join = find_join(operation);
+    repeats_scans_ |= join != nullptr || std::holds_alternative<RecursiveUnionNode>(operation);
+    const bool can_await = std::holds_alternative<ValuesNode>(operation) ||
+                           std::holds_alternative<FilterNode>(operation) ||
+                           std::holds_alternative<ProjectNode>(operation);
     for_each_expression(operation, [&](ExpressionPtr& expression) {
-      if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
-      plan_.has_session_calls = true;
-      if (!can_await) expression = hoist_session_calls(expression);
+      if (!expression->can_suspend()) return;
+      plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
+      if (is_in_fragment || !(can_await || (join != nullptr && &expression == &join->condition))) {
+        expression = hoist_session_calls(expression);
+      }
     });
 
+    if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
     if (gather != nullptr) {
       const ScanNode* scan = find_scan(*node.inputs[0]);
       if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
       plan_.scans.push_back(scan);
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
+    } else if (keyed_gather != nullptr) {
+      const auto& relation = find_scan(*node.inputs[1])->relation;
+      keyed_gather->fragment = create_fragment(*node.inputs[1], relation);
+      plan_.has_several_cursors = true;
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
       InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
                              insert->on_conflict};
@@ -72,18 +89,30 @@ class PlanFinalizer {
     }
   }
 
+  // Called at the first reader, which the subqueries that it adds must precede.
+  void finalize_cte(uint32_t index) {
+    is_cte_finalized_.resize(plan_.ctes.size());
+    if (is_cte_finalized_[index] || !plan_.ctes[index].root) return;
+    is_cte_finalized_[index] = true;
+    finalize_node(*plan_.ctes[index].root, /*is_in_fragment=*/false);
+  }
+
   // Replaces each session call with a new scalar subquery.
   ExpressionPtr hoist_session_calls(const ExpressionPtr& root) {
     return rewrite_expression(root, [&](const ExpressionPtr& node) -> ExpressionPtr {
-      if (!node->contains_kind(ExpressionKind::kSessionCall)) return node;
+      if (!node->can_suspend()) return node;
+      if (node->kind == ExpressionKind::kSubplan) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "a correlated subquery is not supported in this clause");
+      }
       if (node->kind != ExpressionKind::kSessionCall) return nullptr;
-      if (!node->is_row_independent()) {
+      if (!node->is_row_independent() || node->contains_kind(ExpressionKind::kVariable)) {
         throw SqlError(SqlState::kFeatureNotSupported,
                        "calling {}() for each row is not supported in this clause",
                        node->session_function->name);
       }
       const auto index = static_cast<uint32_t>(plan_.subqueries.size());
-      plan_.subqueries.push_back({Subquery::Kind::kScalar, make_plan_node(ValuesNode{{{node}}})});
+      plan_.subqueries.push_back({.root = make_plan_node(ValuesNode{{{node}}})});
       plan_.subquery_order.push_back(index);
       return make_expression(ExpressionKind::kSubquery, node->type, {}, index);
     });
@@ -93,14 +122,25 @@ class PlanFinalizer {
                            const std::shared_ptr<const RelationDescriptor>& relation) {
     Fragment fragment = encode_fragment(root, relation);
     plan_.takes_locks |= fragment.takes_locks;
-    if (std::ranges::none_of(plan_.relations,
-                             [&](const auto& other) { return other->id == relation->id; })) {
-      plan_.relations.push_back(relation);
+    add_relation(relation);
+    for (const auto& joined_relation : fragment.joined_relations) {
+      add_relation(joined_relation);
+      plan_.joined_relation_ids.push_back(joined_relation->id);
     }
     return fragment;
   }
 
+  void add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
+    if (std::ranges::none_of(plan_.relations,
+                             [&](const auto& other) { return other->id == relation->id; })) {
+      plan_.relations.push_back(relation);
+    }
+  }
+
   StatementPlan& plan_;
+  std::vector<bool> is_cte_finalized_;
+  // A fragment has several scans or can run several times.
+  bool repeats_scans_ = false;
 };
 
 }  // namespace
@@ -120,6 +160,12 @@ PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input) {
   return node;
 }
 
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr left, PlanNodePtr right) {
+  PlanNodePtr node = make_plan_node(std::move(operation), std::move(left));
+  node->inputs.push_back(std::move(right));
+  return node;
+}
+
 uint32_t count_output_columns(const PlanNode& node) {
   return std::visit(
       Overloaded{
@@ -132,6 +178,17 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
+          [](const WorkTableNode& table) { return size_t{table.column_count}; },
+          [](const CteScanNode& scan) { return size_t{scan.column_count}; },
+          [](const JoinNode& join) { return join.output_columns.size(); },
+          [](const LateralJoinNode& join) { return join.output_columns.size(); },
+          [&](const KeyedGatherNode&) { return size_t{count_output_columns(*node.inputs[1])}; },
+          [&](const WindowNode& window) {
+            return count_output_columns(*node.inputs[0]) + window.calls.size();
+          },
+          [&](const ProjectSetNode& project) {
+            return count_output_columns(*node.inputs[0]) + project.calls.size();
+          },
           [&](const auto& other) -> size_t {
             if constexpr (requires { other.returning; }) {
               return other.returning.size();

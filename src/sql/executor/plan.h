@@ -9,6 +9,7 @@
 
 #include "catalog/relation_descriptor.h"
 #include "sql/executor/expression.h"
+#include "sql/executor/query_nodes.h"
 #include "sql/executor/shard_access.h"
 
 // Physical plans. The planner builds one tree per statement and per subquery, and passes them to
@@ -42,8 +43,13 @@
 //                                Values([[subquery 0 - 1]]), where subqueries[0] is
 //                                Aggregate(final) > Gather > Aggregate(partial) > Scan
 //
-// Session calls can be anywhere in a Values, Filter or Project on the coordinator. Elsewhere, a
-// row-independent one is evaluated once, like a subquery, and any other gives 0A000.
+//   colocated join               Gather > Join > (Project > Scan, Project > Scan)
+//   any other join               Join > (Gather > Project > Scan, Gather > Project > Scan)
+//   UPDATE ... FROM              KeyedGather > (Distinct > the join, Update > Scan)
+//
+// Session calls and subplans can be anywhere in a Values, Filter, Project or join condition on the
+// coordinator. Elsewhere, a row-independent session call is evaluated once, like a subquery, and
+// any other gives 0A000.
 namespace tessera {
 
 // The rows of `rows`, whose expressions have no kColumn. All rows have the same size, possibly 0.
@@ -59,6 +65,12 @@ struct GenerateSeriesNode {
   ExpressionPtr step;
   // The operator +(column type, step type). Null for the integer types.
   const ScalarFunction* add_function = nullptr;
+};
+
+// Set-returning functions in a select list, whose arguments use the input row. Outputs that row
+// with one more column for each, until all have ended; those that end earlier give NULL.
+struct ProjectSetNode {
+  std::vector<GenerateSeriesNode> calls;
 };
 
 // The rows of SessionServices::open_virtual_table. Coordinator only.
@@ -98,9 +110,16 @@ struct ScanNode {
   // those for a prefix of the primary key select key ranges. Others are ignored.
   std::vector<ColumnRestriction> restrictions;
 
-  // The executor sets the rest.
-  // Reads the keys that a RoutedLock sends, in their order and without filtering.
+  // Reads the keys that the coordinator sends, in their order and without filtering.
   bool reads_input_keys = false;
+  // The variables (on a worker: the parameters) whose values follow each key. Such a scan outputs
+  // one row at a time, so its parents evaluate each row with its own values.
+  std::vector<uint32_t> input_variables;
+  // If set and not TRUE for the newest version of a concurrently updated row, locking it gives
+  // 40001: the values of `input_variables` were computed from the older version.
+  ExpressionPtr recheck_guard;
+
+  // The executor sets the rest.
   // The table columns to decode before the filter, and for the rows that pass it. Ascending.
   std::vector<uint32_t> filter_columns;
   std::vector<uint32_t> output_columns;
@@ -148,13 +167,6 @@ struct AggregateNode {
 // Passes the first row for each value of `keys`, in input order (DISTINCT and DISTINCT ON).
 struct DistinctNode {
   ExpressionList keys;
-};
-
-struct SortKey {
-  // Evaluated once per row. Project a volatile key first if it is also used elsewhere.
-  ExpressionPtr expression;
-  bool is_descending = false;
-  bool is_nulls_first = false;
 };
 
 // A stable sort of the input rows. Below a Limit (and any Projects), it keeps only the top N.
@@ -216,7 +228,12 @@ struct DeleteNode {
 
 // A serialized fragment. create_statement_plan fills it in.
 struct Fragment {
+  // In `parameter_indexes`, marks the index of a variable.
+  static constexpr uint32_t kVariableFlag = 1U << 31;
+
   std::shared_ptr<const RelationDescriptor> relation;
+  // The other relations that the program reads.
+  std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations;
   std::string program;
   // The statement's parameters and subqueries that the program uses, in the program's numbering.
   std::vector<uint32_t> parameter_indexes;
@@ -233,8 +250,8 @@ struct InsertNode {
   std::optional<ConflictAction> on_conflict = std::nullopt;
 };
 
-// Runs its input as a fragment on the shards that the fragment's Scan selects, and outputs the
-// fragment's rows. Their order is kept only if there is one shard.
+// Runs its input as a fragment on the shards that the fragment's first Scan selects, and outputs
+// the fragment's rows. Their order is kept only if there is one shard.
 struct GatherNode {
   Fragment fragment;
 };
@@ -272,27 +289,39 @@ struct RoutedLockNode {
   Fragment fragment;
 };
 
+// Runs its second input, whose Scan has `reads_input_keys`, as a fragment for the rows of its first
+// input: a shard, a key, and the values of the Scan's `input_variables`. Outputs the fragment's
+// rows.
+struct KeyedGatherNode {
+  // Locks rows in input order, and only as the parent requests them.
+  bool is_ordered = false;
+  Fragment fragment;
+};
+
 using PlanOperation =
     std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode, ScanNode,
                  FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
                  LockNode, UpdateNode, DeleteNode, InsertNode, RelocateNode, GatherNode,
-                 RoutedInsertNode, RoutedLockNode>;
+                 RoutedInsertNode, RoutedLockNode, KeyedGatherNode, JoinNode, LateralJoinNode,
+                 SetOperationNode, RecursiveUnionNode, WorkTableNode, CteScanNode, WindowNode,
+                 ProjectSetNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;
 
 struct PlanNode {
   PlanOperation operation;
-  // None for a source of rows, otherwise one.
+  // None for a source of rows, and one unless the operation says otherwise.
   std::vector<PlanNodePtr> inputs;
 };
 
 PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input = nullptr);
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr left, PlanNodePtr right);
 // Returns the number of columns in the output rows of `node`.
 uint32_t count_output_columns(const PlanNode& node);
 
-// An uncorrelated subquery. All are evaluated once, in order, before the main tree, so one can use
-// those before it. A data error is raised only if an expression then uses the result.
+// Uncorrelated subqueries are evaluated once, in order, before the main tree, so one can use those
+// before it. A data error is raised only if an expression then uses the result.
 struct Subquery {
   enum class Kind : uint8_t {
     // One column. No row gives NULL, and several give 21000.
@@ -300,9 +329,27 @@ struct Subquery {
     kExists,
     // One column, for kInSubquery.
     kIn,
+    // Correlated only. The OR of its one boolean column.
+    kAny,
+    // No tree: a join sets the values, for kInSubquery (see JoinKey).
+    kJoinKeys,
   };
   Kind kind = Kind::kScalar;
+  // Null if nothing runs it.
   PlanNodePtr root;
+  // It runs for each kSubplan that refers to it, with the children's values in `variables`.
+  bool is_correlated = false;
+  std::vector<uint32_t> variables;
+  // The result depends on nothing but `variables`.
+  bool is_cacheable = false;
+};
+
+// A WITH query that runs at most once.
+struct CtePlan {
+  // Null if nothing reads it.
+  PlanNodePtr root;
+  // It is INSERT, UPDATE or DELETE, and runs to completion whether or not it is read.
+  bool is_modifying = false;
 };
 
 enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCopy };
@@ -324,6 +371,8 @@ struct StatementDefinition {
   std::vector<Subquery> subqueries;
   std::vector<ResultColumn> result_columns;
   std::vector<DataType> parameter_types;
+  std::vector<CtePlan> ctes;
+  uint32_t variable_count = 0;
 };
 
 // Immutable and independent of parameter values and the shard count: any number of executions, on
@@ -333,8 +382,10 @@ struct StatementPlan : StatementDefinition {
   std::vector<std::shared_ptr<const RelationDescriptor>> relations;
   // Indexes in `subqueries`, which also holds the session calls that are evaluated once.
   std::vector<uint32_t> subquery_order;
-  // The Scan of every Gather.
+  // The first Scan of every Gather, which selects its shards.
   std::vector<const ScanNode*> scans;
+  // The relations of the other Scans below a Gather or KeyedGather.
+  std::vector<RelationId> joined_relation_ids;
   // The statement writes or locks rows.
   bool takes_locks = false;
   // The statement opens several cursors, even if it reads only one shard.

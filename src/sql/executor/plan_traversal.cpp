@@ -23,6 +23,7 @@ void set_scan_columns(ScanNode& scan, const std::vector<bool>& is_output_used) {
   const size_t column_count = scan.relation->columns.size();
   std::vector<bool> is_filtered(column_count);
   if (scan.filter) mark_used_columns(*scan.filter, is_filtered);
+  if (scan.recheck_guard) mark_used_columns(*scan.recheck_guard, is_filtered);
   for (uint32_t index = 0; index < column_count; ++index) {
     if (is_filtered[index]) {
       scan.filter_columns.push_back(index);
@@ -38,6 +39,10 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
   PlanOperation& operation = node.operation;
   if (auto* scan = std::get_if<ScanNode>(&operation)) return set_scan_columns(*scan, is_used);
   if (node.inputs.empty()) return;
+  if (std::holds_alternative<JoinNode>(operation)) {
+    for (const PlanNodePtr& input : node.inputs) select_scan_columns(*input);
+    return;
+  }
   const bool is_update = std::holds_alternative<UpdateNode>(operation);
   const bool is_write = is_update || std::holds_alternative<DeleteNode>(operation);
   if (is_write || std::holds_alternative<ProjectNode>(operation) ||
@@ -75,7 +80,7 @@ void for_each_expression(PlanOperation& operation,
                  },
                  [&](GenerateSeriesNode& node) { visit_all(node.start, node.stop, node.step); },
                  [&](ScanNode& node) {
-                   visit_all(node.filter);
+                   visit_all(node.filter, node.recheck_guard);
                    for (ColumnRestriction& restriction : node.restrictions) {
                      visit_all(restriction.equal_values, restriction.lower_bound,
                                restriction.upper_bound);
@@ -107,6 +112,29 @@ void for_each_expression(PlanOperation& operation,
                    visit_all(node.check_constraints, node.returning, node.on_conflict);
                  },
                  [&](RoutedLockNode& node) { visit_all(node.filter); },
+                 [&](JoinNode& node) {
+                   for (JoinKey& key : node.keys) visit_all(key.left, key.right);
+                   visit_all(node.condition);
+                 },
+                 [&](LateralJoinNode& node) {
+                   for (VariableBinding& binding : node.bindings) visit_all(binding.value);
+                   visit_all(node.condition);
+                 },
+                 [&](ProjectSetNode& node) {
+                   for (GenerateSeriesNode& call : node.calls) {
+                     visit_all(call.start, call.stop, call.step);
+                   }
+                 },
+                 [&](WindowNode& node) {
+                   for (FrameBound* bound : {&node.frame.start, &node.frame.end}) {
+                     visit_all(bound->offset, bound->range_limit);
+                   }
+                 },
+                 [](KeyedGatherNode&) {},
+                 [](SetOperationNode&) {},
+                 [](RecursiveUnionNode&) {},
+                 [](WorkTableNode&) {},
+                 [](CteScanNode&) {},
                  [](VirtualTableNode&) {},
                  [](CopySourceNode&) {},
                  [](LockNode&) {},
@@ -114,6 +142,11 @@ void for_each_expression(PlanOperation& operation,
                  [](GatherNode&) {},
              },
              operation);
+}
+
+JoinDefinition* find_join(PlanOperation& operation) {
+  if (auto* join = std::get_if<JoinNode>(&operation)) return join;
+  return std::get_if<LateralJoinNode>(&operation);
 }
 
 const ScanNode* find_scan(const PlanNode& node) {

@@ -17,10 +17,13 @@ Overloaded(Visitors...) -> Overloaded<Visitors...>;
 // Calls `visitor` for each expression that `operation` evaluates, except null ones.
 void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(ExpressionPtr&)> visitor);
 
-// Returns the Scan at the end of the chain of inputs that starts at `node`, or nullptr.
+// Returns `operation` if it is a Join or a LateralJoin, and otherwise nullptr.
+JoinDefinition* find_join(PlanOperation& operation);
+
+// Returns the Scan at the end of the chain of first inputs that starts at `node`, or nullptr.
 const ScanNode* find_scan(const PlanNode& node);
 
-// Sets the columns that the Scan of the fragment `root` must decode.
+// Sets the columns that the Scans of the fragment `root` must decode.
 void select_scan_columns(PlanNode& root);
 
 }  // namespace tessera

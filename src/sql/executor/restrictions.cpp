@@ -14,6 +14,9 @@ namespace {
 
 // Combinations of IN lists beyond this count are left to the filter.
 constexpr size_t kMaxCombinedRangeCount = 65536;
+// The key sets of a join on several columns come from the same rows, so most of their combinations
+// match nothing. Beyond this many for each value, reading the key prefixes is assumed to be faster.
+constexpr size_t kMaxKeySetExpansion = 16;
 
 using ValueList = absl::InlinedVector<Value, 2>;
 
@@ -45,8 +48,20 @@ bool uses_subquery(const ColumnRestriction& restriction) {
   return restriction.subquery_index ||
          std::ranges::any_of(restriction.equal_values, [](const ExpressionPtr& expression) {
            return expression->contains_kind(ExpressionKind::kSubquery) ||
+                  expression->contains_kind(ExpressionKind::kVariable) ||
                   expression->contains_kind(ExpressionKind::kInSubquery);
          });
+}
+
+bool is_key_set(const ColumnRestriction& restriction) {
+  return restriction.equal_values.empty() && restriction.subquery_index;
+}
+
+// Whether `restriction`, which can be nullptr, lists the column's values in this execution.
+bool has_values(const ColumnRestriction* restriction, const ExecutionContext& context) {
+  return is_equality(restriction) &&
+         !(is_key_set(*restriction) &&
+           context.subqueries[restriction->subquery_index.value_or(0)].is_unrestricted);
 }
 
 // Whether a conjunct of `condition` rejects every row. Such a conjunct can guard the value of a
@@ -90,7 +105,8 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
   if (relation.is_hash_distributed()) {
     const uint32_t column_index = relation.placement.distribution_column;
     const ColumnRestriction* restriction = find_restriction(scan, column_index);
-    if (is_equality(restriction) && (has_subquery_results || !uses_subquery(*restriction))) {
+    if (restriction != nullptr && (has_subquery_results || !uses_subquery(*restriction)) &&
+        has_values(restriction, context)) {
       try {
         for (const Value& value :
              evaluate_equal_values(*restriction, relation.columns[column_index].type.id, context)) {
@@ -127,13 +143,16 @@ void KeyRangeSelection::select_ranges(const ScanNode& scan) {
   for (const uint32_t column_index : relation.primary_key) {
     const ColumnRestriction* restriction = find_restriction(scan, column_index);
     const TypeId column_type = relation.columns[column_index].type.id;
-    if (!is_equality(restriction)) {
+    if (!has_values(restriction, context_)) {
       apply_bounds(restriction, column_type);
       break;
     }
     const ValueList values = evaluate_equal_values(*restriction, column_type, context_);
+    const size_t max_range_count =
+        is_key_set(*restriction) ? kMaxKeySetExpansion * std::max(ranges_.size(), values.size())
+                                 : kMaxCombinedRangeCount;
     if (ranges_.size() > 1 && values.size() > 1 &&
-        ranges_.size() * values.size() > kMaxCombinedRangeCount) {
+        ranges_.size() * values.size() > max_range_count) {
       apply_bounds(nullptr, column_type);
       break;
     }

@@ -28,7 +28,7 @@ ShardId get_first_shard(const RelationDescriptor& relation);
 
 // Returns the shards that can have rows for `scan`, in ascending order. If there are none, returns
 // one anyway, which checks the relation's version and produces the aggregates of no rows.
-// A restriction that uses a subquery is ignored unless `has_subquery_results`.
+// A restriction that uses a subquery or a variable is ignored unless `has_subquery_results`.
 ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
                         bool has_subquery_results = true);
 

@@ -58,6 +58,9 @@ class ScanOperator final : public Operator {
         // A cursor reads in key order, so each key needs its own to keep the input order.
         ranges.push_back(
             {.start = std::string(decode_value(input_keys_).get_string()), .is_single_key = true});
+        for (const uint32_t index : node_.input_variables) {
+          context_.parameters[index] = decode_value(input_keys_);
+        }
         break;
       }
       if (next_shard_index_ == shards_.size()) return false;
@@ -132,6 +135,13 @@ class LockOperator final : public Operator {
               fmt::format("could not obtain lock on row in relation \"{}\"", scan_.relation->name);
         }
         throw;
+      }
+      if (scan_.recheck_guard && locked_row.state == LockedRow::State::kUpdated &&
+          !decode_matching_row(scan_, scan_.recheck_guard, locked_row.value, row, context_)) {
+        throw SqlError(SqlState::kSerializationFailure,
+                       "could not serialize access due to concurrent update")
+            .with_detail("A column that a correlated subquery uses has changed.")
+            .with_hint("The transaction did not commit and can be retried.");
       }
       if (locked_row.state == LockedRow::State::kUnchanged ||
           (locked_row.state == LockedRow::State::kUpdated &&

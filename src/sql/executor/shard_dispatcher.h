@@ -21,6 +21,8 @@ struct ShardRequest {
   std::vector<ShardInput> shards;
   // The relation that the program uses. A shard with another version throws kStalePlan.
   RelationVersion relation;
+  // Further relations that it only reads, and whose versions are checked in the same way.
+  std::vector<RelationVersion> joined_relations;
   // The program locks or writes rows.
   bool takes_locks = false;
   // This is the statement's only request, and the coordinator cannot fail while processing its

@@ -8,6 +8,19 @@
 
 namespace tessera {
 
+namespace {
+
+std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
+  std::vector<RelationVersion> versions;
+  versions.reserve(fragment.joined_relations.size());
+  for (const auto& relation : fragment.joined_relations) {
+    versions.push_back(relation->get_relation_version());
+  }
+  return versions;
+}
+
+}  // namespace
+
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
                                            std::vector<ShardInput> shards, bool is_last_request,
                                            ExecutionContext& context) {
@@ -18,17 +31,18 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
                                             .arguments = encode_arguments(fragment, context),
                                             .shards = std::move(shards),
                                             .relation = fragment.relation->get_relation_version(),
+                                            .joined_relations = list_joined_versions(fragment),
                                             .takes_locks = fragment.takes_locks,
                                             .is_whole_statement = is_whole_statement});
 }
 
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {
   std::vector<RelationId> relation_ids;
-  for (const ScanNode* scan : context.plan->scans) {
-    if (std::ranges::count(relation_ids, scan->relation->id) == 0) {
-      relation_ids.push_back(scan->relation->id);
-    }
-  }
+  const auto add_relation = [&](RelationId id) {
+    if (std::ranges::count(relation_ids, id) == 0) relation_ids.push_back(id);
+  };
+  for (const ScanNode* scan : context.plan->scans) add_relation(scan->relation->id);
+  for (const RelationId id : context.plan->joined_relation_ids) add_relation(id);
   co_await context.dispatcher->acquire_snapshot(relation_ids, shards);
 }
 
@@ -40,10 +54,11 @@ Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) 
   }
   const RelationDescriptor& relation = *gather->fragment.relation;
   context.allows_whole_statement = false;
-  const std::unique_ptr<ShardStream> stream =
-      context.dispatcher->start_request({.program = gather->fragment.program,
-                                         .shards = {{.shard_id = get_first_shard(relation)}},
-                                         .relation = relation.get_relation_version()});
+  const std::unique_ptr<ShardStream> stream = context.dispatcher->start_request(
+      {.program = gather->fragment.program,
+       .shards = {{.shard_id = get_first_shard(relation)}},
+       .relation = relation.get_relation_version(),
+       .joined_relations = list_joined_versions(gather->fragment)});
   // A request without arguments has no results, so one read reaches its end.
   std::string batch;
   co_await stream->read_batch(batch);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/batch_sizer.h"
+#include "sql/executor/buffered_input.h"
 #include "sql/executor/operator.h"
 #include "types/comparison.h"
 
@@ -24,7 +25,7 @@ class ValuesOperator final : public Operator {
            byte_count < kBatchByteCount) {
       Value* output = batch.append_row().data();
       for (const ExpressionPtr& expression : rows_[next_index_++]) {
-        if (expression->contains_kind(ExpressionKind::kSessionCall)) {
+        if (expression->can_suspend()) {
           *output =
               co_await evaluate_session_expression(*expression, {}, context_, *context_.services);
         } else {
@@ -44,8 +45,9 @@ class ValuesOperator final : public Operator {
 
 class SeriesOperator final : public Operator {
  public:
-  SeriesOperator(const GenerateSeriesNode& node, ExecutionContext& context)
-      : node_(node), context_(context) {}
+  SeriesOperator(const GenerateSeriesNode& node, ExecutionContext& context,
+                 std::span<const Value> row)
+      : node_(node), context_(context), row_(row) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     batch.reset_rows(1);
@@ -69,9 +71,9 @@ class SeriesOperator final : public Operator {
  private:
   // Returns false if an argument is NULL.
   bool evaluate_bounds() {
-    current_ = evaluate_expression(*node_.start, {}, context_);
-    stop_ = evaluate_expression(*node_.stop, {}, context_);
-    step_ = evaluate_expression(*node_.step, {}, context_);
+    current_ = evaluate_expression(*node_.start, row_, context_);
+    stop_ = evaluate_expression(*node_.stop, row_, context_);
+    step_ = evaluate_expression(*node_.step, row_, context_);
     if (current_.is_null() || stop_.is_null() || step_.is_null()) return false;
     Value zero = Value::from_integer(0);
     if (step_.get_kind() == ValueKind::kInterval) zero = Value::from_interval({});
@@ -109,6 +111,7 @@ class SeriesOperator final : public Operator {
 
   const GenerateSeriesNode& node_;
   ExecutionContext& context_;
+  std::span<const Value> row_;
   Value current_;
   Value stop_;
   Value step_;
@@ -116,6 +119,52 @@ class SeriesOperator final : public Operator {
   int direction_ = 0;
   BatchSizer batch_sizer_;
   size_t batch_row_count_ = 0;
+};
+
+class ProjectSetOperator final : public Operator {
+ public:
+  ProjectSetOperator(const ProjectSetNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node), input_(std::move(input), context), context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    co_await context_.yield_if_needed();
+    if (!input_.has_next_row()) co_await input_.replace_rows(max_row_count);
+    const size_t input_column_count = input_.get_rows().get_column_count();
+    batch.reset_rows(input_column_count + node_.calls.size());
+    while (input_.has_next_row() && batch.get_row_count() < max_row_count) {
+      const std::span<const Value> input_row = input_.get_next_row();
+      for (size_t index = series_.size(); index < node_.calls.size(); ++index) {
+        series_.push_back(create_series_operator(node_.calls[index], context_, input_row));
+      }
+      const std::span<Value> row = batch.append_row();
+      bool has_value = false;
+      for (size_t index = 0; index < series_.size(); ++index) {
+        values_.reset_rows(1);
+        if (series_[index] && !co_await series_[index]->read_batch(values_, 1)) {
+          series_[index].reset();
+        }
+        const bool has_row = values_.get_row_count() > 0;
+        row[input_column_count + index] = has_row ? values_.get_row(0)[0] : Value();
+        has_value |= has_row;
+      }
+      if (has_value) {
+        std::ranges::copy(input_row, row.begin());
+      } else {
+        batch.remove_last_row();
+        series_.clear();
+        input_.skip_row();
+      }
+    }
+    co_return !input_.is_exhausted();
+  }
+
+ private:
+  const ProjectSetNode& node_;
+  BufferedInput input_;
+  ExecutionContext& context_;
+  // For the current input row. An element is null once it has ended.
+  std::vector<OperatorPtr> series_;
+  RowBatch values_;
 };
 
 class SourceOperator final : public Operator {
@@ -152,8 +201,14 @@ OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& con
   return std::make_unique<ValuesOperator>(node, context);
 }
 
-OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context) {
-  return std::make_unique<SeriesOperator>(node, context);
+OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context,
+                                   std::span<const Value> row) {
+  return std::make_unique<SeriesOperator>(node, context, row);
+}
+
+OperatorPtr create_project_set_operator(const ProjectSetNode& node, OperatorPtr input,
+                                        ExecutionContext& context) {
+  return std::make_unique<ProjectSetOperator>(node, std::move(input), context);
 }
 
 OperatorPtr create_source_operator(std::unique_ptr<RowSource> source, size_t column_count,

@@ -35,7 +35,8 @@ class StatementExecution {
   // SqlError, kStalePlan included; the execution cannot continue after that.
   //
   // Pass kNoRowLimit unless the client has set a row limit. If the first call has a limit, a plan
-  // with `takes_locks` runs to completion within that call and buffers its result.
+  // with `takes_locks` or `has_several_cursors` runs to completion within that call and buffers its
+  // result.
   virtual Task<bool> read_rows(RowBatch& batch, size_t max_row_count) = 0;
 
   // The count in the command tag, once read_rows has returned false: the rows inserted, updated

@@ -24,7 +24,7 @@ class FilterOperator final : public Operator {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<const Value> row = batch.get_row(index);
       Value result;
-      if (condition_->contains_kind(ExpressionKind::kSessionCall)) {
+      if (condition_->can_suspend()) {
         result =
             co_await evaluate_session_expression(*condition_, row, context_, *context_.services);
       } else {
@@ -62,7 +62,7 @@ class ProjectOperator final : public Operator {
       const std::span<const Value> row = input_rows_.get_row(next_index_++);
       Value* output = batch.append_row().data();
       for (const ExpressionPtr& expression : expressions_) {
-        if (expression->contains_kind(ExpressionKind::kSessionCall)) {
+        if (expression->can_suspend()) {
           *output =
               co_await evaluate_session_expression(*expression, row, context_, *context_.services);
         } else {

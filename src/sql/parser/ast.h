@@ -15,6 +15,7 @@
 namespace tessera::ast {
 
 struct SelectStatement;
+struct Statement;
 
 struct TypeName {
   // Without the pg_catalog qualifier. SQL's spellings are mapped: `bigint` is "int8".
@@ -59,9 +60,11 @@ enum class ExpressionKind : uint8_t {
   kScalarSubquery,  // `subquery`
   kExistsSubquery,  // `subquery`
   kInSubquery,      // arguments[0] IN `subquery`; `is_negated`
+  kQuantifiedSubquery,  // arguments[0] `text` ANY `subquery`; `integer` is 1 for ALL
 };
 
 struct AggregateClauses;
+struct WindowDefinition;
 
 // Nesting is limited to kMaxExpressionDepth, subqueries included, so recursion over it is safe.
 struct Expression {
@@ -81,6 +84,8 @@ struct AggregateClauses {
   bool is_star = false;
   bool is_distinct = false;
   std::optional<Expression> filter;
+  // The OVER clause, or null.
+  std::shared_ptr<const WindowDefinition> window;
 };
 
 struct TableName {
@@ -109,11 +114,77 @@ struct SortItem {
   bool nulls_first = false;
 };
 
+struct FrameBound {
+  enum class Kind : uint8_t { kUnbounded, kPreceding, kCurrentRow, kFollowing };
+  Kind kind = Kind::kUnbounded;
+  std::optional<Expression> offset;
+};
+
+struct WindowFrame {
+  enum class Mode : uint8_t { kRange, kRows, kGroups };
+  enum class Exclusion : uint8_t { kNone, kCurrentRow, kGroup, kTies };
+  Mode mode = Mode::kRange;
+  FrameBound start;
+  FrameBound end;
+  Exclusion exclusion = Exclusion::kNone;
+};
+
+struct WindowDefinition {
+  // In WINDOW, the name that it defines. In OVER without parentheses, the name that it refers to.
+  std::string name;
+  // The window that it copies, or empty.
+  std::string base_name;
+  std::vector<Expression> partition_by;
+  std::vector<SortItem> order_by;
+  std::optional<WindowFrame> frame;
+};
+
+struct Join;
+
 struct FromItem {
-  // A table, a function call or a subquery.
-  std::variant<TableName, Expression, std::shared_ptr<const SelectStatement>> source;
+  // A table, a function call, a subquery or a join.
+  std::variant<TableName, Expression, std::shared_ptr<const SelectStatement>,
+               std::shared_ptr<const Join>>
+      source;
   std::string alias;
   std::vector<std::string> column_aliases;
+  bool is_lateral = false;
+  bool has_ordinality = false;
+};
+
+// CROSS JOIN is an inner join without a condition.
+struct Join {
+  enum class Kind : uint8_t { kInner, kLeft, kRight, kFull };
+  Kind kind = Kind::kInner;
+  FromItem left;
+  FromItem right;
+  bool is_natural = false;
+  std::vector<std::string> using_columns;
+  std::optional<Expression> condition;
+};
+
+struct CommonTable {
+  enum class Materialization : uint8_t { kDefault, kAlways, kNever };
+  std::string name;
+  std::vector<std::string> column_aliases;
+  Materialization materialization = Materialization::kDefault;
+  // SELECT, INSERT, UPDATE or DELETE, without `referenced_tables`.
+  std::shared_ptr<const Statement> statement;
+  int position = 0;
+};
+
+struct WithClause {
+  bool is_recursive = false;
+  // Empty without WITH.
+  std::vector<CommonTable> tables;
+};
+
+struct SetOperation {
+  enum class Kind : uint8_t { kUnion, kIntersect, kExcept };
+  Kind kind = Kind::kUnion;
+  bool is_all = false;
+  // Two, or more for a chain of the same kind of UNION.
+  std::vector<std::shared_ptr<const SelectStatement>> operands;
 };
 
 struct LockingClause {
@@ -123,15 +194,20 @@ struct LockingClause {
   std::vector<TableName> tables;
 };
 
-// SELECT, or VALUES if `values` is not empty.
+// SELECT, or VALUES if `values` is not empty, or `set_operation`.
 struct SelectStatement {
+  WithClause with;
+  std::optional<SetOperation> set_operation;
   bool is_distinct = false;
+  // If not empty, `is_distinct` is false.
+  std::vector<Expression> distinct_on;
   std::vector<SelectItem> items;
   std::vector<std::vector<Expression>> values;
-  std::optional<FromItem> from;
+  std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<Expression> group_by;
   std::optional<Expression> having;
+  std::vector<WindowDefinition> windows;
   std::vector<SortItem> order_by;
   std::optional<Expression> limit;
   std::optional<Expression> offset;
@@ -141,6 +217,7 @@ struct SelectStatement {
 struct OnConflictClause;
 
 struct InsertStatement {
+  WithClause with;
   TableName table;
   std::string alias;
   std::vector<ColumnName> columns;
@@ -170,16 +247,21 @@ struct OnConflictClause {
 };
 
 struct UpdateStatement {
+  WithClause with;
   TableName table;
   std::string alias;
   std::vector<Assignment> assignments;
+  std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<SelectItem> returning;
 };
 
 struct DeleteStatement {
+  WithClause with;
   TableName table;
   std::string alias;
+  // The USING clause.
+  std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<SelectItem> returning;
 };
@@ -276,8 +358,6 @@ struct UnlistenStatement {};
 
 // CLOSE ALL.
 struct CloseAllStatement {};
-
-struct Statement;
 
 // COPY FROM STDIN or COPY TO STDOUT.
 struct CopyStatement {

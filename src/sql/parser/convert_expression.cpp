@@ -245,17 +245,19 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
 }
 
 ast::Expression Converter::convert_function(const FuncCall& node) {
-  if (node.over != nullptr) throw_unsupported("a window function", node.location);
   if (node.agg_within_group) throw_unsupported("WITHIN GROUP", node.location);
   if (node.agg_order != nullptr) throw_unsupported("ORDER BY in an aggregate", node.location);
   if (node.func_variadic) throw_unsupported("VARIADIC", node.location);
   auto result = convert_call(Kind::kFunction, node.args, node.location);
   result.text = get_builtin_name(node.funcname, node.location);
-  if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr) {
+  if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr) {
     auto clauses = std::make_shared<ast::AggregateClauses>();
     clauses->is_star = node.agg_star;
     clauses->is_distinct = node.agg_distinct;
     clauses->filter = convert_optional_expression(node.agg_filter);
+    if (node.over != nullptr) {
+      clauses->window = std::make_shared<ast::WindowDefinition>(convert_window(*node.over));
+    }
     result.call = std::move(clauses);
   }
   return result;
@@ -303,9 +305,10 @@ ast::Expression Converter::convert_subquery(const SubLink& node) {
     result.is_negated = node.subLinkType == ALL_SUBLINK;
     result.arguments.push_back(convert_expression(node.testexpr));
   } else {
-    throw_unsupported(fmt::format("{} {} with a subquery", operator_name,
-                                  node.subLinkType == ALL_SUBLINK ? "ALL" : "ANY"),
-                      node.location);
+    result.kind = Kind::kQuantifiedSubquery;
+    result.text = operator_name;
+    result.integer = node.subLinkType == ALL_SUBLINK;
+    result.arguments.push_back(convert_expression(node.testexpr));
   }
   result.subquery = convert_nested_select(node.subselect);
   return result;

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/parser/raw_tree.h"
 
 namespace tessera::raw_tree {
@@ -5,12 +7,9 @@ namespace {
 
 // A subquery uses more stack than an operator in every later phase.
 constexpr int kSubqueryLevelCount = 10;
+constexpr int kJoinLevelCount = 4;
 // libpg_query reorders LimitOption to DEFAULT, COUNT, WITH_TIES, unlike PostgreSQL's header.
 constexpr int kLimitOptionWithTies = 2;
-
-void reject_with_clause(const WithClause* clause) {
-  if (clause != nullptr) throw_unsupported("WITH", clause->location);
-}
 
 std::string get_alias_name(const RangeVar& table) {
   return table.alias != nullptr ? table.alias->aliasname : "";
@@ -40,37 +39,73 @@ ast::LockingClause convert_locking(const List* clauses) {
 }
 
 void reject_unsupported_clauses(const SelectStmt& node) {
-  reject_with_clause(node.withClause);
-  if (node.op == SETOP_UNION) throw_unsupported("UNION");
-  if (node.op == SETOP_INTERSECT) throw_unsupported("INTERSECT");
-  if (node.op == SETOP_EXCEPT) throw_unsupported("EXCEPT");
   if (node.intoClause != nullptr) throw_unsupported("SELECT INTO");
-  if (node.windowClause != nullptr) throw_unsupported("WINDOW");
   if (node.groupDistinct) throw_unsupported("GROUP BY DISTINCT");
   if (node.limitOption == kLimitOptionWithTies) throw_unsupported("WITH TIES");
-  if (node.distinctClause != nullptr && linitial(node.distinctClause) != nullptr) {
-    throw_unsupported("DISTINCT ON");
-  }
-  if (list_length(node.fromClause) > 1) throw_unsupported("a join of several FROM items");
+}
+
+// Whether `operand` is the same kind of UNION as `node`, without clauses of its own.
+bool continues_union(const SelectStmt& node, const SelectStmt& operand) {
+  return node.op == SETOP_UNION && operand.op == SETOP_UNION && operand.all == node.all &&
+         operand.withClause == nullptr && operand.sortClause == nullptr &&
+         operand.limitCount == nullptr && operand.limitOffset == nullptr &&
+         operand.lockingClause == nullptr;
+}
+
+ast::FrameBound::Kind convert_bound_kind(int options, int preceding, int current_row,
+                                         int following) {
+  using Kind = ast::FrameBound::Kind;
+  if ((options & preceding) != 0) return Kind::kPreceding;
+  if ((options & following) != 0) return Kind::kFollowing;
+  return (options & current_row) != 0 ? Kind::kCurrentRow : Kind::kUnbounded;
 }
 
 }  // namespace
 
+Converter::WithScope::WithScope(Converter& converter, const WithClause* node,
+                                ast::WithClause& clause)
+    : names_(converter.common_table_names_), outer_name_count_(names_.size()) {
+  if (node == nullptr) return;
+  clause.is_recursive = node->recursive;
+  for (const ListCell& cell : get_cells(node->recursive ? node->ctes : nullptr)) {
+    names_.emplace_back(cast_node<CommonTableExpr>(cell.ptr_value).ctename);
+  }
+  const DepthGuard guard(converter, kSubqueryLevelCount);
+  for (const ListCell& cell : get_cells(node->ctes)) {
+    const auto& table = cast_node<CommonTableExpr>(cell.ptr_value);
+    if (table.search_clause != nullptr) throw_unsupported("SEARCH", table.location);
+    if (table.cycle_clause != nullptr) throw_unsupported("CYCLE", table.location);
+    auto statement = std::make_shared<ast::Statement>();
+    converter.convert_statement_node(table.ctequery, *statement);
+    using enum ast::CommonTable::Materialization;
+    clause.tables.push_back({table.ctename, convert_names(table.aliascolnames),
+                             table.ctematerialized == CTEMaterializeAlways  ? kAlways
+                             : table.ctematerialized == CTEMaterializeNever ? kNever
+                                                                            : kDefault,
+                             std::move(statement), table.location + 1});
+    names_.emplace_back(table.ctename);
+  }
+}
+
 ast::SelectStatement Converter::convert_select(const SelectStmt& node) {
   reject_unsupported_clauses(node);
   ast::SelectStatement select;
-  select.is_distinct = node.distinctClause != nullptr;
+  const WithScope with_scope(*this, node.withClause, select.with);
+  if (node.op != SETOP_NONE) select.set_operation = convert_set_operation(node);
+  select.is_distinct = node.distinctClause != nullptr && linitial(node.distinctClause) == nullptr;
+  if (!select.is_distinct) append_expressions(node.distinctClause, select.distinct_on);
   select.items = convert_select_items(node.targetList);
   select.values.reserve(list_length(node.valuesLists));
   for (const ListCell& row : get_cells(node.valuesLists)) {
     append_expressions(row.ptr_value, select.values.emplace_back());
   }
-  if (node.fromClause != nullptr) {
-    select.from = convert_from_item(static_cast<const Node*>(linitial(node.fromClause)));
-  }
+  select.from = convert_from_list(node.fromClause);
   select.where = convert_optional_expression(node.whereClause);
   append_expressions(node.groupClause, select.group_by);
   select.having = convert_optional_expression(node.havingClause);
+  for (const ListCell& cell : get_cells(node.windowClause)) {
+    select.windows.push_back(convert_window(cast_node<WindowDef>(cell.ptr_value)));
+  }
   for (const ListCell& cell : get_cells(node.sortClause)) {
     select.order_by.push_back(convert_sort_item(cast_node<SortBy>(cell.ptr_value)));
   }
@@ -104,26 +139,100 @@ ast::SortItem Converter::convert_sort_item(const SortBy& node) {
   return {convert_expression(node.node), is_descending, nulls_first};
 }
 
-// LATERAL has no effect on the only item of a FROM list.
+// A chain of UNIONs is a left-deep tree, which is flattened so that its length has no limit.
+ast::SetOperation Converter::convert_set_operation(const SelectStmt& node) {
+  std::vector<const SelectStmt*> operands = {node.rarg, node.larg};
+  while (continues_union(node, *operands.back())) {
+    const SelectStmt& chain = *operands.back();
+    operands.back() = chain.rarg;
+    operands.push_back(chain.larg);
+  }
+  using enum ast::SetOperation::Kind;
+  ast::SetOperation operation{.kind = node.op == SETOP_UNION       ? kUnion
+                                      : node.op == SETOP_INTERSECT ? kIntersect
+                                                                   : kExcept,
+                              .is_all = node.all};
+  for (auto operand = operands.rbegin(); operand != operands.rend(); ++operand) {
+    operation.operands.push_back(convert_nested_select(&cast_node<Node>(*operand)));
+  }
+  return operation;
+}
+
+ast::WindowDefinition Converter::convert_window(const WindowDef& node) {
+  const DepthGuard guard(*this, kSubqueryLevelCount);
+  ast::WindowDefinition window{.name = copy_optional_string(node.name),
+                               .base_name = copy_optional_string(node.refname)};
+  append_expressions(node.partitionClause, window.partition_by);
+  for (const ListCell& cell : get_cells(node.orderClause)) {
+    window.order_by.push_back(convert_sort_item(cast_node<SortBy>(cell.ptr_value)));
+  }
+  const int options = node.frameOptions;
+  if ((options & FRAMEOPTION_NONDEFAULT) == 0) return window;
+  using Mode = ast::WindowFrame::Mode;
+  using Exclusion = ast::WindowFrame::Exclusion;
+  window.frame = {
+      (options & FRAMEOPTION_ROWS) != 0     ? Mode::kRows
+      : (options & FRAMEOPTION_GROUPS) != 0 ? Mode::kGroups
+                                            : Mode::kRange,
+      {convert_bound_kind(options, FRAMEOPTION_START_OFFSET_PRECEDING,
+                          FRAMEOPTION_START_CURRENT_ROW, FRAMEOPTION_START_OFFSET_FOLLOWING),
+       convert_optional_expression(node.startOffset)},
+      {convert_bound_kind(options, FRAMEOPTION_END_OFFSET_PRECEDING, FRAMEOPTION_END_CURRENT_ROW,
+                          FRAMEOPTION_END_OFFSET_FOLLOWING),
+       convert_optional_expression(node.endOffset)},
+      (options & FRAMEOPTION_EXCLUDE_CURRENT_ROW) != 0 ? Exclusion::kCurrentRow
+      : (options & FRAMEOPTION_EXCLUDE_GROUP) != 0     ? Exclusion::kGroup
+      : (options & FRAMEOPTION_EXCLUDE_TIES) != 0      ? Exclusion::kTies
+                                                       : Exclusion::kNone};
+  return window;
+}
+
+std::vector<ast::FromItem> Converter::convert_from_list(const List* items) {
+  std::vector<ast::FromItem> result;
+  for (const ListCell& cell : get_cells(items)) {
+    result.push_back(convert_from_item(&cast_node<Node>(cell.ptr_value)));
+  }
+  return result;
+}
+
+ast::Join Converter::convert_join(const JoinExpr& node) {
+  const DepthGuard guard(*this, kJoinLevelCount);
+  if (node.join_using_alias != nullptr) throw_unsupported("an alias for a USING list");
+  using enum ast::Join::Kind;
+  return {node.jointype == JOIN_LEFT    ? kLeft
+          : node.jointype == JOIN_RIGHT ? kRight
+          : node.jointype == JOIN_FULL  ? kFull
+                                        : kInner,
+          convert_from_item(node.larg),
+          convert_from_item(node.rarg),
+          node.isNatural,
+          convert_names(node.usingClause),
+          convert_optional_expression(node.quals)};
+}
+
 ast::FromItem Converter::convert_from_item(const Node* node) {
   ast::FromItem item;
   const Alias* alias = nullptr;
   if (const auto* table = get_if_tagged<RangeVar>(node, T_RangeVar)) {
-    item.source = reference_table(*table);
+    const bool is_common_table =
+        table->schemaname == nullptr && std::ranges::count(common_table_names_, table->relname) > 0;
+    item.source = is_common_table ? convert_table_name(*table) : reference_table(*table);
     alias = table->alias;
   } else if (const auto* subquery = get_if_tagged<RangeSubselect>(node, T_RangeSubselect)) {
     item.source = convert_nested_select(subquery->subquery);
     alias = subquery->alias;
+    item.is_lateral = subquery->lateral;
+  } else if (const auto* join = get_if_tagged<JoinExpr>(node, T_JoinExpr)) {
+    item.source = std::make_shared<const ast::Join>(convert_join(*join));
+    alias = join->alias;
   } else if (const auto* function = get_if_tagged<RangeFunction>(node, T_RangeFunction)) {
-    if (function->ordinality) throw_unsupported("WITH ORDINALITY");
+    item.has_ordinality = function->ordinality;
     if (function->is_rowsfrom) throw_unsupported("ROWS FROM");
     if (function->coldeflist != nullptr) throw_unsupported("a column definition list");
     item.source = convert_expression(get_cells(linitial(function->functions))[0].ptr_value);
     alias = function->alias;
   } else {
-    throw_unsupported(IsA(node, JoinExpr)           ? "JOIN"
-                      : IsA(node, RangeTableSample) ? "TABLESAMPLE"
-                                                    : "XMLTABLE");
+    throw_unsupported(IsA(node, RangeTableSample) ? "TABLESAMPLE" : "XMLTABLE");
   }
   if (alias != nullptr) {
     item.alias = alias->aliasname;
@@ -138,11 +247,11 @@ ast::TableName Converter::reference_table(const RangeVar& table) {
 }
 
 ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
-  reject_with_clause(node.withClause);
   ast::InsertStatement insert{.table = reference_table(*node.relation),
                               .alias = get_alias_name(*node.relation)};
   insert.overrides_system_value = node.override == OVERRIDING_SYSTEM_VALUE;
   insert.overrides_user_value = node.override == OVERRIDING_USER_VALUE;
+  const WithScope with_scope(*this, node.withClause, insert.with);
   insert.columns.reserve(list_length(node.cols));
   for (const ListCell& cell : get_cells(node.cols)) {
     insert.columns.push_back(convert_target_column(cast_node<ResTarget>(cell.ptr_value)));
@@ -205,10 +314,10 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
 }
 
 ast::UpdateStatement Converter::convert_update(const UpdateStmt& node) {
-  reject_with_clause(node.withClause);
-  if (node.fromClause != nullptr) throw_unsupported("UPDATE with FROM");
   ast::UpdateStatement update{.table = reference_table(*node.relation),
                               .alias = get_alias_name(*node.relation)};
+  const WithScope with_scope(*this, node.withClause, update.with);
+  update.from = convert_from_list(node.fromClause);
   update.assignments.reserve(list_length(node.targetList));
   for (const ListCell& cell : get_cells(node.targetList)) {
     update.assignments.push_back(convert_assignment(cast_node<ResTarget>(cell.ptr_value)));
@@ -219,12 +328,13 @@ ast::UpdateStatement Converter::convert_update(const UpdateStmt& node) {
 }
 
 ast::DeleteStatement Converter::convert_delete(const DeleteStmt& node) {
-  reject_with_clause(node.withClause);
-  if (node.usingClause != nullptr) throw_unsupported("DELETE with USING");
-  return {.table = reference_table(*node.relation),
-          .alias = get_alias_name(*node.relation),
-          .where = convert_optional_expression(node.whereClause),
-          .returning = convert_select_items(node.returningList)};
+  ast::DeleteStatement deletion{.table = reference_table(*node.relation),
+                                .alias = get_alias_name(*node.relation)};
+  const WithScope with_scope(*this, node.withClause, deletion.with);
+  deletion.from = convert_from_list(node.usingClause);
+  deletion.where = convert_optional_expression(node.whereClause);
+  deletion.returning = convert_select_items(node.returningList);
+  return deletion;
 }
 
 }  // namespace tessera::raw_tree

@@ -162,7 +162,7 @@ ast::VacuumStatement convert_vacuum(const VacuumStmt& node) {
 
 // Returns SELECT columns FROM table.
 ast::Statement make_copy_query(const ast::CopyStatement& copy) {
-  ast::SelectStatement select{.from = ast::FromItem{.source = copy.table}};
+  ast::SelectStatement select{.from = {{.source = copy.table}}};
   for (const ast::ColumnName& column : copy.columns) {
     select.items.push_back(
         {.expression = {.kind = ast::ExpressionKind::kColumn, .text = column.name}});

@@ -90,6 +90,9 @@ class ExpressionFormatter {
         return append_list(expression.integer != 0 ? "ROW(" : "(", arguments);
       case Kind::kScalarSubquery:
         return append_subquery(*expression.subquery);
+      case Kind::kQuantifiedSubquery:
+        return append("(", arguments[0], " ", expression.text,
+                      expression.integer != 0 ? " ALL " : " ANY ", *expression.subquery, ")");
       case Kind::kExistsSubquery:
         return append("EXISTS ", *expression.subquery);
       case Kind::kInSubquery:
@@ -99,29 +102,68 @@ class ExpressionFormatter {
   }
 
   void append_subquery(const ast::SelectStatement& select) {
-    append(!select.values.empty() ? "(VALUES"
-           : select.is_distinct   ? "(SELECT DISTINCT"
-                                  : "(SELECT");
+    append("(");
+    append_clause(select.with.is_recursive ? "WITH RECURSIVE " : "WITH ", select.with.tables,
+                  [&](const auto& table) { append_common_table(table); });
+    if (select.set_operation) {
+      append_set_operation(*select.set_operation);
+    } else {
+      append(!select.values.empty() ? "VALUES" : select.is_distinct ? "SELECT DISTINCT" : "SELECT");
+    }
+    if (!select.distinct_on.empty()) append_list(" DISTINCT ON (", select.distinct_on);
     append_clause(" ", select.values, [&](const auto& row) { append_list("(", row); });
     append_clause(" ", select.items, [&](const ast::SelectItem& item) {
       append(item.expression);
       append_alias(item.alias);
     });
-    if (select.from) append_from(*select.from);
+    append_clause(" FROM ", select.from, [&](const auto& item) { append_from(item); });
     if (select.where) append(" WHERE ", *select.where);
     append_clause(" GROUP BY ", select.group_by, [&](const auto& key) { append(key); });
     if (select.having) append(" HAVING ", *select.having);
-    append_clause(" ORDER BY ", select.order_by, [&](const ast::SortItem& item) {
-      append(item.expression, item.is_descending ? " DESC" : "",
-             item.nulls_first ? " NULLS FIRST" : " NULLS LAST");
+    append_clause(" WINDOW ", select.windows, [&](const ast::WindowDefinition& window) {
+      append_quoted(window.name, '"');
+      append(" AS ");
+      append_window(window);
     });
+    append_order(select.order_by);
     if (select.limit) append(" LIMIT ", *select.limit);
     if (select.offset) append(" OFFSET ", *select.offset);
     if (select.locking) append_locking(*select.locking);
     append(")");
   }
 
+  void append_window(const ast::WindowDefinition& window) {
+    append("(");
+    if (!window.base_name.empty()) append_quoted(window.base_name, '"');
+    append_clause(" PARTITION BY ", window.partition_by, [&](const auto& key) { append(key); });
+    append_order(window.order_by);
+    if (window.frame) {
+      constexpr std::string_view kModes[] = {" RANGE", " ROWS", " GROUPS"};
+      constexpr std::string_view kExclusions[] = {"NO OTHERS", "CURRENT ROW", "GROUP", "TIES"};
+      append(kModes[static_cast<size_t>(window.frame->mode)], " BETWEEN ");
+      append_frame_bound(window.frame->start, "UNBOUNDED PRECEDING");
+      append(" AND ");
+      append_frame_bound(window.frame->end, "UNBOUNDED FOLLOWING");
+      append(" EXCLUDE ", kExclusions[static_cast<size_t>(window.frame->exclusion)]);
+    }
+    append(")");
+  }
+
  private:
+  void append_part(const ast::Join& join) {
+    constexpr std::string_view kKinds[] = {" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN "};
+    const bool is_cross = !join.condition && join.using_columns.empty();
+    append("(");
+    append_from(join.left);
+    append(join.is_natural ? " NATURAL"
+           : is_cross      ? " CROSS"
+                           : "",
+           kKinds[static_cast<size_t>(join.kind)]);
+    append_from(join.right);
+    append_names(" USING (", join.using_columns);
+    if (join.condition) append(" ON ", *join.condition);
+    append(")");
+  }
   void append_part(std::string_view text) { text_ += text; }
   void append_part(const ast::Expression& expression) { append_expression(expression); }
   void append_part(const ast::SelectStatement& select) { append_subquery(select); }
@@ -171,8 +213,46 @@ class ExpressionFormatter {
     append_quoted(alias, '"');
   }
 
+  // Appends `opening`, the names and a closing parenthesis, unless there are no names.
+  void append_names(std::string_view opening, const std::vector<std::string>& names) {
+    append_clause(opening, names, [&](const auto& name) { append_quoted(name, '"'); });
+    if (!names.empty()) append(")");
+  }
+
+  void append_order(const std::vector<ast::SortItem>& items) {
+    append_clause(" ORDER BY ", items, [&](const ast::SortItem& item) {
+      append(item.expression, item.is_descending ? " DESC" : "",
+             item.nulls_first ? " NULLS FIRST" : " NULLS LAST");
+    });
+  }
+
+  void append_frame_bound(const ast::FrameBound& bound, std::string_view unbounded_text) {
+    using enum ast::FrameBound::Kind;
+    if (!bound.offset) return append(bound.kind == kUnbounded ? unbounded_text : "CURRENT ROW");
+    append(*bound.offset, bound.kind == kPreceding ? " PRECEDING" : " FOLLOWING");
+  }
+
+  // The binder rejects a modifying statement within a subquery, so it needs no text.
+  void append_common_table(const ast::CommonTable& table) {
+    constexpr std::string_view kKeywords[] = {" AS ", " AS MATERIALIZED ", " AS NOT MATERIALIZED "};
+    append_quoted(table.name, '"');
+    append_names(" (", table.column_aliases);
+    append(kKeywords[static_cast<size_t>(table.materialization)]);
+    const auto* select = std::get_if<ast::SelectStatement>(&table.statement->node);
+    select != nullptr ? append(*select, " ") : append("(SELECT) ");
+  }
+
+  void append_set_operation(const ast::SetOperation& operation) {
+    constexpr std::string_view kKeywords[] = {" UNION ", " INTERSECT ", " EXCEPT "};
+    append(*operation.operands[0]);
+    for (const auto& operand : std::span(operation.operands).subspan(1)) {
+      append(kKeywords[static_cast<size_t>(operation.kind)], operation.is_all ? "ALL " : "",
+             *operand);
+    }
+  }
+
   void append_from(const ast::FromItem& item) {
-    append(" FROM ");
+    if (item.is_lateral) append("LATERAL ");
     std::visit(
         [&](const auto& source) {
           if constexpr (requires { *source; }) {
@@ -182,9 +262,9 @@ class ExpressionFormatter {
           }
         },
         item.source);
+    if (item.has_ordinality) append(" WITH ORDINALITY");
     append_alias(item.alias);
-    append_clause(" (", item.column_aliases, [&](const auto& name) { append_quoted(name, '"'); });
-    if (!item.column_aliases.empty()) append(")");
+    append_names(" (", item.column_aliases);
   }
 
   void append_locking(const ast::LockingClause& locking) {
@@ -212,6 +292,10 @@ class ExpressionFormatter {
                                        : "(",
                 function.arguments);
     if (clauses->filter) append(" FILTER (WHERE ", *clauses->filter, ")");
+    if (clauses->window == nullptr) return;
+    append(" OVER ");
+    const ast::WindowDefinition& window = *clauses->window;
+    window.name.empty() ? append_window(window) : append_quoted(window.name, '"');
   }
 
   void append_cast(const ast::Expression& argument, const ast::TypeName& type) {
@@ -238,6 +322,12 @@ class ExpressionFormatter {
 std::string format_expression(const ast::Expression& expression) {
   ExpressionFormatter formatter;
   formatter.append_expression(expression);
+  return formatter.take_text();
+}
+
+std::string format_window(const ast::WindowDefinition& window) {
+  ExpressionFormatter formatter;
+  formatter.append_window(window);
   return formatter.take_text();
 }
 

@@ -26,5 +26,7 @@ ast::Expression parse_expression(std::string_view text);
 // same text. A subquery's text is in parentheses.
 std::string format_expression(const ast::Expression& expression);
 std::string format_subquery(const ast::SelectStatement& select);
+// The same for a window, without its name.
+std::string format_window(const ast::WindowDefinition& window);
 
 }  // namespace tessera

@@ -79,6 +79,19 @@ class Converter {
     int level_count_;
   };
 
+  // Converts a WITH clause, which can be null. While it exists, its names are not table references.
+  class WithScope {
+   public:
+    WithScope(Converter& converter, const WithClause* node, ast::WithClause& clause);
+    WithScope(const WithScope&) = delete;
+    WithScope& operator=(const WithScope&) = delete;
+    ~WithScope() { names_.resize(outer_name_count_); }
+
+   private:
+    std::vector<std::string_view>& names_;
+    size_t outer_name_count_;
+  };
+
   // convert_expression.cpp
   void append_expressions(const void* list, std::vector<ast::Expression>& expressions);
   std::optional<ast::Expression> convert_optional_expression(const Node* node);
@@ -100,6 +113,10 @@ class Converter {
   std::vector<ast::SelectItem> convert_select_items(const List* targets);
   ast::SortItem convert_sort_item(const SortBy& node);
   ast::FromItem convert_from_item(const Node* node);
+  std::vector<ast::FromItem> convert_from_list(const List* items);
+  ast::Join convert_join(const JoinExpr& node);
+  ast::SetOperation convert_set_operation(const SelectStmt& node);
+  ast::WindowDefinition convert_window(const WindowDef& node);
   ast::Assignment convert_assignment(const ResTarget& target);
   ast::TableName reference_table(const RangeVar& table);
 
@@ -125,6 +142,7 @@ class Converter {
   size_t source_offset_;
   int depth_ = 0;
   std::vector<ast::TableName> referenced_tables_;
+  std::vector<std::string_view> common_table_names_;
 };
 
 }  // namespace tessera::raw_tree

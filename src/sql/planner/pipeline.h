@@ -1,17 +1,15 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <vector>
 
-#include "sql/executor/plan.h"
+#include "sql/planner/conditions.h"
 
 namespace tessera {
 
-// Expressions over the current rows of a pipeline that later operators evaluate. An operation that
-// renumbers the columns updates them.
-using ExpressionUses = std::vector<ExpressionPtr*>;
-
-// A chain of operators under construction, and where its top operator runs.
+// A tree of operators under construction, and where its top operator runs.
 class Pipeline {
  public:
   enum class Location : uint8_t {
@@ -24,13 +22,23 @@ class Pipeline {
 
   // `source` is an operator without input.
   explicit Pipeline(PlanOperation source);
+  // `operation` runs on the coordinator.
+  Pipeline(PlanOperation operation, std::vector<Pipeline> inputs);
+  // Joins on the workers if all matching rows are on the same shard, and otherwise on the
+  // coordinator.
+  static Pipeline join_rows(JoinNode join, Pipeline left, Pipeline right);
 
   [[nodiscard]] Location get_location() const { return location_; }
+  [[nodiscard]] const PlanNode& get_root() const { return *root_; }
+  // Whether `expression` is a column whose value has determined the shard of each row.
+  [[nodiscard]] bool is_distribution_column(const Expression& expression) const;
   // Returns the top operator if it is a scan, and otherwise null.
   [[nodiscard]] const ScanNode* find_top_scan() const;
 
   // Adds `operation` at the current location.
   void add_operator(PlanOperation operation);
+  // Moves to the coordinator, and runs `fragment` for the rows, which must have been projected.
+  void add_keyed_gather(KeyedGatherNode gather, PlanNodePtr fragment);
 
   // Moves to the coordinator, unless already there. The rows must have been projected.
   void gather_rows();
@@ -43,21 +51,21 @@ class Pipeline {
   void project_rows(ExpressionList expressions);
   // The same, and replaces each of `uses` with a reference to its column.
   void compute_uses(const ExpressionUses& uses);
+  // The same, and keeps the columns that `later_uses` need.
+  void compute_uses(const ExpressionUses& uses, const ExpressionUses& later_uses);
 
   // Returns the finished tree, whose root is on the coordinator. The rows must have been projected.
   PlanNodePtr take_root();
 
  private:
+  // Returns the columns that `uses` need, which then refer to those.
+  static ExpressionList renumber_columns(const ExpressionUses& uses);
+  [[nodiscard]] bool is_colocated(const JoinNode& join, const Pipeline& right) const;
+  void project_distribution_columns(const ExpressionList& expressions);
+
   PlanNodePtr root_;
+  absl::InlinedVector<uint32_t, 2> distribution_columns_;
   Location location_ = Location::kCoordinator;
 };
-
-// Whether `expression` calls a session function for each row, which only a Values, Filter or
-// Project on the coordinator can do.
-bool needs_coordinator(const Expression& expression);
-
-ExpressionUses list_uses(std::span<ExpressionPtr> expressions);
-// The group keys, and the arguments and filters of the aggregates.
-ExpressionUses list_uses(AggregateNode& grouping);
 
 }  // namespace tessera

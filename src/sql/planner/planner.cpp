@@ -1,6 +1,10 @@
 #include "sql/planner/planner.h"
 
+#include <absl/algorithm/container.h>
+
 #include "sql/binder/binder.h"
+#include "sql/planner/join_planner.h"
+#include "sql/planner/keyed_scan.h"
 #include "sql/planner/relocation.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
@@ -9,50 +13,118 @@
 namespace tessera {
 namespace {
 
-// Returns a tree that runs `modification` on the workers, for the rows of `scan`.
-PlanNodePtr plan_modification(PlanOperation modification, ScanNode scan) {
-  return make_plan_node(GatherNode{},
-                        make_plan_node(std::move(modification), make_plan_node(std::move(scan))));
+bool has_subplan(const ExpressionPtr& expression) {
+  return expression && expression->contains_kind(ExpressionKind::kSubplan);
 }
 
-StatementDefinition plan_node(BoundSelect&& select) {
-  return {.command = CommandKind::kSelect, .root = plan_select(std::move(select))};
+// Returns a tree that runs `modification`, an Update or a Delete, on the workers for the rows that
+// `statement` selects. `assignments` are those of `modification`.
+template <typename Statement, typename Modification>
+PlanNodePtr plan_modification(Statement& statement, Modification& modification,
+                              std::span<Assignment> assignments, PlanningContext& context) {
+  if (!statement.from && !has_subplan(statement.where) &&
+      absl::c_none_of(assignments, [](const auto& target) { return has_subplan(target.value); })) {
+    PlanNodePtr scan =
+        make_plan_node(build_scan(std::move(statement.relation), std::move(statement.where)));
+    return make_plan_node(GatherNode{}, make_plan_node(std::move(modification), std::move(scan)));
+  }
+  KeyedScanBuilder scan(statement.relation, 0, statement.where, context);
+  for (Assignment& target : assignments) target.value = scan.localize_expression(target.value);
+  for (ExpressionPtr& output : modification.returning) output = scan.localize_columns(output);
+  BoundFromItem source{.source = BoundTable{statement.relation}};
+  source.column_count = count_source_columns(source.source);
+  const bool is_join = statement.from.has_value();
+  if (statement.from) source = join_items(std::move(source), std::move(*statement.from));
+  ExpressionList& inputs = scan.get_inputs();
+  Pipeline pipeline =
+      plan_joins(std::move(source.source), statement.where, list_uses(inputs), context);
+  // A row with several matches is modified once.
+  if (is_join) pipeline.add_operator(DistinctNode{{inputs[0], inputs[1]}});
+  pipeline.project_rows(inputs);
+  pipeline.add_keyed_gather({}, make_plan_node(std::move(modification), scan.take_scan()));
+  return pipeline.take_root();
 }
 
-StatementDefinition plan_node(BoundInsert&& insert) {
+StatementDefinition plan_node(BoundSelect&& select, PlanningContext& context) {
+  return {.command = CommandKind::kSelect, .root = plan_select(std::move(select), context)};
+}
+
+StatementDefinition plan_node(BoundInsert&& insert, PlanningContext& context) {
   RoutedInsertNode node{.relation = std::move(insert.relation),
                         .check_constraints = std::move(insert.check_constraints),
                         .returning = std::move(insert.returning),
                         .on_conflict = std::move(insert.on_conflict)};
   return {.command = CommandKind::kInsert,
-          .root = make_plan_node(std::move(node), plan_select(std::move(insert.rows)))};
+          .root = make_plan_node(std::move(node), plan_select(std::move(insert.rows), context))};
 }
 
-StatementDefinition plan_node(BoundUpdate&& update) {
+StatementDefinition plan_node(BoundUpdate&& update, PlanningContext& context) {
   UpdateNode node{std::move(update.assignments), std::move(update.check_constraints),
                   std::move(update.returning)};
   PlanNodePtr relocation = prepare_relocation(update.relation, node);
-  PlanNodePtr root = plan_modification(
-      std::move(node), build_scan(std::move(update.relation), std::move(update.where)));
+  PlanNodePtr root = plan_modification(update, node, node.assignments, context);
   if (relocation) relocation->inputs[0] = std::move(root);
   return {.command = CommandKind::kUpdate,
           .root = relocation ? std::move(relocation) : std::move(root)};
 }
 
-StatementDefinition plan_node(BoundDelete&& deletion) {
-  return {.command = CommandKind::kDelete,
-          .root = plan_modification(
-              DeleteNode{std::move(deletion.returning)},
-              build_scan(std::move(deletion.relation), std::move(deletion.where)))};
+StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) {
+  DeleteNode node{std::move(deletion.returning)};
+  return {.command = CommandKind::kDelete, .root = plan_modification(deletion, node, {}, context)};
+}
+
+StatementDefinition plan_command(BoundCommand& command, PlanningContext& context) {
+  return std::visit([&](auto& node) { return plan_node(std::move(node), context); }, command);
+}
+
+Subquery plan_subquery(uint32_t index, PlanningContext& context) {
+  if (context.is_decorrelated[index]) return {};
+  BoundSubquery& subquery = context.subqueries[index];
+  BoundSelect& select = subquery.select;
+  if (subquery.kind == Subquery::Kind::kExists) {
+    simplify_existence_test(select);
+    if (!select.limit) select.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
+  }
+  return {subquery.kind, plan_select(std::move(select), context), subquery.is_correlated,
+          subquery.variables,
+          /*is_cacheable=*/!subquery.is_volatile && !context.has_correlated_cte};
+}
+
+CtePlan plan_cte(BoundCte& cte, PlanningContext& context) {
+  const bool is_modifying = !std::holds_alternative<BoundSelect>(cte.command);
+  if (!is_modifying && cte.reference_count <= (cte.is_materialized ? 0 : 1)) return {};
+  return {plan_command(cte.command, context).root, is_modifying};
+}
+
+// A query can absorb the subqueries and WITH queries that it uses, which were bound before it. So
+// they are planned in the reverse order of binding.
+void plan_nested_queries(StatementDefinition& definition, PlanningContext& context) {
+  definition.subqueries.resize(context.subqueries.size());
+  definition.ctes.resize(context.ctes.size());
+  size_t cte_count = context.ctes.size();
+  for (size_t subquery_count = context.subqueries.size(); subquery_count + cte_count > 0;) {
+    if (cte_count > 0 && context.ctes[cte_count - 1].earlier_subquery_count >= subquery_count) {
+      --cte_count;
+      definition.ctes[cte_count] = plan_cte(context.ctes[cte_count], context);
+    } else {
+      --subquery_count;
+      definition.subqueries[subquery_count] = plan_subquery(subquery_count, context);
+    }
+  }
+  for (uint32_t index = 0; index < context.key_set_count; ++index) {
+    definition.subqueries.push_back({.kind = Subquery::Kind::kJoinKeys});
+  }
 }
 
 std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement statement) {
-  StatementDefinition definition =
-      std::visit([](auto& node) { return plan_node(std::move(node)); }, statement.node);
-  for (auto& [kind, select] : statement.subqueries) {
-    if (kind == Subquery::Kind::kExists) simplify_existence_test(select);
-    definition.subqueries.push_back({kind, plan_select(std::move(select))});
-  }
+  PlanningContext context{.subqueries = std::move(statement.subqueries),
+                          .ctes = std::move(statement.ctes),
+                          .variable_count = statement.variable_count};
+  context.is_decorrelated.resize(context.subqueries.size());
+  context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
+  StatementDefinition definition = plan_command(statement.node, context);
+  plan_nested_queries(definition, context);
+  definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
   return create_statement_plan(std::move(definition));
@@ -72,7 +144,8 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {
   BoundCopy copy = bind_copy_from(statement, context);
   auto relation = copy.insert.relation;
-  StatementDefinition definition = plan_node(std::move(copy.insert));
+  PlanningContext planning_context;
+  StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
   definition.command = CommandKind::kCopy;
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};

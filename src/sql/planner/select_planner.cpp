@@ -3,7 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
-#include "sql/planner/pipeline.h"
+#include "sql/planner/join_locking.h"
+#include "sql/planner/join_planner.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
 
@@ -20,41 +21,87 @@ using Location = Pipeline::Location;
 // returns their conjunction or null.
 ExpressionPtr split_coordinator_conjuncts(ExpressionPtr& condition) {
   if (condition == nullptr || !needs_coordinator(*condition)) return nullptr;
-  if (condition->kind != ExpressionKind::kAnd) return std::move(condition);
+  ExpressionList conjuncts;
+  append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
   ExpressionList coordinator_conjuncts;
-  for (const ExpressionPtr& conjunct : condition->children) {
+  for (const ExpressionPtr& conjunct : conjuncts) {
     (needs_coordinator(*conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
   }
   condition = make_conjunction(std::move(worker_conjuncts));
   return make_conjunction(std::move(coordinator_conjuncts));
 }
 
-// Whether each group of `grouping`, whose input is `scan`, is within one shard.
-bool is_grouped_by_shard(const AggregateNode& grouping, const ScanNode* scan) {
-  if (scan == nullptr) return false;
-  return absl::c_any_of(grouping.group_keys, [&](const ExpressionPtr& key) {
-    return key->kind == ExpressionKind::kColumn &&
-           key->index == scan->relation->placement.distribution_column;
-  });
+bool has_subquery_test(const ExpressionPtr& condition, const PlanningContext& context) {
+  if (!condition || !condition->contains_kind(ExpressionKind::kSubplan)) return false;
+  ExpressionList conjuncts;
+  append_conjuncts(condition, conjuncts);
+  return absl::c_any_of(conjuncts,
+                        [&](const auto& conjunct) { return is_subquery_test(*conjunct, context); });
+}
+
+// Replaces each node of `kind` for which `find_index` returns a value with that column.
+void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
+                   absl::FunctionRef<std::optional<uint32_t>(uint32_t)> find_index) {
+  for (ExpressionPtr* use : uses) {
+    *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (!node->contains_kind(kind)) return node;
+      const std::optional<uint32_t> index =
+          node->kind == kind ? find_index(node->index) : std::nullopt;
+      return index ? make_column(*index, node->type) : nullptr;
+    });
+  }
+}
+
+Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& context) {
+  const uint32_t column_count = operation.operands[0].columns.size();
+  std::vector<Pipeline> inputs;
+  inputs.reserve(operation.operands.size());
+  const bool is_distinct_union =
+      operation.operation.kind == SetOperationKind::kUnion && !operation.operation.is_all;
+  DistinctNode distinct;
+  for (uint32_t index = 0; index < column_count; ++index) {
+    distinct.keys.push_back(make_column(index, operation.operands[0].columns[index].type));
+  }
+  for (BoundSelect& operand : operation.operands) {
+    Pipeline& input = inputs.emplace_back(plan_query(std::move(operand), context));
+    if (!operation.operation.is_all && input.get_location() != Location::kCoordinator) {
+      input.add_operator(distinct);
+    }
+  }
+  if (operation.work_table_index) {
+    Pipeline recursive_term = std::move(inputs.back());
+    inputs.pop_back();
+    std::vector<Pipeline> terms;
+    terms.push_back(inputs.size() == 1 ? std::move(inputs[0])
+                                       : Pipeline(SetOperationNode{}, std::move(inputs)));
+    terms.push_back(std::move(recursive_term));
+    return {RecursiveUnionNode{*operation.work_table_index, operation.operation.is_all},
+            std::move(terms)};
+  }
+  Pipeline pipeline(operation.operation, std::move(inputs));
+  if (is_distinct_union) pipeline.add_operator(std::move(distinct));
+  return pipeline;
 }
 
 // Adds the operators of one query level, in the order of evaluation.
 class SelectPlanner {
  public:
-  explicit SelectPlanner(BoundSelect& select) : select_(select), pipeline_(plan_source(select)) {}
+  SelectPlanner(BoundSelect& select, PlanningContext& context)
+      : select_(select), pipeline_(plan_source(select, context)) {}
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses() {
-    if (select_.where) {
-      pipeline_.filter_rows(select_.where, select_.grouping ? list_uses(*select_.grouping)
-                                                            : list_uses(select_.outputs));
-    }
+    if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
     if (select_.grouping) plan_grouping(*select_.grouping);
-    if (select_.having) pipeline_.filter_rows(select_.having, list_uses(select_.outputs));
+    if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
+    while (!select_.windows.empty()) plan_last_window();
+    if (!select_.set_returning_calls.empty()) plan_set_returning_calls();
     if (select_.is_distinct) plan_distinct();
     if (select_.lock_policy) {
       plan_locking(*select_.lock_policy);
+    } else if (!select_.distinct_on.empty()) {
+      plan_distinct_on();
     } else {
       plan_order();
     }
@@ -68,7 +115,25 @@ class SelectPlanner {
 
  private:
   // Leaves in `select.where` the conditions that the source does not evaluate.
-  static Pipeline plan_source(BoundSelect& select) {
+  static Pipeline plan_source(BoundSelect& select, PlanningContext& context) {
+    const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
+    const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
+    if (select.lock_policy && (is_join || has_subplan)) {
+      for (const BoundSortKey& key : select.order_by) {
+        if (!is_movable(*select.outputs[key.output_index])) {
+          throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
+        }
+      }
+      Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context);
+      select.where = nullptr;
+      select.order_by.clear();
+      select.lock_policy.reset();
+      return pipeline;
+    }
+    if (is_join || has_subquery_test(select.where, context)) {
+      return plan_joins(std::move(select.source), std::exchange(select.where, nullptr),
+                        list_source_uses(select), context);
+    }
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = std::move(select.where);
       select.where = split_coordinator_conjuncts(filter);
@@ -78,7 +143,13 @@ class SelectPlanner {
     }
     if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("this subquery in FROM");
-      return SelectPlanner(**subquery).plan_clauses();
+      restrict_source(select);
+      return plan_query(std::move(**subquery), context);
+    }
+    if (auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source)) {
+      if (select.lock_policy) throw_unsupported_locking("a set operation in FROM");
+      restrict_source(select);
+      return plan_set_operation(std::move(**operation), context);
     }
     if (auto* table = std::get_if<VirtualTableNode>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a system view");
@@ -86,11 +157,36 @@ class SelectPlanner {
     }
     // Computed rows have nothing to lock.
     select.lock_policy.reset();
-    if (auto* values = std::get_if<ValuesNode>(&select.source)) return Pipeline(std::move(*values));
+    if (auto* values = std::get_if<ValuesNode>(&select.source)) {
+      if (values->rows.size() > 1 || !values->rows[0].empty() || !can_scan_series(select)) {
+        return Pipeline(std::move(*values));
+      }
+      replace_calls(list_uses(select.outputs), ExpressionKind::kSetReturningCall,
+                    [](uint32_t index) { return index; });
+      return Pipeline(std::exchange(select.set_returning_calls, {})[0]);
+    }
+    if (auto* scan = std::get_if<CteScanNode>(&select.source)) return Pipeline(*scan);
+    if (auto* table = std::get_if<WorkTableNode>(&select.source)) return Pipeline(*table);
     if (auto* copy = std::get_if<CopySourceNode>(&select.source)) return Pipeline(*copy);
     return Pipeline(std::get<GenerateSeriesNode>(std::move(select.source)));
   }
 
+  // Whether the only set-returning call of a query without FROM can be its source.
+  static bool can_scan_series(const BoundSelect& select) {
+    if (select.set_returning_calls.size() != 1 || select.where || select.grouping ||
+        !select.windows.empty()) {
+      return false;
+    }
+    const GenerateSeriesNode& series = select.set_returning_calls[0];
+    return !needs_coordinator(*series.start) && !needs_coordinator(*series.stop) &&
+           !needs_coordinator(*series.step);
+  }
+
+  // Whether rows with equal `keys` are on one shard.
+  [[nodiscard]] bool is_distributed_by(const ExpressionList& keys) const {
+    return absl::c_any_of(keys,
+                          [&](const auto& key) { return pipeline_.is_distribution_column(*key); });
+  }
   [[nodiscard]] bool is_on_several_shards() const {
     return pipeline_.get_location() == Location::kSeveralShards;
   }
@@ -99,10 +195,9 @@ class SelectPlanner {
   void plan_grouping(AggregateNode& grouping) {
     const ExpressionUses uses = list_uses(grouping);
     if (absl::c_any_of(uses, [](const ExpressionPtr* use) { return needs_coordinator(**use); })) {
-      guard_filtered_arguments(grouping);
+      for (AggregateCall& call : grouping.aggregates) guard_filtered_arguments(call);
       pipeline_.compute_uses(uses);
-    } else if (is_on_several_shards() &&
-               !is_grouped_by_shard(grouping, pipeline_.find_top_scan())) {
+    } else if (is_on_several_shards() && !is_distributed_by(grouping.group_keys)) {
       if (absl::c_any_of(grouping.aggregates, [](const auto& call) { return call.is_distinct; })) {
         pipeline_.gather_columns(uses);
       } else {
@@ -116,19 +211,72 @@ class SelectPlanner {
   }
 
   // Before the arguments are projected: one must not raise an error for a row that FILTER rejects.
-  static void guard_filtered_arguments(AggregateNode& grouping) {
-    for (AggregateCall& aggregate : grouping.aggregates) {
-      if (aggregate.filter == nullptr || aggregate.arguments.empty()) continue;
-      if (aggregate.filter->volatility == Volatility::kVolatile) {
+  template <typename Call>
+  static void guard_filtered_arguments(Call& call) {
+    if (call.filter == nullptr) return;
+    for (ExpressionPtr& argument : call.arguments) {
+      if (argument->children.empty()) continue;
+      if (call.filter->volatility == Volatility::kVolatile) {
         throw SqlError(SqlState::kFeatureNotSupported,
-                       "a volatile FILTER is not supported together with a session function");
+                       "a volatile FILTER is not supported together with a window, a correlated "
+                       "subquery or a session function");
       }
-      for (ExpressionPtr& argument : aggregate.arguments) {
-        const DataType type = argument->type;
-        argument = make_expression(ExpressionKind::kCase, type,
-                                   {aggregate.filter, argument, make_constant({}, type)});
-      }
+      const DataType type = argument->type;
+      argument = make_expression(ExpressionKind::kCase, type,
+                                 {call.filter, argument, make_constant({}, type)});
     }
+  }
+
+  void plan_last_window() {
+    WindowNode window = std::move(select_.windows.back());
+    select_.windows.pop_back();
+    if (window.calls.empty()) return;
+    for (WindowCall& call : window.calls) guard_filtered_arguments(call);
+    const ExpressionUses later_uses = list_output_uses(select_);
+    pipeline_.compute_uses(list_uses(window), later_uses);
+    pipeline_.gather_rows();
+    std::vector<SortKey> keys;
+    keys.reserve(window.partition_keys.size() + window.order_keys.size());
+    for (const ExpressionPtr& key : window.partition_keys) keys.push_back({.expression = key});
+    absl::c_copy(window.order_keys, std::back_inserter(keys));
+    add_sort(std::move(keys));
+    const uint32_t first_column = count_output_columns(pipeline_.get_root());
+    replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
+      return index / kWindowIndexFactor == select_.windows.size()
+                 ? std::optional(first_column + index % kWindowIndexFactor)
+                 : std::nullopt;
+    });
+    pipeline_.add_operator(std::move(window));
+  }
+
+  void plan_set_returning_calls() {
+    ProjectSetNode project{std::exchange(select_.set_returning_calls, {})};
+    ExpressionUses arguments;
+    for (GenerateSeriesNode& call : project.calls) {
+      arguments.insert(arguments.end(), {&call.start, &call.stop, &call.step});
+    }
+    const ExpressionUses outputs = list_uses(select_.outputs);
+    pipeline_.compute_uses(arguments, outputs);
+    pipeline_.gather_rows();
+    const uint32_t first_column = count_output_columns(pipeline_.get_root());
+    replace_calls(outputs, ExpressionKind::kSetReturningCall,
+                  [&](uint32_t index) { return first_column + index; });
+    pipeline_.add_operator(std::move(project));
+  }
+
+  // Each worker keeps its own first row for each key.
+  void plan_distinct_on() {
+    pipeline_.compute_uses(list_uses(select_.outputs));
+    DistinctNode distinct;
+    for (const uint32_t index : select_.distinct_on)
+      distinct.keys.push_back(select_.outputs[index]);
+    if (is_on_several_shards()) {
+      add_sort(list_sort_keys());
+      pipeline_.add_operator(distinct);
+      pipeline_.gather_rows();
+    }
+    add_sort(list_sort_keys());
+    pipeline_.add_operator(std::move(distinct));
   }
 
   void plan_distinct() {
@@ -220,9 +368,9 @@ class SelectPlanner {
 
 }  // namespace
 
-PlanNodePtr plan_select(BoundSelect select) {
-  merge_simple_subqueries(select);
-  return SelectPlanner(select).plan_clauses().take_root();
+Pipeline plan_query(BoundSelect select, PlanningContext& context) {
+  merge_simple_subqueries(select, context);
+  return SelectPlanner(select, context).plan_clauses();
 }
 
 }  // namespace tessera

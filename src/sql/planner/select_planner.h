@@ -1,11 +1,17 @@
 #pragma once
 
-#include "sql/binder/bound_statement.h"
+#include "sql/planner/pipeline.h"
+#include "sql/planner/planning_context.h"
 
 namespace tessera {
 
-// Returns a tree whose root is on the coordinator and outputs the columns of `select`. Each
-// operator runs on the workers if they can compute it. Throws SqlError.
-PlanNodePtr plan_select(BoundSelect select);
+// Returns a pipeline that outputs the columns of `select`. Each operator runs on the workers if
+// they can compute it. Throws SqlError.
+Pipeline plan_query(BoundSelect select, PlanningContext& context);
+
+// The same, as a tree whose root is on the coordinator.
+inline PlanNodePtr plan_select(BoundSelect select, PlanningContext& context) {
+  return plan_query(std::move(select), context).take_root();
+}
 
 }  // namespace tessera

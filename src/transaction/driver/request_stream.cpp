@@ -123,6 +123,11 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_arguments(request_.arguments);
   request.set_relation_id(request_.relation.relation_id);
   request.set_relation_version(request_.relation.version);
+  for (const auto& [relation_id, version] : request_.joined_relations) {
+    auto& joined_relation = *request.add_joined_relations();
+    joined_relation.set_id(relation_id);
+    joined_relation.set_version(version);
+  }
   request.set_snapshot(snapshot_);
   request.set_min_timestamp(session_.latest_timestamp);
   request.set_transaction_id(transaction.id);

@@ -115,15 +115,22 @@ Task<> Execution::confirm_leases() {
 }
 
 void Execution::check_relation_version(const Target& target) const {
-  const RelationId relation_id = request_.relation_id();
+  check_relation_version(target, request_.relation_id(), request_.relation_version());
+  for (const auto& relation : request_.joined_relations()) {
+    check_relation_version(target, relation.id(), relation.version());
+  }
+}
+
+void Execution::check_relation_version(const Target& target, RelationId relation_id,
+                                       uint64_t version) const {
   ShardState::Relation relation = target.primary->get_relation(relation_id);
   if (target.transaction) {
     const auto* lock = target.transaction->find_relation_lock(relation_id);
     if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
   }
-  if (relation.version != request_.relation_version()) {
+  if (relation.version != version) {
     throw SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
-                   relation.version, request_.relation_version());
+                   relation.version, version);
   }
   if (snapshot_ != 0 && snapshot_ < relation.creation_timestamp) {
     throw SqlError(SqlState::kSerializationFailure,
@@ -155,6 +162,11 @@ Task<> Execution::open_relation() {
                             LockWaitPolicy::kWait, record_lock);
     } else if (auto change = locks.find_undecided_change(relation_id)) {
       co_await wait_until_ended(target, {std::move(change)});
+    }
+    for (const auto& relation : request_.joined_relations()) {
+      if (auto change = locks.find_undecided_change(relation.id())) {
+        co_await wait_until_ended(target, {std::move(change)});
+      }
     }
     check_relation_version(target);
     if (request_.has_new_relation_version()) {

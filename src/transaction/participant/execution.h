@@ -87,6 +87,7 @@ class Execution final : public ShardAccess {
   // Settles all targets of a read before it starts, because it can reach one after that has moved.
   Task<> settle_targets();
   void check_relation_version(const Target& target) const;
+  void check_relation_version(const Target& target, RelationId relation_id, uint64_t version) const;
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);

@@ -330,11 +330,8 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
     }
 
     Task<bool> read_batch(std::string& batch) override {
-      const auto version = cluster_.relation_versions.find(request_.relation.relation_id);
-      if (version != cluster_.relation_versions.end() &&
-          version->second != request_.relation.version) {
-        throw SqlError(SqlState::kStalePlan, "relation has version {}", version->second);
-      }
+      check_version(request_.relation);
+      for (const RelationVersion& relation : request_.joined_relations) check_version(relation);
       batch.clear();
       while (batch.empty() && !loops_.empty()) {
         Access& access = loops_.begin()->second;
@@ -351,6 +348,13 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
     }
 
    private:
+    void check_version(const RelationVersion& relation) const {
+      const auto version = cluster_.relation_versions.find(relation.relation_id);
+      if (version != cluster_.relation_versions.end() && version->second != relation.version) {
+        throw SqlError(SqlState::kStalePlan, "relation has version {}", version->second);
+      }
+    }
+
     InMemoryCluster& cluster_;
     ShardRequest request_;
     std::map<uint32_t, Access> loops_;

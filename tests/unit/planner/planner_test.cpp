@@ -13,9 +13,11 @@ using testing::HasSubstr;
 // Returns the operators from `node` down, such as "Gather Project Scan".
 std::string format_shape(const PlanNode& node) {
   static constexpr std::string_view kNames[] = {
-      "Values",    "Series",   "Virtual", "Copy",         "Scan",      "Filter", "Project",
-      "Aggregate", "Distinct", "Sort",    "Limit",        "Lock",      "Update", "Delete",
-      "Insert",    "Relocate", "Gather",  "RoutedInsert", "RoutedLock"};
+      "Values",     "Series",      "Virtual",  "Copy",        "Scan",         "Filter",
+      "Project",    "Aggregate",   "Distinct", "Sort",        "Limit",        "Lock",
+      "Update",     "Delete",      "Insert",   "Relocate",    "Gather",       "RoutedInsert",
+      "RoutedLock", "KeyedGather", "Join",     "LateralJoin", "SetOperation", "RecursiveUnion",
+      "WorkTable",  "CteScan",     "Window",   "ProjectSet"};
   static_assert(std::size(kNames) == std::variant_size_v<PlanOperation>);
   const std::string name(kNames[node.operation.index()]);
   return node.inputs.empty() ? name : name + " " + format_shape(*node.inputs[0]);
@@ -113,16 +115,72 @@ TEST_F(Planner, LocksOnlyTheRowsThatLimitReturns) {
   EXPECT_EQ(database_.cluster.trace.locked_keys.size(), 3);
 }
 
+TEST_F(Planner, JoinsWithoutScanningAndOnTheWorkersIfColocated) {
+  for (const std::string table : {"x", "y"}) {
+    database_.execute_sql("CREATE TABLE " + table + " (a bigint PRIMARY KEY, b bigint)");
+    database_.execute_sql("INSERT INTO " + table +
+                          " SELECT n, n + 1 FROM generate_series(1, 500) n");
+  }
+  struct TestCase {
+    const char* sql;
+    size_t expected_request_count;
+    size_t expected_row_count;
+  };
+  const TestCase test_cases[] = {
+      {"SELECT * FROM x JOIN y USING (a) WHERE y.a = 7", 1, 2},
+      {"SELECT * FROM x LEFT JOIN y USING (a) WHERE x.a IN (7, 8)", 1, 4},
+      {"SELECT * FROM x, y WHERE x.a = 7 AND y.a = 7", 1, 2},
+      {"SELECT count(*) FROM x FULL JOIN y USING (a)", 1, 1000},
+      {"SELECT * FROM y JOIN x ON y.a = x.b WHERE x.a = 7", 2, 2},
+      {"SELECT * FROM y, y z, x WHERE z.a = x.b AND y.a = z.b AND x.a = 7", 3, 3},
+      {"SELECT * FROM x WHERE a < 9 AND EXISTS (SELECT FROM y WHERE a = x.b)", 2, 16},
+      {"SELECT * FROM x JOIN (SELECT a, sum(b) FROM y GROUP BY a) s ON s.a = b WHERE x.a = 7", 2,
+       2},
+      {"WITH w AS (SELECT * FROM x UNION ALL SELECT * FROM y) SELECT * FROM w WHERE a = 7", 2, 2},
+  };
+  for (const auto& [sql, expected_request_count, expected_row_count] : test_cases) {
+    database_.execute_sql(sql);
+    EXPECT_EQ(database_.cluster.trace.requests.size(), expected_request_count) << sql;
+    EXPECT_EQ(database_.cluster.trace.read_row_count, expected_row_count) << sql;
+  }
+}
+
+TEST_F(Planner, AccountsTheMemoryOfNestedQueries) {
+  database_.cluster.options.memory_limit = 20000;
+  for (const char* sql : {
+           "SELECT count(*) FROM t x JOIN t y ON x.b = y.b + 1",
+           "SELECT a, b FROM t EXCEPT SELECT b, a FROM t",
+           "SELECT sum(a) OVER () FROM t",
+           "WITH w AS MATERIALIZED (TABLE t) SELECT count(*) FROM w",
+           "WITH RECURSIVE w (i) AS (SELECT 1 UNION SELECT i + 1 FROM w) SELECT count(*) FROM w",
+       }) {
+    EXPECT_EQ(get_error(sql).sqlstate, SqlState::kOutOfMemory) << sql;
+  }
+}
+
+TEST_F(Planner, BoundsTheDepthOfPlans) {
+  const auto make_chain = [](int length) {
+    std::string sql = "WITH w0 AS (TABLE t)";
+    for (int index = 1; index <= length; ++index) {
+      sql += fmt::format(", w{} AS (SELECT DISTINCT a FROM w{})", index, index - 1);
+    }
+    return sql + fmt::format(" TABLE w{}", length);
+  };
+  EXPECT_EQ(get_error(make_chain(150)).sqlstate, SqlState::kSuccessfulCompletion);
+  EXPECT_EQ(get_error(make_chain(600)).sqlstate, SqlState::kStatementTooComplex);
+  EXPECT_EQ(get_error("SELECT 1" + repeat_text(" UNION ALL SELECT 1", 5000)).sqlstate,
+            SqlState::kSuccessfulCompletion);
+}
+
 TEST_F(Planner, NamesUnsupportedConstructs) {
   const std::pair<const char*, const char*> test_cases[] = {
-      {"SELECT (SELECT a) FROM t", "correlated"},
-      {"SELECT 1 FROM t x WHERE EXISTS (SELECT FROM t WHERE t.a = x.b)", "correlated"},
+      {"SELECT (SELECT sum(a)) FROM t", "enclosing query"},
+      {"UPDATE t SET c = 'x' RETURNING (SELECT a)", "correlated"},
+      {"SELECT (WITH w AS (SELECT a) SELECT 1 FROM w, w v) FROM t", "correlated WITH"},
       {"SELECT t FROM t", "whole-row"},
       {"SELECT ctid FROM t", "ctid"},
       {"SELECT (1, 2)", "row value"},
-      {"SELECT generate_series(1, a) FROM t", "set-returning"},
-      {"SELECT generate_series(1, 2), generate_series(1, 3)", "set-returning"},
-      {"SELECT generate_series(1, 2), count(*)", "set-returning"},
+      {"SELECT generate_series(1, generate_series(1, 3))", "set-returning"},
       {"SELECT * FROM pg_class", "pg_class"},
       {"SELECT * FROM (SELECT * FROM t LIMIT 1) s FOR UPDATE", "FOR UPDATE"},
       {"UPDATE t SET c = pg_sleep(b)::text", "pg_sleep"},

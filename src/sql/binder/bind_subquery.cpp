@@ -1,0 +1,168 @@
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+// One subquery of an expression, from before it is bound until it is added to the statement.
+class SubqueryBuilder {
+ public:
+  SubqueryBuilder(StatementState& state, const Scope& outer_scope,
+                  const ast::SelectStatement& syntax)
+      : state_(state),
+        syntax_(syntax),
+        volatile_call_count_(state.volatile_call_count),
+        cte_reference_count_(state.cte_references.size()),
+        correlation_{.variable_count = state.variable_count, .is_expression = true},
+        scope_(&outer_scope, &correlation_) {}
+
+  Correlation& get_correlation() { return correlation_; }
+  BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
+
+  // Returns a reference of `type` to the result.
+  ExpressionPtr add_reference(Subquery::Kind kind, BoundSelect select, DataType type) {
+    ExpressionList arguments;
+    arguments.reserve(correlation_.bindings.size());
+    for (const auto& binding : correlation_.bindings) arguments.push_back(binding.value);
+    return make_expression(
+        correlation_.is_correlated ? ExpressionKind::kSubplan : ExpressionKind::kSubquery, type,
+        std::move(arguments), add_subquery(kind, std::move(select)));
+  }
+
+  // Returns its index. The planner can turn a correlated test into a join, so those are not shared.
+  uint32_t add_subquery(Subquery::Kind kind, BoundSelect select) {
+    const uint32_t new_index = state_.subqueries.size();
+    const bool is_volatile = state_.volatile_call_count != volatile_call_count_;
+    if (!is_volatile && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
+      const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
+      const auto [entry, is_new] =
+          state_.subquery_indexes.try_emplace({kind, type, format_identity()}, new_index);
+      if (!is_new) return entry->second;
+    }
+    if (correlation_.is_correlated) state_.count_plan_level();
+    std::vector<uint32_t> variables;
+    variables.reserve(correlation_.bindings.size());
+    for (const auto& binding : correlation_.bindings) variables.push_back(binding.variable_index);
+    state_.subqueries.push_back(
+        {kind, std::move(select), correlation_.is_correlated, std::move(variables), is_volatile});
+    return new_index;
+  }
+
+ private:
+  // Returns the text, and what its names from enclosing queries mean.
+  [[nodiscard]] std::string format_identity() const {
+    std::string text = format_subquery(syntax_);
+    for (const uint32_t index : std::span(state_.cte_references).subspan(cte_reference_count_)) {
+      text += fmt::format(" {}", index);
+    }
+    for (const auto& binding : correlation_.bindings) {
+      text += "," + format_type_name(binding.value->type);
+    }
+    return text;
+  }
+
+  StatementState& state_;
+  const ast::SelectStatement& syntax_;
+  size_t volatile_call_count_;
+  size_t cte_reference_count_;
+  Correlation correlation_;
+  Scope scope_;
+};
+
+void validate_column_count(size_t column_count, size_t expected_count) {
+  if (column_count == expected_count) return;
+  throw SqlError(SqlState::kSyntaxError, "subquery has too {} columns",
+                 column_count < expected_count ? "few" : "many");
+}
+
+// Returns a source that computes the rows of `select` only once.
+BoundSource materialize_select(StatementState& state, BoundSelect select) {
+  const CteScanNode scan{static_cast<uint32_t>(state.ctes.size()),
+                         static_cast<uint32_t>(select.columns.size())};
+  state.ctes.push_back({.command = std::move(select),
+                        .is_materialized = true,
+                        .reference_count = 1,
+                        .earlier_subquery_count = state.subqueries.size()});
+  return scan;
+}
+
+}  // namespace
+
+ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression) {
+  if (!rules_.allows_subqueries) {
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
+  }
+  SubqueryBuilder subquery(state_, scope_, *expression.subquery);
+  if (expression.kind == Syntax::kExistsSubquery) {
+    // The select list is never evaluated.
+    const ExpressionBuilder::ConditionalRegion region(builder_);
+    return subquery.add_reference(Subquery::Kind::kExists, subquery.bind_query(), TypeId::kBool);
+  }
+
+  BoundSelect select = subquery.bind_query();
+  if (expression.kind == Syntax::kScalarSubquery) {
+    if (select.columns.size() != 1) {
+      throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
+    }
+    const DataType type = select.columns[0].type;
+    state_.subquery_column_names[expression.subquery.get()] = select.columns[0].name;
+    return subquery.add_reference(Subquery::Kind::kScalar, std::move(select), type);
+  }
+
+  Correlation& correlation = subquery.get_correlation();
+  const bool is_correlated = correlation.is_correlated;
+  if (is_correlated || expression.kind == Syntax::kQuantifiedSubquery ||
+      expression.arguments[0].kind == Syntax::kRow) {
+    // x > ALL (...) is NOT (NOT x > ANY (...)).
+    const bool is_all = expression.integer != 0;
+    ExpressionPtr test = negate_if(is_all, compare_with_subquery(expression, select, correlation));
+    BoundSource source = is_correlated ? std::make_unique<BoundSelect>(std::move(select))
+                                       : materialize_select(state_, std::move(select));
+    correlation.is_correlated = true;
+    return negate_if(is_all || expression.is_negated,
+                     subquery.add_reference(Subquery::Kind::kAny,
+                                            project_source(std::move(source), {std::move(test)}),
+                                            TypeId::kBool));
+  }
+
+  ExpressionPtr value = bind_expression(expression.arguments[0]);
+  validate_column_count(select.columns.size(), 1);
+  ExpressionList operands = {std::move(value), make_column(0, select.columns[0].type)};
+  builder_.coerce_arguments(operands,
+                            resolve_equality(operands[0]->type, operands[1]->type).argument_types);
+  const uint32_t index =
+      subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
+  return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
+                                                          TypeId::kBool, {operands[0]}, index));
+}
+
+ExpressionPtr ExpressionBinder::compare_with_subquery(const ast::Expression& expression,
+                                                      const BoundSelect& select,
+                                                      Correlation& correlation) {
+  Operand left = bind_operand(expression.arguments[0]);
+  validate_column_count(select.columns.size(), left.fields.size());
+  Operand right{.is_row = left.is_row};
+  for (ExpressionPtr& field : left.fields) {
+    // An untyped literal or parameter gets its type from the comparison.
+    if (field->type.id != TypeId::kUnknown) field = correlation.capture_value(std::move(field));
+    const size_t index = right.fields.size();
+    right.fields.push_back(make_column(index, select.columns[index].type));
+  }
+  const std::string_view symbol =
+      expression.kind == Syntax::kInSubquery ? "=" : std::string_view(expression.text);
+  ExpressionPtr test = left.is_row
+                           ? compare_operands(symbol, left, right)
+                           : builder_.build_operator(symbol, {left.fields[0], right.fields[0]});
+  if (test->type.id != TypeId::kBool) {
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   "row comparison operator must yield type boolean, not type {}",
+                   format_type_name(test->type));
+  }
+  return test;
+}
+
+}  // namespace tessera

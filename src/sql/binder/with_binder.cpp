@@ -1,0 +1,113 @@
+#include "sql/binder/with_binder.h"
+
+#include "sql/binder/errors.h"
+#include "sql/binder/modification_binder.h"
+#include "sql/binder/select_binder.h"
+
+namespace tessera {
+
+using State = CommonTableName::State;
+
+WithScope::WithScope(StatementState& state, const ast::WithClause& clause, const Scope* outer_scope)
+    : state_(state), scope_(outer_scope) {
+  names_.reserve(clause.tables.size());
+  for (const ast::CommonTable& table : clause.tables) {
+    state.count_plan_level();
+    for (const CommonTableName& other : names_) {
+      if (other.syntax->name != table.name) continue;
+      throw_at_position(table.position, SqlState::kDuplicateAlias,
+                        "WITH query name \"{}\" specified more than once", table.name);
+    }
+    CommonTableName& name = names_.emplace_back(CommonTableName{.syntax = &table});
+    if (clause.is_recursive) scope_.add_common_table(name);
+  }
+  for (CommonTableName& name : names_) {
+    run_at_position(name.syntax->position, [&] { bind_query(name, clause.is_recursive); });
+    if (!clause.is_recursive) scope_.add_common_table(name);
+  }
+}
+
+void WithScope::bind_query(CommonTableName& name, bool is_recursive) {
+  const ast::Statement& statement = *name.syntax->statement;
+  const auto* select = std::get_if<ast::SelectStatement>(&statement.node);
+  if (select == nullptr && scope_.get_parent() != nullptr) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "WITH clause containing a data-modifying statement must be at the top level");
+  }
+  Correlation correlation{.variable_count = state_.variable_count};
+  Scope query_scope(&scope_, &correlation);
+  if (is_recursive) {
+    name.state = State::kInNonRecursiveTerm;
+    query_scope.add_common_table(name);
+    if (select != nullptr) state_.recursive_unions[select] = &name;
+  }
+  const size_t effect_count = state_.volatile_call_count + state_.locking_clause_count;
+  ++state_.cte_depth;
+  BoundStatement query = bind_command(state_, statement, &query_scope);
+  --state_.cte_depth;
+  const bool has_effects =
+      select == nullptr || effect_count != state_.volatile_call_count + state_.locking_clause_count;
+  if (correlation.is_correlated && has_effects) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "a correlated WITH query with volatile functions or locks is not supported");
+  }
+  set_common_table_columns(name, std::move(query.result_columns));
+  name.state = State::kBound;
+  name.index = state_.ctes.size();
+  name.is_correlated = correlation.is_correlated;
+  const bool is_materialized =
+      has_effects || name.has_recursive_reference ||
+      name.syntax->materialization == ast::CommonTable::Materialization::kAlways;
+  state_.ctes.push_back({.command = std::move(query.node),
+                         .is_materialized = is_materialized && !name.is_correlated,
+                         .is_correlated = name.is_correlated,
+                         .earlier_subquery_count = state_.subqueries.size()});
+}
+
+BoundSource bind_common_table_reference(StatementState& state, CommonTableName& name) {
+  const std::string& text = name.syntax->name;
+  const auto column_count = static_cast<uint32_t>(name.columns.size());
+  switch (name.state) {
+    case State::kPending:
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a reference to the later WITH query \"{}\" is not supported", text);
+    case State::kInNonRecursiveTerm:
+      throw SqlError(SqlState::kInvalidRecursion,
+                     "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] "
+                     "recursive-term",
+                     text);
+    case State::kInRecursiveTerm:
+      if (std::exchange(name.has_recursive_reference, true)) {
+        throw SqlError(SqlState::kInvalidRecursion,
+                       "recursive reference to query \"{}\" must not appear more than once", text);
+      }
+      return WorkTableNode{name.index, column_count};
+    case State::kBound:
+      break;
+  }
+  BoundCte& cte = state.ctes[name.index];
+  if (column_count == 0 && !std::holds_alternative<BoundSelect>(cte.command)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "WITH query \"{}\" does not have a RETURNING clause", text);
+  }
+  if (++cte.reference_count > 1 && cte.is_correlated) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "several references to the correlated WITH query \"{}\" are not supported",
+                   text);
+  }
+  state.cte_references.push_back(name.index);
+  return CteScanNode{name.index, column_count};
+}
+
+void set_common_table_columns(CommonTableName& name, std::vector<ResultColumn> columns) {
+  const std::vector<std::string>& aliases = name.syntax->column_aliases;
+  if (aliases.size() > columns.size()) {
+    throw SqlError(SqlState::kInvalidColumnReference,
+                   "WITH query \"{}\" has {} columns available but {} columns specified",
+                   name.syntax->name, columns.size(), aliases.size());
+  }
+  for (size_t index = 0; index < aliases.size(); ++index) columns[index].name = aliases[index];
+  name.columns = std::move(columns);
+}
+
+}  // namespace tessera

@@ -1,0 +1,141 @@
+#include "sql/executor/subquery_runner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+constexpr size_t kMaxCacheByteCount = size_t{16} << 20;
+
+// PostgreSQL evaluates a subquery at its first use, so one that is never used cannot fail. Here it
+// runs first, and an error that depends only on the data is postponed until a use.
+bool is_data_error(const SqlError& error) {
+  const std::string code = format_sqlstate(error.sqlstate);
+  return code.starts_with("21") || code.starts_with("22");
+}
+
+// A failed request that takes locks requires the transaction to abort.
+bool can_take_locks(const PlanNode& node, const StatementPlan& plan) {
+  if (std::holds_alternative<CteScanNode>(node.operation)) return plan.takes_locks;
+  return std::holds_alternative<LockNode>(node.operation) ||
+         std::holds_alternative<RoutedLockNode>(node.operation) ||
+         std::ranges::any_of(
+             node.inputs, [&](const PlanNodePtr& input) { return can_take_locks(*input, plan); });
+}
+
+std::string encode_cache_key(uint32_t index, std::span<const Value> arguments) {
+  std::string key;
+  encode_value(Value::from_integer(index), key);
+  for (const Value& argument : arguments) encode_value(argument, key);
+  return key;
+}
+
+}  // namespace
+
+Task<> SubqueryRunner::run_uncorrelated_subqueries() {
+  const StatementPlan& plan = *context_.plan;
+  context_.subqueries.resize(plan.subqueries.size());
+  const bool has_locking_subplan = std::ranges::any_of(plan.subqueries, [&](const auto& subquery) {
+    return subquery.is_correlated && subquery.root && can_take_locks(*subquery.root, plan);
+  });
+  for (const uint32_t index : plan.subquery_order) {
+    const Subquery& subquery = plan.subqueries[index];
+    SubqueryResult& result = context_.subqueries[index];
+    try {
+      if (subquery.kind == Subquery::Kind::kIn) {
+        result.values = co_await read_distinct_values(*subquery.root);
+      } else {
+        result.values.push_back(co_await read_single_value(subquery));
+      }
+    } catch (const SqlError& error) {
+      if (!is_data_error(error) || has_locking_subplan || can_take_locks(*subquery.root, plan)) {
+        throw;
+      }
+      result.error = std::make_unique<SqlError>(error);
+    }
+    result_memory_.reserve_bytes(get_row_memory_size(result.values));
+  }
+}
+
+const Value* SubqueryRunner::find_result(uint32_t index, std::span<const Value> arguments) {
+  const auto entry = cached_results_.find(encode_cache_key(index, arguments));
+  return entry == cached_results_.end() ? nullptr : &entry->second;
+}
+
+Task<Value> SubqueryRunner::run_subplan(uint32_t index, std::span<const Value> arguments) {
+  co_await context_.yield_if_needed();
+  const Subquery& subquery = context_.plan->subqueries[index];
+  for (size_t argument_index = 0; argument_index < arguments.size(); ++argument_index) {
+    context_.variables[subquery.variables[argument_index]] = arguments[argument_index];
+  }
+  Task<Value> reading = subquery.kind == Subquery::Kind::kAny ? read_disjunction(*subquery.root)
+                                                              : read_single_value(subquery);
+  Value result = co_await reading;
+  if (subquery.is_cacheable && cache_byte_count_ < kMaxCacheByteCount) {
+    std::string key = encode_cache_key(index, arguments);
+    const size_t byte_count = sizeof(std::string) + key.size() + result.get_memory_size();
+    cache_byte_count_ += byte_count;
+    cache_memory_.reserve_bytes(byte_count);
+    cached_results_.emplace(std::move(key), result);
+  }
+  co_return result;
+}
+
+Task<Value> SubqueryRunner::read_single_value(const Subquery& subquery) {
+  const bool is_exists = subquery.kind == Subquery::Kind::kExists;
+  const size_t row_limit = is_exists ? 1 : 2;
+  const OperatorPtr root = create_operator(*subquery.root, context_);
+  root->set_row_limit(row_limit);
+  RowBatch batch;
+  Value value;
+  size_t row_count = 0;
+  for (bool has_more = true; has_more && row_count < row_limit;) {
+    has_more = co_await root->read_batch(batch, row_limit - row_count);
+    row_count += batch.get_row_count();
+    if (!is_exists && batch.get_row_count() > 0) value = batch.get_row(0)[0];
+  }
+  if (is_exists) co_return Value::from_bool(row_count > 0);
+  if (row_count > 1) {
+    throw SqlError(SqlState::kCardinalityViolation,
+                   "more than one row returned by a subquery used as an expression");
+  }
+  co_return value;
+}
+
+Task<Value> SubqueryRunner::read_disjunction(const PlanNode& node) {
+  const OperatorPtr root = create_operator(node, context_);
+  RowBatch batch;
+  Value result = Value::from_bool(false);
+  for (bool has_more = true; has_more;) {
+    has_more = co_await root->read_batch(batch, kBatchRowCount);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const Value& value = batch.get_row(index)[0];
+      if (value.is_true()) co_return value;
+      if (value.is_null()) result = Value();
+    }
+  }
+  co_return result;
+}
+
+Task<Row> SubqueryRunner::read_distinct_values(const PlanNode& node) {
+  const DistinctNode distinct{{make_column(0, TypeId::kUnknown)}};
+  const SortKey sort_keys[] = {{.expression = distinct.keys[0]}};
+  const OperatorPtr root = create_sort_operator(
+      sort_keys, create_distinct_operator(distinct, create_operator(node, context_), context_),
+      context_);
+  RowBatch batch;
+  Row values;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await root->read_batch(batch, kBatchRowCount);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      values.push_back(std::move(batch.get_row(index)[0]));
+    }
+  }
+  co_return values;
+}
+
+}  // namespace tessera

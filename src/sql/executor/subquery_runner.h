@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "sql/executor/operator.h"
+
+namespace tessera {
+
+// Runs the subqueries of one statement on its coordinator.
+class SubqueryRunner final : public SubplanRunner {
+ public:
+  explicit SubqueryRunner(ExecutionContext& context)
+      : context_(context), result_memory_(context), cache_memory_(context) {}
+
+  // Fills in EvaluationContext::subqueries.
+  Task<> run_uncorrelated_subqueries();
+
+  const Value* find_result(uint32_t index, std::span<const Value> arguments) override;
+  Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) override;
+
+ private:
+  Task<Value> read_single_value(const Subquery& subquery);
+  Task<Value> read_disjunction(const PlanNode& node);
+  // Returns the values in ascending order.
+  Task<Row> read_distinct_values(const PlanNode& node);
+
+  ExecutionContext& context_;
+  MemoryReservation result_memory_;
+  // By the encoded index and arguments, so that equal values such as 1.0 and 1.00 stay distinct.
+  absl::flat_hash_map<std::string, Value> cached_results_;
+  MemoryReservation cache_memory_;
+  size_t cache_byte_count_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,173 @@
+#include "sql/planner/conditions.h"
+
+#include <absl/algorithm/container.h>
+
+namespace tessera {
+namespace {
+
+// Propagation is an optimization, so it stops at these sizes instead of becoming quadratic.
+constexpr size_t kMaxFactCount = 512;
+constexpr size_t kMaxEqualityCount = 512;
+
+// Whether `expression` is NULL if all columns of `item` are.
+bool propagates_nulls(const Expression& expression, const BoundFromItem& item) {
+  const ExpressionList& children = expression.children;
+  switch (expression.kind) {
+    case ExpressionKind::kColumn:
+      return item.has_column(expression.index);
+    case ExpressionKind::kCall:
+      return expression.function->is_strict && absl::c_any_of(children, [&](const auto& child) {
+               return propagates_nulls(*child, item);
+             });
+    case ExpressionKind::kCast:
+    case ExpressionKind::kNot:
+    case ExpressionKind::kInList:
+      return propagates_nulls(*children[0], item);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void collect_columns(const ExpressionPtr& expression, ColumnSet& columns) {
+  if (!expression || !expression->contains_kind(ExpressionKind::kColumn)) return;
+  if (expression->kind == ExpressionKind::kColumn)
+    columns.try_emplace(expression->index, expression);
+  for (const ExpressionPtr& child : expression->children) collect_columns(child, columns);
+}
+
+ExpressionPtr replace_columns(const ExpressionPtr& expression,
+                              absl::FunctionRef<ExpressionPtr(const Expression&)> replacer) {
+  return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (!node->contains_kind(ExpressionKind::kColumn)) return node;
+    return node->kind == ExpressionKind::kColumn ? replacer(*node) : nullptr;
+  });
+}
+
+ExpressionPtr shift_columns(const ExpressionPtr& expression, int64_t offset) {
+  if (offset == 0) return expression;
+  return replace_columns(expression, [&](const Expression& column) {
+    return make_column(column.index + offset, column.type);
+  });
+}
+
+void append_conjuncts(const ExpressionPtr& condition, ExpressionList& conjuncts) {
+  if (!condition) return;
+  if (condition->kind != ExpressionKind::kAnd) return conjuncts.push_back(condition);
+  for (const ExpressionPtr& child : condition->children) append_conjuncts(child, conjuncts);
+}
+
+void add_conjunct(ExpressionPtr conjunct, ExpressionPtr& condition) {
+  ExpressionList conjuncts;
+  append_conjuncts(condition, conjuncts);
+  conjuncts.push_back(std::move(conjunct));
+  condition = make_conjunction(std::move(conjuncts));
+}
+
+bool needs_coordinator(const Expression& expression) {
+  if (!expression.can_suspend()) return false;
+  if (expression.is_row_independent() && !expression.contains_kind(ExpressionKind::kVariable)) {
+    return false;
+  }
+  return expression.kind == ExpressionKind::kSessionCall ||
+         expression.kind == ExpressionKind::kSubplan ||
+         absl::c_any_of(expression.children,
+                        [](const ExpressionPtr& child) { return needs_coordinator(*child); });
+}
+
+bool is_movable(const Expression& expression) {
+  return expression.volatility != Volatility::kVolatile && !needs_coordinator(expression);
+}
+
+const Expression* find_plain_column(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kCast && expression.cast.is_identity()) {
+    return find_plain_column(*expression.children[0]);
+  }
+  return expression.kind == ExpressionKind::kColumn ? &expression : nullptr;
+}
+
+bool is_equality_test(const Expression& condition) {
+  return condition.kind == ExpressionKind::kCall &&
+         condition.function->comparison == ComparisonKind::kEqual;
+}
+
+std::optional<size_t> find_tested_operand(const Expression& condition) {
+  const ExpressionList& operands = condition.children;
+  const auto is_constant = [](const ExpressionPtr& operand) {
+    return operand->is_row_independent();
+  };
+  const bool is_comparison =
+      condition.kind == ExpressionKind::kCall && condition.function->comparison;
+  if (is_comparison && is_constant(operands[0])) return 1;
+  if ((is_comparison || condition.kind == ExpressionKind::kInList ||
+       condition.kind == ExpressionKind::kInSubquery) &&
+      std::all_of(operands.begin() + 1, operands.end(), is_constant)) {
+    return 0;
+  }
+  return std::nullopt;
+}
+
+bool rejects_nulls(const Expression& condition, const BoundFromItem& item) {
+  const ExpressionList& children = condition.children;
+  const auto is_rejecting = [&](const ExpressionPtr& child) { return rejects_nulls(*child, item); };
+  switch (condition.kind) {
+    case ExpressionKind::kAnd:
+      return absl::c_any_of(children, is_rejecting);
+    case ExpressionKind::kOr:
+      return absl::c_all_of(children, is_rejecting);
+    // An unrestricted key set accepts NULL, but its join then discards the row.
+    case ExpressionKind::kInSubquery:
+    case ExpressionKind::kIsTrue:
+    case ExpressionKind::kIsFalse:
+      return propagates_nulls(*children[0], item);
+    case ExpressionKind::kNot:
+      return propagates_nulls(
+          children[0]->kind == ExpressionKind::kIsNull ? *children[0]->children[0] : condition,
+          item);
+    default:
+      return propagates_nulls(condition, item);
+  }
+}
+
+ExpressionList propagate_equalities(const ExpressionList& facts, const ExpressionList& conditions,
+                                    absl::FunctionRef<bool(uint32_t)> is_target) {
+  // A column, and an operand that equals it.
+  struct Equality {
+    uint32_t column_index;
+    uint32_t other_index;
+    ExpressionPtr other_operand;
+  };
+  std::vector<Equality> equalities;
+  for (const ExpressionPtr& condition : conditions) {
+    if (!is_equality_test(*condition) || equalities.size() >= kMaxEqualityCount) continue;
+    const Expression* left = find_plain_column(*condition->children[0]);
+    const Expression* right = find_plain_column(*condition->children[1]);
+    if (left == nullptr || right == nullptr) continue;
+    equalities.push_back({left->index, right->index, condition->children[1]});
+    equalities.push_back({right->index, left->index, condition->children[0]});
+  }
+  ExpressionList results;
+  for (const ExpressionPtr& fact : facts) {
+    const std::optional<size_t> operand_index = find_tested_operand(*fact);
+    if (!operand_index || !is_movable(*fact) || results.size() >= kMaxFactCount) continue;
+    const Expression* column = find_plain_column(*fact->children[*operand_index]);
+    if (column == nullptr) continue;
+    std::vector<uint32_t> equal_columns = {column->index};
+    for (size_t index = 0; index < equal_columns.size(); ++index) {
+      for (const auto& [column_index, other_index, other_operand] : equalities) {
+        if (column_index != equal_columns[index] || !is_target(other_index) ||
+            absl::c_linear_search(equal_columns, other_index)) {
+          continue;
+        }
+        equal_columns.push_back(other_index);
+        Expression result = *fact;
+        result.children[*operand_index] = other_operand;
+        results.push_back(make_expression(std::move(result)));
+      }
+    }
+  }
+  return results;
+}
+
+}  // namespace tessera

@@ -1,0 +1,111 @@
+#include "sql/planner/join_locking.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/sql_error.h"
+#include "sql/planner/join_planner.h"
+#include "sql/planner/keyed_scan.h"
+
+namespace tessera {
+namespace {
+
+// What locking needs to know about a tree of joins.
+struct LockedJoin {
+  struct Table {
+    std::shared_ptr<const RelationDescriptor> relation;
+    uint32_t first_column;
+  };
+
+  void add_source(const BoundSource& source, uint32_t first_column, bool is_nullable) {
+    if (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
+      const JoinKind kind = (*join)->kind;
+      if (const ExpressionPtr& condition = (*join)->condition) {
+        (kind == JoinKind::kInner && !is_nullable ? conditions : outer_uses).push_back(condition);
+      }
+      add_item((*join)->left, is_nullable || kind == JoinKind::kRight || kind == JoinKind::kFull);
+      add_item((*join)->right, is_nullable || kind == JoinKind::kLeft || kind == JoinKind::kFull);
+    } else if (absl::c_linear_search(locked_tables, first_column) &&
+               count_source_columns(source) > 0) {
+      const auto* table = std::get_if<BoundTable>(&source);
+      if (table == nullptr || is_nullable) {
+        throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE cannot be applied to {}",
+                       is_nullable ? "the nullable side of an outer join" : "a system view");
+      }
+      tables.push_back({table->relation, first_column});
+    }
+  }
+
+  void add_item(const BoundFromItem& item, bool is_nullable) {
+    for (const auto& binding : item.lateral_bindings) outer_uses.push_back(binding.value);
+    add_source(item.source, item.first_column, is_nullable);
+  }
+
+  std::vector<uint32_t> locked_tables;
+  std::vector<Table> tables;
+  // Those that every result row satisfies.
+  ExpressionList conditions;
+  // The conditions of outer joins and the values for LATERAL, which a worker cannot evaluate again.
+  ExpressionList outer_uses;
+};
+
+}  // namespace
+
+Pipeline plan_locked_join(BoundSelect& select, LockWaitPolicy wait_policy,
+                          PlanningContext& context) {
+  LockedJoin join{.locked_tables = select.locked_tables};
+  if (std::holds_alternative<BoundTable>(select.source)) join.locked_tables = {0};
+  join.add_source(select.source, 0, /*is_nullable=*/false);
+  if (join.tables.empty()) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "FOR UPDATE with this subquery in FROM is not supported");
+  }
+  if (select.where) join.conditions.push_back(select.where);
+  const ExpressionPtr where = make_conjunction(join.conditions);
+
+  // Every step outputs these columns, in this order.
+  ColumnSet columns;
+  collect_columns(where, columns);
+  for (const ExpressionPtr& use : join.outer_uses) collect_columns(use, columns);
+  for (const ExpressionPtr& output : select.outputs) collect_columns(output, columns);
+  for (const auto& [relation, first_column] : join.tables) {
+    for (const auto& column : make_row_identity(*relation, first_column)) {
+      collect_columns(column, columns);
+    }
+  }
+  const auto map_columns = [&](const ExpressionPtr& expression) {
+    return replace_columns(expression, [&](const Expression& column) {
+      return make_column(std::distance(columns.begin(), columns.find(column.index)), column.type);
+    });
+  };
+  ExpressionList values;
+  for (const auto& [index, column] : columns) values.push_back(column);
+  Pipeline pipeline =
+      plan_joins(std::move(select.source), select.where, list_uses(values), context);
+  pipeline.project_rows(std::move(values));
+  pipeline.gather_rows();
+  for (ExpressionPtr& output : select.outputs) output = map_columns(output);
+  SortNode sort;
+  for (const BoundSortKey& key : select.order_by) {
+    sort.keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
+  }
+  if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
+
+  for (const auto& [relation, first_column] : join.tables) {
+    KeyedScanBuilder scan(relation, first_column, where, context);
+    for (const ExpressionPtr& use : join.outer_uses) scan.guard_columns(use);
+    ProjectNode projection;
+    for (const auto& [index, column] : columns) {
+      projection.expressions.push_back(scan.localize_columns(column));
+    }
+    ExpressionList inputs;
+    for (const ExpressionPtr& input : scan.get_inputs()) inputs.push_back(map_columns(input));
+    pipeline.project_rows(std::move(inputs));
+    pipeline.add_keyed_gather(
+        {.is_ordered = true},
+        make_plan_node(std::move(projection),
+                       make_plan_node(LockNode{wait_policy}, scan.take_scan())));
+  }
+  return pipeline;
+}
+
+}  // namespace tessera

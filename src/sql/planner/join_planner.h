@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sql/planner/pipeline.h"
+#include "sql/planner/planning_context.h"
+
+namespace tessera {
+
+// Returns the rows of `source` that satisfy `condition`, which can be null. Subqueries that the
+// condition tests become joins where possible. `uses`, which are over the source's columns, are
+// changed to be over the result's.
+Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
+                    PlanningContext& context);
+
+}  // namespace tessera

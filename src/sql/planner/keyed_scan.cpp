@@ -1,0 +1,92 @@
+#include "sql/planner/keyed_scan.h"
+
+#include <absl/algorithm/container.h>
+
+namespace tessera {
+namespace {
+
+// Whether `node` might not evaluate all of its children.
+bool is_lazy(const Expression& node) {
+  using enum ExpressionKind;
+  return absl::c_linear_search(std::array{kAnd, kOr, kCase, kCoalesce, kInList, kLet}, node.kind);
+}
+
+}  // namespace
+
+ExpressionList make_row_identity(const RelationDescriptor& relation, uint32_t first_column) {
+  const uint32_t shard_column = first_column + relation.columns.size();
+  return {make_column(shard_column, TypeId::kInt4), make_column(shard_column + 1, TypeId::kBytea)};
+}
+
+KeyedScanBuilder::KeyedScanBuilder(std::shared_ptr<const RelationDescriptor> relation,
+                                   uint32_t first_column, const ExpressionPtr& where,
+                                   PlanningContext& context)
+    : scan_{.relation = std::move(relation), .reads_input_keys = true},
+      first_column_(first_column),
+      context_(context),
+      inputs_(make_row_identity(*scan_.relation, first_column)) {
+  ExpressionList conjuncts;
+  append_conjuncts(where, conjuncts);
+  ExpressionList filters;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    ColumnSet columns;
+    collect_columns(conjunct, columns);
+    if (needs_coordinator(*conjunct)) {
+      guard_columns(conjunct);
+    } else if (absl::c_any_of(columns,
+                              [&](const auto& entry) { return is_table_column(entry.first); })) {
+      filters.push_back(localize_columns(conjunct));
+    }
+  }
+  scan_.filter = make_conjunction(std::move(filters));
+}
+
+bool KeyedScanBuilder::is_table_column(uint32_t index) const {
+  return index >= first_column_ && index < first_column_ + scan_.relation->columns.size() + 2;
+}
+
+ExpressionPtr KeyedScanBuilder::add_input(const ExpressionPtr& expression) {
+  const bool is_column = expression->kind == ExpressionKind::kColumn;
+  if (is_column && column_variables_.contains(expression->index)) {
+    return column_variables_[expression->index];
+  }
+  inputs_.push_back(expression);
+  scan_.input_variables.push_back(context_.variable_count++);
+  ExpressionPtr variable = make_expression(ExpressionKind::kVariable, expression->type, {},
+                                           scan_.input_variables.back());
+  if (is_column) column_variables_[expression->index] = variable;
+  return variable;
+}
+
+ExpressionPtr KeyedScanBuilder::localize_columns(const ExpressionPtr& expression) {
+  return replace_columns(expression, [&](const Expression& column) {
+    return is_table_column(column.index) ? make_column(column.index - first_column_, column.type)
+                                         : add_input(make_column(column.index, column.type));
+  });
+}
+
+ExpressionPtr KeyedScanBuilder::localize_expression(const ExpressionPtr& expression) {
+  return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (!needs_coordinator(*node)) return localize_columns(node);
+    if (node->kind != ExpressionKind::kSubplan && node->kind != ExpressionKind::kSessionCall &&
+        !is_lazy(*node)) {
+      return nullptr;
+    }
+    guard_columns(node);
+    return add_input(node);
+  });
+}
+
+void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {
+  ColumnSet columns;
+  collect_columns(expression, columns);
+  for (const auto& [index, column] : columns) {
+    if (!is_table_column(index) || column_variables_.contains(index)) continue;
+    const ExpressionPtr has_changed = make_expression(
+        ExpressionKind::kIsDistinct, TypeId::kBool, {localize_columns(column), add_input(column)});
+    add_conjunct(make_expression(ExpressionKind::kNot, TypeId::kBool, {has_changed}),
+                 scan_.recheck_guard);
+  }
+}
+
+}  // namespace tessera
