@@ -174,6 +174,21 @@ TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
             std::to_string(clients.deposit_count));
 }
 
+// The shard always has an open transaction, which lasts longer than the appointment takes.
+TEST(Cutover, LengthensTheDrainForSlowTransactions) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  const auto move = cluster.start_move(account.shard_id);
+  while (!move->has_value()) {
+    ASSERT_LT(cluster.simulator.get_elapsed_time(), 25s);
+    ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+    cluster.simulator.run_for(130ms);
+    ASSERT_EQ(cluster.run_query(client, "COMMIT"), "");
+  }
+  EXPECT_EQ(*move, "");
+}
+
 TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
   for (const bool is_committed : {true, false}) {
     CutoverCluster cluster;
@@ -274,9 +289,10 @@ TEST(Cutover, CoordinatorPausedAcrossSeveralMovesUsesNoOldCopy) {
 constexpr char kInsertLargeRows[] =
     "INSERT INTO accounts SELECT id, 1, repeat('x', 20000) FROM generate_series(100, 899) AS id";
 
-// Each worker has several batches left when the client stops reading.
+// Each worker has several batches left when the client stops reading. The first round deletes
+// the copies that the scan reads, and the second one replaces them.
 TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
-  for (const std::string filter : {"", " WHERE id = 0 OR id >= 100"}) {
+  for (const int round_count : {1, 2}) {
     CutoverCluster cluster;
     ASSERT_EQ(cluster.run_with_retries(kInsertLargeRows), "");
     SqlClient& client = open_client(cluster);
@@ -290,9 +306,9 @@ TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
       }
     };
     client.get_loop().spawn_task(
-        store_rows(client.execute_query("SELECT id, balance, note FROM accounts" + filter), rows));
+        store_rows(client.execute_query("SELECT id, balance, note FROM accounts"), rows));
     cluster.simulator.run_for(100ms);
-    for (int round = 0; round < 2; ++round) {
+    for (int round = 0; round < round_count; ++round) {
       for (ShardId shard_id = 0; shard_id < 8; ++shard_id) cluster.move_shard(shard_id);
       ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts WHERE id % 2 = 1"), "");
     }
@@ -301,7 +317,7 @@ TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
     cluster.simulator.run_for(1s);
     std::set<int> ids;
     for (const auto& row : rows) ids.insert(std::stoi(row[0]));
-    EXPECT_EQ(rows.size(), filter.empty() ? 864 : 801);
+    EXPECT_EQ(rows.size(), 864);
     EXPECT_EQ(ids.size(), rows.size());
     EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
   }

@@ -1,0 +1,91 @@
+# Shard moves on the workers
+
+## Problem
+
+Replication could already add a learner, copy a shard and appoint another primary. That is safe, but
+it is a failover: open transactions and running reads fail. The copy was also unfit for a hot shard.
+It took one chunk per round trip, put every row through the write buffer, copied the shard's part of
+that buffer on the event loop, and lost the log for its receiver once the loop's 128 to 256 MiB were
+used. The target was 4.4 GB at 8,000 writes/s with no client error and pauses under 100 ms.
+
+## Cutover
+
+Sending open transactions to the new primary would need no drain, but locks, waiters and suspended
+statements would all need a wire format. It was not built. Holding refused requests on the worker
+was rejected too: an abort could overtake a held request and leave a transaction behind. So workers
+refuse at once, and coordinators poll from 1 ms, 25% longer each time and from 1 ms again after each
+new map.
+
+Refusals broke an assumption. The coordinator resent a request only if it was the transaction's first
+on all of its shards, which pipelined insert chunks are not. It now takes a refused request out of
+the shard's count when the refusal arrives. Its count never drops below the accepted number, so
+equal counts still prove that nothing was lost. This opened a hole: with both halves of a two-shard
+autocommit insert refused, the first half to be resent looked like the whole transaction and could
+commit alone. A mutation test now covers that.
+
+A wrong guess: the age of the oldest transaction decides whether a drain is worth trying, and it
+first included lock waits. With 500 clients on one row every holder looked too old, and the move
+did not finish in its 2 s. The age now starts when the first request gets its lock.
+
+The new primary used to assume that any earlier commit could have updated a primary key, so every
+statement with an older snapshot that met a changed row got 40001. Write sets now carry one bit for
+that.
+
+## Scans
+
+A scan that has returned rows cannot be sent again, and a partial aggregate has no position to
+resume from. Delaying the old copy's deletion was the simplest alternative, but an idle cursor would
+then block the shard's return to that worker. Instead the scan continues on a snapshot of the store.
+
+The first test of this passed with the snapshot removed. It moved every shard away and back, so the
+scan found its rows again. The first test of the drain passed without the drain too, because its
+transactions ended during the appointment anyway. Both were found by mutation, and replaced.
+
+## Catch-up
+
+Keeping the backlog in the target's log would only move the memory: unapplied entries are in memory
+there too. Reading it back from the shared log needs an index by shard, and was not built. So the
+backlog has a memory limit, and writers are slowed to fit it.
+
+The first throttle never acted on a real slow link. It tracked only followers with a lease, and at
+3 MiB/s the 8 MiB in flight take longer than a lease lasts. After 130 s the lag was 370,000 entries
+and growing. The model test had missed that, since it has no leases. With the fix, a 25 MB shard
+moved in 72 s and a 50 MB shard in 117 s, at about 5,200 of the offered 8,000 writes/s.
+
+Most of that time is the backlog that builds up during the copy, of which a quarter of the target's
+speed is left to drain. A lower fraction would finish sooner and slow writers more.
+
+## Copy and cleanup
+
+The row-by-row import was not measured at full size. With table files, 4.56 GB moved in 26.6 s in
+the best run, against the 22 s that the rate limit allows. RocksDB put the files into level 5 rather
+than the last level, and rewrote them once.
+
+| Change | Before | After |
+|---|---|---|
+| An upper bound on the loop's scan cursor: scan of an empty table after a drop on 2,048 shards | 2,081 µs | 2.6 µs |
+| Removing files unread, then compacting the rest: old copy of 2.3 GB, 1 s after the move | not measured | 1 to 453 MiB left |
+
+`DeleteFilesInRange` runs before the range tombstone is written, once the replica is durably marked
+invalid. After the tombstone, it could remove a file that holds only the tombstone.
+
+## The main job
+
+A move forces a flush on the target, and another on the old primary. Each flush is a level 0
+file that spans all shards, and every fourth one makes RocksDB rewrite its base level. With 1.5 to 2
+moves per second, the ratio of throughput with moves to that without was:
+
+| Variant | Machine 1 | Machine 2 |
+|---|---|---|
+| One flush for the import and one for the deletion | 101%, 84%, 68% | |
+| A small deletion waits up to 5 s to share a flush | 82%, 80%, 92%, 85%, 88% | 90%, 94%, 84%, 71% |
+| The same, compacting at 12 files instead of 4 | 78%, 100%, 84% | 85%, 92%, 93%, 115% |
+
+Neither change shows a gain above the noise, and the target of 90% is missed. Neither was kept:
+`ShardCopier::flush_store` now spaces out both kinds of flush, which was not measured here.
+
+These are 8-core virtual machines with the whole cluster and the load on one disk, so the mix is
+bound by commit latency on its hottest row. One more machine had 50% steal time and was discarded.
+On the development machine, at a load average of 60, the ratios were 83% to 126% and say nothing.
+Untested suspects for the remaining loss: every map change makes each loop visit all of its replicas
+and each worker sync its map file, and a move has several.
