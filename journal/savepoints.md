@@ -34,3 +34,9 @@ None of the rejected options was built; they were compared on paper.
   in memory, so the operations are listed and replayed when a rollback removes one.
 - A failed first statement can assign the transaction id without reaching the home shard. The
   rollback then introduces the transaction there.
+
+## Cost without savepoints
+
+Callgrind counted the instructions of 3,000 simulated transactions of four point statements each,
+with the coordinator, the workers and the simulator in one process: 608.1 million before savepoints,
+`ON CONFLICT`, sequences and row relocation, and 608.8 million with them (+0.1%).
