@@ -24,6 +24,8 @@ struct Portal {
   uint64_t savepoint_number = 0;
   // Not null while rows remain to be read.
   std::unique_ptr<StatementExecution> execution;
+  // For DECLARE: receives the rows instead of the client.
+  std::shared_ptr<Cursor> cursor;
 };
 
 // The open portals of one session. A running portal is also owned by its caller, so it survives

@@ -18,13 +18,19 @@ class ResultWriter {
         compiled_(*portal.statement->compiled),
         columns_(compiled_.result_columns),
         formats_(portal.result_formats),
+        cursor_(portal.cursor.get()),
         sends_description_(portal.sends_description && compiled_.returns_rows) {
     if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
+    if (cursor_ != nullptr) cursor_->set_columns(compiled_.plan->result_columns);
   }
 
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
   void send_rows(const RowBatch& batch) {
+    if (cursor_ != nullptr) {
+      cursor_->append_rows(batch);
+      return session_.cursors.check_memory_limit(*cursor_);
+    }
     const FormatContext context = session_.transaction.get_format_context();
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       if (row_count_++ == 0) start_result();
@@ -83,6 +89,7 @@ class ResultWriter {
   const CompiledStatement& compiled_;
   std::span<const ResultColumn> columns_;
   std::span<const WireFormat> formats_;
+  Cursor* cursor_;
   const bool sends_description_;
   std::unique_ptr<CopyOptions> copy_options_;
   std::string copy_data_;

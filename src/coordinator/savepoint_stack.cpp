@@ -35,6 +35,7 @@ Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
 void SavepointStack::start_rollback() {
   const Savepoint& savepoint = savepoints_.back();
   portals_.remove_portals_since(savepoint.portal_number);
+  session_.cursors.remove_cursors_since(savepoint.portal_number);
   session_.settings.restore_snapshot(savepoint.settings);
   session_.catalog.restore_changes(savepoint.catalog_changes);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);

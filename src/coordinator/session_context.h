@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "coordinator/catalog/session_catalog.h"
+#include "coordinator/cursor.h"
 #include "coordinator/loop_context.h"
 #include "coordinator/session_transaction.h"
 #include "coordinator/settings.h"
@@ -32,6 +33,7 @@ struct SessionContext final : SessionServices {
   SessionSettings settings;
   SessionTransaction transaction;
   SessionCatalog catalog;
+  CursorTable cursors;
   SessionSequenceValues sequence_values;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;

@@ -76,6 +76,7 @@ CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count)
     return {command == CommandKind::kInsert ? "INSERT 0" : format_command(command), row_count};
   }
   if (compiled.find_node<ast::CopyStatement>() != nullptr) return {"COPY", row_count};
+  if (compiled.find_node<ast::FetchStatement>() != nullptr) return {"FETCH", row_count};
   return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
 }
 
@@ -97,7 +98,10 @@ class SqlSession final : public Session {
   Task<> execute_portal(std::string_view name, uint32_t max_row_count,
                         bool is_followed_by_sync) override;
   void close_statement(std::string_view name) override { compiler_.remove_statement(name); }
-  void close_portal(std::string_view name) override { portals_.remove_portal(name); }
+  void close_portal(std::string_view name) override {
+    portals_.remove_portal(name);
+    context_.cursors.remove_cursor(name);
+  }
   Task<> synchronize_pipeline() override;
   void fail_transaction() override { block_.fail_transaction(); }
   BlockStatus enter_idle_state() override;
@@ -221,6 +225,7 @@ void SqlSession::bind_portal(const BindRequest& request) {
     }
   }
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+  context_.cursors.check_name_is_unused(request.portal_name);
   portals_.add_portal(request.portal_name, std::move(portal));
 }
 
@@ -235,6 +240,9 @@ void SqlSession::describe_statement(std::string_view name) {
 }
 
 void SqlSession::describe_portal(std::string_view name) {
+  if (const Cursor* cursor = context_.cursors.find_cursor(name)) {
+    return send_description({.returns_rows = true, .result_columns = cursor->get_columns()}, {});
+  }
   const Portal& portal = *portals_.get_portal(name);
   send_description(*portal.statement->compiled, portal.result_formats);
 }
@@ -281,6 +289,12 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   CommandTag tag;
   if (const auto* control = compiled->find_node<ast::TransactionStatement>()) {
     tag.command = co_await block_.run_statement(*control);
+  } else if (const auto* cursor = compiled->find_node<ast::DeclareCursorStatement>()) {
+    co_await utilities_.declare_cursor(portal, *cursor);
+    tag.command = "DECLARE CURSOR";
+  } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>();
+             fetch && fetch->is_move) {
+    tag = {"MOVE", context_.cursors.get_cursor(fetch->name).move_position(*fetch, nullptr)};
   } else if (compiled->plan || compiled->returns_rows ||
              compiled->find_node<ast::ExecuteStatement>() != nullptr) {
     if (!portal.has_started && !compiled->syntax->is_plannable()) {

@@ -28,6 +28,8 @@ const ast::Statement* find_query(const ast::Statement& statement) {
     query = explain->statement.get();
   } else if (const auto* copy = std::get_if<ast::CopyStatement>(&statement.node)) {
     query = copy->query.get();
+  } else if (const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node)) {
+    query = cursor->query.get();
   }
   return query != nullptr && query->is_plannable() ? query : nullptr;
 }
@@ -84,9 +86,10 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
     throw SqlError(rejected->error);
   }
-  // The description of EXECUTE depends on the session.
-  bool is_cacheable =
-      cache_key != nullptr && compiled->find_node<ast::ExecuteStatement>() == nullptr;
+  // The description of EXECUTE and FETCH depends on the session.
+  bool is_cacheable = cache_key != nullptr &&
+                      compiled->find_node<ast::ExecuteStatement>() == nullptr &&
+                      compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
     PlannedStatement planned = co_await plan_query(*query, declared_types, policy);
     is_cacheable = is_cacheable && planned.is_cacheable;
@@ -138,6 +141,10 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
     const CompiledStatement& target = *get_statement(execute->name)->compiled;
     compiled.returns_rows = target.returns_rows;
     compiled.result_columns = target.result_columns;
+  } else if (const auto* fetch = compiled.find_node<ast::FetchStatement>()) {
+    compiled.returns_rows = !fetch->is_move;
+    if (!fetch->is_move)
+      compiled.result_columns = session_.cursors.get_cursor(fetch->name).get_columns();
   } else if (compiled.find_node<ast::ExplainStatement>() != nullptr) {
     compiled.returns_rows = true;
     compiled.result_columns = make_text_columns({"QUERY PLAN"});

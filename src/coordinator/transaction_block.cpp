@@ -34,6 +34,10 @@ void TransactionBlock::warn_outside_block(std::string_view command) {
   }
 }
 
+void TransactionBlock::reject_outside_block(std::string_view command) const {
+  if (status_ == BlockStatus::kIdle && !has_several_statements_) throw make_no_block_error(command);
+}
+
 void TransactionBlock::reject_inside_block(std::string_view command) const {
   if (status_ != BlockStatus::kIdle || has_several_statements_) {
     throw SqlError(SqlState::kActiveSqlTransaction, "{} cannot run inside a transaction block",
@@ -107,6 +111,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   } else {
     session_.transaction.abort_transaction();
   }
+  session_.cursors.end_transaction(!error);
   session_.settings.end_transaction(!error, is_chained && !error);
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
@@ -136,6 +141,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   portals_.remove_all_portals();
   reset_state(BlockStatus::kIdle);
   session_.transaction.abort_transaction();
+  session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
   session_.catalog.discard_changes();
 }

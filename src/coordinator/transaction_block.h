@@ -27,6 +27,8 @@ class TransactionBlock {
   void mark_several_statements() { has_several_statements_ = true; }
   // For a statement that has no effect outside a block.
   void warn_outside_block(std::string_view command);
+  // Throws 25P01 if the statement is alone in its transaction.
+  void reject_outside_block(std::string_view command) const;
   // Throws 25001 unless the statement is alone in its transaction.
   void reject_inside_block(std::string_view command) const;
 

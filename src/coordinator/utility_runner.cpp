@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "coordinator/buffered_rows.h"
 #include "coordinator/catalog/ddl.h"
+#include "coordinator/query_runner.h"
 #include "coordinator/virtual_tables.h"
 #include "sql/executor/explain.h"
 
@@ -69,10 +70,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return "ALTER TABLE";
   }
   if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
-  if (compiled.find_node<ast::CloseAllStatement>() != nullptr) {
-    portals_.remove_all_portals();
-    co_return "CLOSE CURSOR ALL";
-  }
+  if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";
@@ -94,6 +92,14 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
     co_await bind_execute_statement(portal, *execute);
+  } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>()) {
+    Cursor& cursor = session_.cursors.get_cursor(fetch->name);
+    check_result_unchanged(*compiled,
+                           {.returns_rows = true, .result_columns = cursor.get_columns()});
+    std::vector<Row> rows;
+    cursor.move_position(*fetch, &rows);
+    portal.execution = std::make_unique<BufferedRows>(std::move(rows));
+    portal.has_started = true;
   } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {
     portal.execution = std::make_unique<BufferedRows>(show_settings(*show));
     portal.has_started = true;
@@ -101,6 +107,34 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
     portal.execution = std::make_unique<BufferedRows>(co_await explain_statement(portal.statement));
     portal.has_started = true;
   }
+}
+
+Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) {
+  if (!statement.is_holdable) block_.reject_outside_block("DECLARE CURSOR");
+  const StatementPlan& plan = *portal.statement->compiled->plan;
+  if (std::ranges::any_of(plan.ctes, &CtePlan::is_modifying) ||
+      (statement.is_holdable && plan.takes_locks)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "DECLARE CURSOR must not contain data-modifying statements in WITH, or FOR "
+                   "UPDATE together with WITH HOLD");
+  }
+  session_.cursors.check_name_is_unused(statement.name);
+  portal.cursor = std::make_shared<Cursor>(statement);
+  co_await run_query(session_, compiler_, portal, kNoRowLimit, /*is_last_statement=*/false);
+  portals_.attach_to_savepoint(portal);
+  session_.cursors.add_cursor(statement, std::move(portal.cursor), portal.savepoint_number);
+}
+
+std::string_view UtilityRunner::close_cursor(const ast::CloseStatement& statement) {
+  if (!statement.name) {
+    portals_.remove_all_portals();
+    session_.cursors.remove_all_cursors();
+    return "CLOSE CURSOR ALL";
+  }
+  // Throws if it does not exist.
+  std::ignore = session_.cursors.get_cursor(*statement.name);
+  session_.cursors.remove_cursor(*statement.name);
+  return "CLOSE CURSOR";
 }
 
 Task<> UtilityRunner::bind_execute_statement(Portal& portal,
@@ -194,6 +228,7 @@ std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& state
   if (statement.target == kTemporary) return "DISCARD TEMP";
   block_.reject_inside_block("DISCARD ALL");
   portals_.remove_all_portals();
+  session_.cursors.remove_all_cursors();
   compiler_.remove_named_statements();
   session_.settings.reset_all_settings();
   session_.sequence_values = {};

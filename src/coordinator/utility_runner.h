@@ -16,9 +16,11 @@ class UtilityRunner {
 
   // Runs a statement that returns no rows, and returns its command tag.
   Task<std::string_view> run_command(const CompiledStatement& compiled);
-  // For SHOW and EXPLAIN, computes the rows and starts `portal` with them. For EXECUTE, replaces
-  // the portal's statement by the prepared one. Does nothing for other statements.
+  // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
+  // replaces the portal's statement by the prepared one. Does nothing for other statements.
   Task<> prepare_portal(Portal& portal);
+  // Runs the query of `portal`, whose statement is `statement`, into a new cursor.
+  Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement);
 
  private:
   Task<> bind_execute_statement(Portal& portal, const ast::ExecuteStatement& statement);
@@ -28,6 +30,7 @@ class UtilityRunner {
   Task<> prepare_statement(const CompiledStatement& compiled,
                            const ast::PrepareStatement& statement);
   std::string_view deallocate_statement(const ast::DeallocateStatement& statement);
+  std::string_view close_cursor(const ast::CloseStatement& statement);
   std::string_view discard_state(const ast::DiscardStatement& statement);
   Task<> check_vacuum(const ast::VacuumStatement& statement);
 

@@ -356,8 +356,30 @@ struct AddPrimaryKeyStatement {
 // UNLISTEN, which has no effect because no session can listen.
 struct UnlistenStatement {};
 
-// CLOSE ALL.
-struct CloseAllStatement {};
+struct DeclareCursorStatement {
+  std::string name;
+  // False for NO SCROLL.
+  bool can_scroll = true;
+  // WITH HOLD.
+  bool is_holdable = false;
+  std::shared_ptr<const Statement> query;
+};
+
+// FETCH or MOVE.
+struct FetchStatement {
+  // kScan returns up to `count` rows, and the others return the row that they move to.
+  enum class Kind : uint8_t { kScan, kAbsolute, kRelative };
+  std::string name;
+  bool is_move = false;
+  Kind kind = Kind::kScan;
+  // Negative for moving backward, or with kAbsolute for counting from the end.
+  int64_t count = 1;
+};
+
+struct CloseStatement {
+  // Absent for CLOSE ALL.
+  std::optional<std::string> name;
+};
 
 // COPY FROM STDIN or COPY TO STDOUT.
 struct CopyStatement {
@@ -467,9 +489,10 @@ struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                CreateTableStatement, CreateSequenceStatement, DropTableStatement, TruncateStatement,
                AlterColumnOptionsStatement, AddPrimaryKeyStatement, UnlistenStatement,
-               CloseAllStatement, CopyStatement, TransactionStatement, SetTransactionStatement,
-               SetStatement, ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
-               DeallocateStatement, VacuumStatement, ExplainStatement, RejectedStatement>
+               DeclareCursorStatement, FetchStatement, CloseStatement, CopyStatement,
+               TransactionStatement, SetTransactionStatement, SetStatement, ShowStatement,
+               DiscardStatement, PrepareStatement, ExecuteStatement, DeallocateStatement,
+               VacuumStatement, ExplainStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

@@ -149,6 +149,15 @@ ast::DiscardStatement convert_discard(const DiscardStmt& node) {
                                              : Target::kTemporary};
 }
 
+ast::FetchStatement convert_fetch(const FetchStmt& node) {
+  using enum ast::FetchStatement::Kind;
+  return {node.portalname, node.ismove,
+          node.direction == FETCH_ABSOLUTE   ? kAbsolute
+          : node.direction == FETCH_RELATIVE ? kRelative
+                                             : kScan,
+          node.direction == FETCH_BACKWARD ? -node.howMany : node.howMany};
+}
+
 ast::VacuumStatement convert_vacuum(const VacuumStmt& node) {
   ast::VacuumStatement vacuum{.is_vacuum = node.is_vacuumcmd,
                               .options = convert_options(node.options)};
@@ -245,10 +254,22 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_UnlistenStmt:
       statement.node = ast::UnlistenStatement{};
       return;
-    case T_ClosePortalStmt:
-      if (cast_node<ClosePortalStmt>(node).portalname != nullptr) break;
-      statement.node = ast::CloseAllStatement{};
+    case T_DeclareCursorStmt: {
+      const auto& cursor = cast_node<DeclareCursorStmt>(node);
+      if ((cursor.options & CURSOR_OPT_BINARY) != 0) throw_unsupported("a BINARY cursor");
+      statement.node = ast::DeclareCursorStatement{
+          cursor.portalname, (cursor.options & CURSOR_OPT_NO_SCROLL) == 0,
+          (cursor.options & CURSOR_OPT_HOLD) != 0, convert_nested_statement(cursor.query)};
       return;
+    }
+    case T_FetchStmt:
+      statement.node = convert_fetch(cast_node<FetchStmt>(node));
+      return;
+    case T_ClosePortalStmt: {
+      auto& result = statement.node.emplace<ast::CloseStatement>();
+      if (const char* name = cast_node<ClosePortalStmt>(node).portalname) result.name = name;
+      return;
+    }
     case T_AlterTableStmt:
       if (auto addition = convert_key_addition(cast_node<AlterTableStmt>(node))) {
         statement.node = std::move(*addition);
@@ -333,7 +354,6 @@ void Converter::reject_statement(NodeTag tag) const {
   if (tag == T_ViewStmt) throw_unsupported("CREATE VIEW");
   if (tag == T_CreateFunctionStmt) throw_unsupported("CREATE FUNCTION or CREATE PROCEDURE");
   if (tag == T_MergeStmt) throw_unsupported("MERGE");
-  if (tag == T_DeclareCursorStmt) throw_unsupported("DECLARE CURSOR");
   if (tag == T_RefreshMatViewStmt) throw_unsupported("REFRESH MATERIALIZED VIEW");
   std::string_view remainder = source_;
   std::string command = take_keyword(remainder);
