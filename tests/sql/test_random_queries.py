@@ -19,7 +19,7 @@ QUERY_COUNT = int(os.environ.get("TESSERA_QUERY_COUNT", "300"))
 FIRST_SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
 QUERY_COUNT_PER_DATA_SET = 500
 # The distribution column of each table; "-" leaves it undistributed.
-DISTRIBUTIONS = {"undistributed": "----", "colocated": "kkkk", "other": "jjsj", "mixed": "k-kj"}
+DISTRIBUTIONS = {"undistributed": "----", "colocated": "kkkk", "other": "jjaj", "mixed": "k-kj"}
 # The only unsupported construct that the generator produces.
 UNSUPPORTED_MESSAGE = "several references to the correlated WITH query"
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/planner/aggregate_decorrelation.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/restrictions.h"
@@ -370,6 +371,7 @@ class SelectPlanner {
 
 Pipeline plan_query(BoundSelect select, PlanningContext& context) {
   merge_simple_subqueries(select, context);
+  decorrelate_aggregates(select, context);
   return SelectPlanner(select, context).plan_clauses();
 }
 

@@ -136,6 +136,7 @@ TEST_F(Planner, JoinsWithoutScanningAndOnTheWorkersIfColocated) {
       {"SELECT * FROM x WHERE a < 9 AND EXISTS (SELECT FROM y WHERE a = x.b)", 2, 16},
       {"SELECT * FROM x JOIN (SELECT a, sum(b) FROM y GROUP BY a) s ON s.a = b WHERE x.a = 7", 2,
        2},
+      {"SELECT (SELECT count(*) FROM y WHERE a = x.b) FROM x WHERE a < 9", 2, 16},
       {"WITH w AS (SELECT * FROM x UNION ALL SELECT * FROM y) SELECT * FROM w WHERE a = 7", 2, 2},
   };
   for (const auto& [sql, expected_request_count, expected_row_count] : test_cases) {
