@@ -83,7 +83,15 @@ class CostFreeCluster final : public ShardDispatcher, public ShardAccess {
     co_return true;
   }
   std::string generate_row_key(ShardId) override { throw std::logic_error("no primary key"); }
-  EventLoop& get_loop() override { throw std::logic_error("no event loop"); }
+  Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId, RelationId, std::string_view,
+                                                           bool) override {
+    co_return std::nullopt;
+  }
+  Task<bool> move_row(ShardId, RelationId, std::string_view, std::string_view,
+                      std::string) override {
+    co_return true;
+  }
+  [[nodiscard]] TimePoint get_time() const override { return {}; }
 
   std::string stored_row;
   size_t rows_per_shard = 0;
