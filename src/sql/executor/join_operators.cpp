@@ -19,6 +19,11 @@ constexpr size_t kScannedRowsPerLookup = 8;
 // The rows and pairs that a join examines between two yields.
 constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
 
+bool contains_join(const PlanNode& node) {
+  return std::holds_alternative<JoinNode>(node.operation) ||
+         std::ranges::any_of(node.inputs, [](const auto& input) { return contains_join(*input); });
+}
+
 // Tests and outputs pairs of rows. An empty span stands for a row of NULLs.
 class RowPairing {
  public:
@@ -259,7 +264,8 @@ class JoinOperator final : public Operator {
   std::unique_ptr<BufferedInput> restricted_right_;
   // The rows of all lookup chunks so far.
   size_t left_row_count_ = 0;
-  bool can_buffer_right_ = true;
+  // Two open runs of the right input would overwrite each other's key sets if it has a join.
+  bool can_buffer_right_ = join_.is_lookup && !contains_join(*node_.inputs[1]);
 
   // The current pass. `build_` is null between passes.
   BufferedInput* build_ = nullptr;

@@ -21,6 +21,7 @@ SELECT count(*) FROM purchases a JOIN purchases b ON a.shopper_id = b.shopper_id
 SELECT count(*) FROM shoppers s WHERE EXISTS (SELECT FROM purchases WHERE shopper_id = s.id AND amount > 90);
 SELECT count(*) FROM shoppers s WHERE NOT EXISTS (SELECT FROM purchases WHERE purchase_id = s.id * 4);
 SELECT count(*) FROM purchases p WHERE EXISTS (SELECT FROM shoppers WHERE city_id = p.amount AND id > p.purchase_id);
+SELECT count(*), count(s.id), sum(amount) FROM shoppers a LEFT JOIN (shoppers s JOIN purchases p ON p.shopper_id = s.id) ON s.id = a.id;
 SELECT count(*) FROM products a, products b WHERE a.price < b.price;
 SELECT s.id, s.name, sum(amount) FROM shoppers s JOIN purchases ON shopper_id = id GROUP BY s.id ORDER BY 3 DESC, 1 LIMIT 3;
 SELECT id, (SELECT sum(amount) FROM purchases WHERE shopper_id = id) FROM shoppers WHERE id < 5 ORDER BY 1;
