@@ -58,4 +58,5 @@ ranges, so a change of a few percent would not have shown.
 - 60,000 generated statements gave no mismatch with PostgreSQL, but their tables have under 20 rows and
   never reach the method changes. Reading the code found that the restricted and the unrestricted run of
   a right side would share the key sets of a join inside it. Such a side now only uses lookups.
+  Another 18,000 statements, with the join's row thresholds lowered to 3 or less, gave no mismatch.
 - A recursive reference on the nullable side of an outer join was accepted. A handwritten case found it.
