@@ -43,6 +43,9 @@ class ShardStateMachine {
   virtual void apply_entry(LogIndex index, Epoch epoch, std::string_view payload) = 0;
   // Returns the state after the last applied entry.
   virtual std::string save_state() = 0;
+  // Returns the bytes of that state that are expected to go away soon. Saving them would block the
+  // event loop, so a checkpoint waits for a bounded time while they are many.
+  [[nodiscard]] virtual size_t get_transient_state_size() const { return 0; }
   // Replaces the state. An empty `state` is the initial state. Never called on a primary.
   virtual void restore_state(std::string_view state) = 0;
 

@@ -16,6 +16,8 @@ constexpr uint64_t kTicksPerRemovalCheck = 2;
 // The work between two polls for I/O.
 constexpr Duration kApplySliceDuration = 500us;
 constexpr Duration kCheckpointSliceDuration = 1ms;
+constexpr size_t kMaxTransientStateSize = size_t{16} << 20;
+constexpr Duration kTransientStateTimeout = 120s;
 // A checkpoint copies the unapplied entries, so it first lets a burst drain, for a bounded time.
 constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
 constexpr Duration kCheckpointBacklogTimeout = 5s;
@@ -148,9 +150,15 @@ Task<> ReplicationLoop::write_checkpoints() {
          get_time() < backlog_deadline) {
     co_await event_loop_.sleep_for(kReplicationTickInterval);
   }
+  const TimePoint transient_state_deadline = get_time() + kTransientStateTimeout;
   TimePoint slice_end = get_time() + kCheckpointSliceDuration;
   // NOLINTNEXTLINE(modernize-loop-convert): `replicas_` can grow during the suspension.
   for (size_t index = 0; index < replicas_.size(); ++index) {
+    while (replicas_[index]->get_state_machine().get_transient_state_size() >
+               kMaxTransientStateSize &&
+           get_time() < transient_state_deadline) {
+      co_await event_loop_.sleep_for(kReplicationTickInterval);
+    }
     replicas_[index]->write_checkpoint();
     if (get_time() < slice_end) continue;
     co_await event_loop_.yield_thread();

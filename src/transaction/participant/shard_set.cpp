@@ -17,6 +17,9 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   std::string save_state() override { return state_.save_state(); }
+  [[nodiscard]] size_t get_transient_state_size() const override {
+    return state_.count_prepared_bytes();
+  }
 
   void restore_state(std::string_view state) override {
     state_.restore_state(state);

@@ -125,6 +125,14 @@ void ShardState::observe_timestamp(Timestamp timestamp) {
   environment_.clock.observe_timestamp(timestamp);
 }
 
+size_t ShardState::count_prepared_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& [id, prepared] : prepared_transactions_) {
+    for (const std::string& write_set : prepared.write_sets) byte_count += write_set.size();
+  }
+  return byte_count;
+}
+
 std::string ShardState::save_state() const {
   proto::SavedShardState state;
   state.set_format_version(kShardStateFormatVersion);

@@ -64,6 +64,7 @@ class ShardState {
   // makes these writes part of every future of this shard.
   void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
   [[nodiscard]] std::string save_state() const;
+  [[nodiscard]] size_t count_prepared_bytes() const;
   void restore_state(std::string_view bytes);
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
