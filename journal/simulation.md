@@ -120,6 +120,26 @@ transaction ids do not break a lookup. Both remain as scenarios.
 One seed failed because the final check expected every verdict 1 s after the last fault, and got one
 100 ms later. The check now waits, within the same 30 s as the rest of the recovery.
 
+## 112,640 seeds on the code with moves, escrow and joins
+
+64,000 seeds of `KeepEveryPromise`, 38,400 with moves and 10,240 with escrow columns took about 4
+minutes on 256 cores. Nine failed, for three reasons. Runs of 5,000 seeds had found none of them.
+
+1. **Two shards lost all their rows** (1 seed). The symptom was only a client that retried forever:
+   the shards answered that they did not have the table. etcd had been restored to a time when both
+   were being moved. The leader kept its heartbeats from before the restore, which carry no map, so it
+   raised its counters without adopting the newer placements. It then rolled the moves back because
+   their target was down. That gave the old placement the highest version, and its workers, which had
+   long deleted their copies, started the shards as new. Now a leader forgets its heartbeats when the
+   stored version decreases, and such a rollback needs every old replica to have accepted the
+   placement. `MoveScenario.RestoredRecordOfAFinishedMove*` fails without the change.
+2. **A removed replica kept its log** (4 seeds). Installing an empty base keeps the entries that follow
+   it, and an untrimmed log follows index 0. My first guess, a mismatch of epochs, was wrong.
+3. **A coordinator was told that it had been replaced** (4 seeds). It had registered with an empty
+   etcd, which was then restored to a state with a higher incarnation of an earlier process. Comparing
+   with the map version fixed three seeds. The fourth needed the rule that a coordinator is replaced
+   only by a successor that the leader hears from.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.

@@ -53,8 +53,14 @@ RegistrationStatus get_registration_status(const ClusterState& state,
                ? RegistrationStatus::kRegistrable
                : RegistrationStatus::kIncarnationMismatch;
   }
-  return process.incarnation() < node.incarnation() ? RegistrationStatus::kReplaced
-                                                    : RegistrationStatus::kRegistrable;
+  // A coordinator has no state that its dead successor could have outdated.
+  if (get_node_role(node) == NodeRole::kCoordinator && !node.is_alive())
+    return RegistrationStatus::kRegistrable;
+  // An incarnation is the map version of its registration, and a replaced process gets no later
+  // map. Without that evidence, the record is from metadata that was restored over this process's.
+  const bool is_replaced =
+      process.incarnation() < node.incarnation() && heartbeat.map_version() < node.incarnation();
+  return is_replaced ? RegistrationStatus::kReplaced : RegistrationStatus::kRegistrable;
 }
 
 proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_version) {

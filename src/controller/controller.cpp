@@ -125,12 +125,15 @@ class Controller::Service {
       admin_service_.answer_batch(admin_service_.take_batch());
       const std::optional<MetadataRecords> records = co_await store_.read_records(state_prefix_);
       if (!records.has_value()) continue;
+      const uint64_t previous_version = state_.version;
       try {
         state_ = decode_state(*records, state_prefix_);
       } catch (const std::runtime_error& error) {
         runtime_.terminate_process(error.what());
         co_return;
       }
+      // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
+      if (state_.version < previous_version) monitor_ = {};
       stored_values_.clear();
       for (const auto& [key, record] : *records) stored_values_[key] = record.value;
       has_state_ = true;
@@ -205,11 +208,17 @@ class Controller::Service {
     proto::NodeHeartbeatResponse response;
     if (!is_leader()) return response;
     response.set_is_leader(true);
+    const RegistrationStatus registration = get_registration_status(state_, heartbeat);
+    // The successor may exist only in restored metadata, and is then soon recorded as dead.
+    if (registration == RegistrationStatus::kReplaced &&
+        get_node_role(heartbeat.node()) == NodeRole::kCoordinator &&
+        !monitor_.is_responsive(state_.nodes.at(heartbeat.node().id()))) {
+      return response;
+    }
     response.set_rejection_reason(find_rejection_reason(state_, heartbeat));
     if (!response.rejection_reason().empty()) return response;
 
     response.set_garbage_collection_horizon(horizon_);
-    const RegistrationStatus registration = get_registration_status(state_, heartbeat);
     if (registration == RegistrationStatus::kIncarnationMismatch) {
       response.set_incarnation_to_replace(state_.nodes.at(heartbeat.node().id()).incarnation());
       return response;

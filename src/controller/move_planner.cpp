@@ -220,11 +220,18 @@ class MovePlanner {
            }) > replicas.size() / 2;
   }
 
-  // A takeover can need a vote from the whole placement, so dead targets leave it unconditionally.
+  // A takeover can need a vote from the whole placement, so dead targets leave it even if the shard
+  // is not served. The old replicas must have accepted this placement: if it comes from outdated
+  // metadata, a change would make it override the newer ones for which they deleted their data.
   [[nodiscard]] bool can_roll_back(const ShardMove& move,
                                    const proto::ClusterShardRecord& shard) const {
     return can_serve_alone(move.old_replicas(), shard) ||
            (contains_id(move.old_replicas(), shard.primary()) &&
+            std::ranges::all_of(move.old_replicas(),
+                                [&](NodeId id) {
+                                  return change_.monitor.has_reported_on(change_.get_node(id),
+                                                                         shard.version());
+                                }) &&
             std::ranges::none_of(subtract_nodes(shard.replicas(), move.old_replicas()),
                                  [&](NodeId id) { return change_.get_node(id).is_alive(); }));
   }

@@ -168,6 +168,8 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   is_current_ = false;
   removal_index_ = removal_index;
   co_await mark_data_missing();
+  // A log that starts at index 1 matches the empty base, which would keep its entries.
+  log_.truncate_entries(log_.get_applied_index() + 1);
   log_.install_base({});
   commit_index_ = 0;
   needs_checkpoint_ = true;

@@ -284,6 +284,26 @@ TEST_F(MoveScenario, RollsBackAMoveThatTheMetadataHasLost) {
   EXPECT_EQ(get_shard_column("replica_workers"), placement);
 }
 
+// The leader keeps running, so it has heartbeats from before the restore, which carry no map.
+TEST_F(MoveScenario, RestoredRecordOfAFinishedMoveDoesNotEmptyTheShard) {
+  ASSERT_EQ(cluster_.run_with_retries(make_deposit(account_)), "");
+  start_blocked_move();
+  const MetadataRecords old_records = cluster_.metadata.get_records();
+  simulator_.heal_partitions();
+  ASSERT_THAT(checker_.wait_for_final_placement(), IsEmpty());
+  for (size_t index = 0; index < 2; ++index) {
+    ASSERT_EQ(cluster_.run_with_retries(make_move(*account_.followers[index])), "");
+    ASSERT_EQ(cluster_.run_with_retries(make_move(get_spare(index + 1))), "");
+  }
+  ASSERT_THAT(checker_.wait_for_final_placement(), IsEmpty());
+  get_spare().crash_process();
+  simulator_.run_for(12s);
+  cluster_.metadata.restore_records(old_records);
+  simulator_.run_for(8s);
+  cluster_.heal_cluster();
+  expect_intact_cluster("1");
+}
+
 class ReplacementScenario : public MoveScenario {
  protected:
   ReplacementScenario() : MoveScenario(20s) {}

@@ -1,0 +1,37 @@
+# Faults on real machines
+
+Killing a process keeps the page cache, so only a power loss tests that the right bytes are synced.
+
+## Setup
+
+Eight virtual machines with a round trip of about 4 ms: five workers with 2 cores each, two with a
+coordinator, a controller and etcd, and one with etcd and the clients. 2,048 shards, 3 replicas, 200,000
+buyers. Three wall clocks were set off by +40, -30 and -90 s. `faults.recorder` and `tessera bench` with
+128 clients ran throughout, and saturated the workers.
+
+Faults, in order: power loss of a worker; isolation of a worker; power loss of a coordinator's machine;
+power loss of all workers; a one-way partition; a pause (first run) or a worker cut off from the other
+workers (second run); a split into two halves; power loss of all seven servers; a worker destroyed, and
+replaced 40 s later by an empty machine.
+
+| Run | Load | Acknowledged orders | Unknown, of which stored | History check | Audit |
+|---|---|---|---|---|---|
+| 1 | Uniform mix, 250 s | 338,704 | 131, 81 | No violation | Exact |
+| 2 | Skewed mix with escrow, 270 s, 471 shard moves and primary transfers | 359,281 | 184, 85 | No violation | Exact |
+
+Every acknowledged order was stored. In the second run, four clients moved the shards of the hottest
+listings and of the recorder's lists without pause, so faults fell into copies and cutovers at random;
+no fault was aimed at a particular step. 69 further requests failed, most of them because they named a
+worker or coordinator that was down.
+
+After a power loss of a coordinator's machine, its clients waited for their own 30 s timeout, because
+nothing resets their connections.
+
+## A saturated worker was taken for dead
+
+Loading 5 million rows into a table that is not distributed made three workers miss their heartbeats.
+The transaction is prepared on one shard, and a checkpoint serialized all 1 GB of it on the event loop.
+A checkpoint now waits while a replica holds more than 16 MiB of prepared writes, and the same load ran
+without a failover at a load average of 79. The root cause remains: prepared writes belong in the
+store, not in the saved state. Their chunks are also applied one round trip at a time, so the first
+read after that load waited for more than 20 s.
