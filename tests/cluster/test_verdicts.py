@@ -52,3 +52,23 @@ def test_forced_abort_releases_the_locks_on_every_shard(sessions):
     with pytest.raises(psycopg.errors.SerializationFailure):
         writer.execute("COMMIT")
     assert query_value(observer, "SELECT sum(value) FROM counters") == 0
+
+
+def test_reserved_id_skips_reads_and_names_exactly_one_write(sessions):
+    writer, observer = sessions
+    transaction_id = query_value(writer, "SELECT tessera_next_xact_id()")
+    writer.execute("SELECT value FROM counters WHERE id = 1")
+    writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(value) FROM counters; COMMIT")
+    write_query = "WITH updated AS (UPDATE counters SET value = 1) SELECT txid_current()"
+    assert query_value(writer, write_query) == int(transaction_id)
+    assert query_value(writer, write_query) != int(transaction_id)
+    assert query_value(observer, f"SELECT pg_xact_status('{transaction_id}')") == "committed"
+
+
+def test_write_of_no_rows_consumes_the_reserved_id(sessions):
+    writer, observer = sessions
+    for condition in ("id = 0", "value < 0", "false", "id = NULL"):
+        transaction_id = query_value(writer, "SELECT tessera_next_xact_id()")
+        assert writer.execute(f"UPDATE counters SET value = 1 WHERE {condition}").rowcount == 0
+        assert query_value(writer, "SELECT txid_current()") != int(transaction_id), condition
+        assert query_value(observer, f"SELECT pg_xact_status('{transaction_id}')") == "committed"

@@ -116,6 +116,7 @@ Task<> AppendWorkload::run_operation(SqlClient& client) {
 Task<> AppendWorkload::run_append(SqlClient& client) {
   const int element = static_cast<int>(history_.appends.size());
   AppendRecord& append = history_.appends.emplace_back(draw_keys(3));
+  append.start_time = get_time();
   try {
     co_await (draw_below(2) == 0 ? append_in_one_statement(client, element)
                                  : append_in_block(client, element));
@@ -298,13 +299,22 @@ Task<> AppendWorkload::run_lookup(SqlClient& client) {
   const std::string id = history_.appends[element].transaction_id;
   if (id.empty()) co_return;
   const bool force_abort = draw_below(3) == 0;
-  VerdictRecord verdict{.element = element, .start_time = get_time()};
-  verdict.status = co_await client.query_value(
+  const Duration start_time = get_time();
+  std::string status = co_await client.query_value(
       fmt::format("SELECT {}('{}')", force_abort ? "tessera_resolve_xact" : "pg_xact_status", id));
-  if (force_abort && verdict.status == "in progress") {
+  if (force_abort && status == "in progress") {
     history_.violations.push_back(fmt::format("transaction {} was not resolved", id));
   }
-  history_.verdicts.push_back(std::move(verdict));
+  record_verdict(element, start_time, std::move(status));
+}
+
+void AppendWorkload::record_verdict(int element, Duration start_time, std::string status) {
+  Duration max_clock_error{};
+  for (const auto& worker : cluster_.workers) {
+    max_clock_error = std::max(max_clock_error, worker.process.get_max_wall_clock_error());
+  }
+  history_.verdicts.push_back(
+      {element, start_time, get_time(), max_clock_error, std::move(status)});
 }
 
 // The table `scratch` either does not exist or has all of its rows.
@@ -336,7 +346,7 @@ Task<std::vector<std::string>> AppendWorkload::check_final_state(SqlClient& clie
       const Duration start_time = get_time();
       const TextRows rows =
           co_await client.execute_with_retries(fmt::format("SELECT pg_xact_status('{}')", id));
-      history_.verdicts.push_back({element, start_time, rows[0][0]});
+      record_verdict(element, start_time, rows[0][0]);
       if (rows[0][0] != "in progress") break;
       co_await client.get_loop().sleep_for(100ms);
     }

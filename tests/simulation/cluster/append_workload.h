@@ -14,10 +14,10 @@ namespace tessera {
 // protocols.
 class AppendWorkload {
  public:
-  AppendWorkload(SimulatedCluster& cluster, int key_count, bool can_verdicts_expire)
+  AppendWorkload(SimulatedCluster& cluster, int key_count)
       : cluster_(cluster),
         key_count_(key_count),
-        history_{.can_verdicts_expire = can_verdicts_expire} {}
+        history_{.decision_retention = cluster.shape.decision_retention} {}
 
   Task<> create_tables(SqlClient& client) const;
   // Starts clients on every coordinator, now and after each restart.
@@ -45,6 +45,7 @@ class AppendWorkload {
   Task<> run_read(SqlClient& client);
   Task<> run_lookup(SqlClient& client);
   Task<> run_schema_change(SqlClient& client);
+  void record_verdict(int element, Duration start_time, std::string status);
   void check_error(const SqlError& error);
 
   int draw_below(int limit) {

@@ -104,8 +104,23 @@ class HistoryChecker {
   }
 
   void check_verdict(const VerdictRecord& verdict) {
-    if (verdict.status.empty() && history_.can_verdicts_expire) return;
     const AppendRecord& append = history_.appends[verdict.element];
+    if (verdict.status != "in progress") {
+      final_verdict_times_.emplace(verdict.element, verdict.end_time);
+    } else if (final_verdict_times_.contains(verdict.element) &&
+               final_verdict_times_.at(verdict.element) < verdict.start_time) {
+      report_violation("element {} is in progress after a final verdict", verdict.element);
+    }
+    if (verdict.status.empty()) {
+      // One wall clock gives the commit timestamp, and another can decide its expiry.
+      const Duration max_age = verdict.end_time - append.start_time + 2 * verdict.max_clock_error;
+      if (max_age < history_.decision_retention) {
+        report_violation(
+            "the verdict of element {} expired within {} ns, before the retention period",
+            verdict.element, max_age.count());
+      }
+      return;
+    }
     const bool is_valid =
         verdict.status == "in progress"
             ? !was_acknowledged_before(append, verdict.start_time)
@@ -148,6 +163,8 @@ class HistoryChecker {
   std::map<int, std::vector<int>> successors_;
   // For each stored element, the elements that write-write edges lead to.
   std::map<int, std::vector<bool>> is_reachable_;
+  // When each element first got a verdict other than "in progress".
+  std::map<int, Duration> final_verdict_times_;
   std::vector<std::string> violations_;
 };
 

@@ -22,6 +22,7 @@ struct AppendRecord {
   // Empty unless the client learned it.
   std::string transaction_id;
   Outcome outcome = Outcome::kUnknown;
+  Duration start_time{};
   // When the client learned the outcome.
   Duration end_time{};
 };
@@ -35,15 +36,19 @@ struct ReadRecord {
 struct VerdictRecord {
   int element = 0;
   Duration start_time{};
+  Duration end_time{};
+  // The largest error of a worker's wall clock up to `end_time`.
+  Duration max_clock_error{};
+  // Empty for NULL.
   std::string status;
 };
 
 // What the clients of a simulation sent and received.
 struct History {
-  // A lookup may return NULL, which is recorded as an empty status.
-  bool can_verdicts_expire = false;
+  Duration decision_retention = Duration::max();
   std::deque<AppendRecord> appends;
   std::vector<ReadRecord> reads;
+  // In the order of their end times.
   std::vector<VerdictRecord> verdicts;
   // Replies that no promise allows.
   std::vector<std::string> violations;

@@ -27,5 +27,25 @@ TEST(History, FindsAReadThatMissesAnIndirectDependency) {
   EXPECT_THAT(check_history(history, final_lists, {}), Contains(HasSubstr("on which it depends")));
 }
 
+TEST(History, FindsAVerdictThatExpiresBeforeTheRetentionPeriod) {
+  History history{.decision_retention = 200ms, .appends = {{.keys = {0}, .start_time = 1000ms}}};
+  const Lists final_lists = {{0, {0}}};
+  history.verdicts = {{.end_time = 1200ms}, {.end_time = 1100ms, .max_clock_error = 50ms}};
+  EXPECT_THAT(check_history(history, final_lists, {}), IsEmpty());
+  history.verdicts = {{.end_time = 1199ms}};
+  EXPECT_THAT(check_history(history, final_lists, {}), Contains(HasSubstr("expired within")));
+}
+
+TEST(History, FindsAFinalVerdictThatIsWithdrawn) {
+  History history{.appends = {{.keys = {0}}}};
+  const Lists final_lists = {{0, {}}};
+  history.verdicts = {{.start_time = 1ms, .end_time = 3ms, .status = "aborted"},
+                      {.start_time = 2ms, .end_time = 5ms, .status = "in progress"}};
+  EXPECT_THAT(check_history(history, final_lists, {}), IsEmpty());
+  history.verdicts[1].start_time = 4ms;
+  EXPECT_THAT(check_history(history, final_lists, {}),
+              Contains(HasSubstr("after a final verdict")));
+}
+
 }  // namespace
 }  // namespace tessera

@@ -106,9 +106,7 @@ RunResult run_seed(uint64_t seed, bool has_moves = false) {
   }
   SimulatedCluster cluster(seed, shape);
   Simulator& simulator = cluster.simulator;
-  AppendWorkload workload(
-      cluster, static_cast<int>(3 + random() % 12),
-      /*can_verdicts_expire=*/cluster.shape.decision_retention == kShortRetention);
+  AppendWorkload workload(cluster, static_cast<int>(3 + random() % 12));
   MessageTap tap(simulator);
   const TrafficMonitor monitor(tap);
   FaultInjector faults(cluster, tap);

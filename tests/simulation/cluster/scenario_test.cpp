@@ -59,6 +59,8 @@ TEST(Scenario, DeposedPrimaryGivesNoAnswerFromItsOldState) {
   const std::vector<std::pair<std::string, std::string>> writes_and_queries = {
       {"UPDATE accounts SET balance = 1 WHERE id = 0", "SELECT balance FROM accounts WHERE id = 0"},
       {"UPDATE accounts SET balance = 1 WHERE id = 0",
+       "BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR UPDATE"},
+      {"UPDATE accounts SET balance = 1 WHERE id = 0",
        "DELETE FROM accounts WHERE id = 0 AND balance = 1"},
       {"DELETE FROM accounts WHERE id = 0", "INSERT INTO accounts VALUES (0, 0, '')"}};
   for (const auto& [write, query] : writes_and_queries) {

@@ -82,7 +82,14 @@ class SimulatedProcess : public Runtime {
   // Like SIGSTOP and SIGCONT: clocks advance and connections stay open, but nothing runs.
   void pause_process();
   void resume_process();
-  void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
+  void shift_wall_clock(Duration offset) {
+    max_earlier_wall_clock_error_ = get_max_wall_clock_error();
+    wall_clock_offset_ += offset;
+  }
+  // The largest absolute offset that the wall clock has had.
+  [[nodiscard]] Duration get_max_wall_clock_error() const {
+    return std::max(max_earlier_wall_clock_error_, std::chrono::abs(wall_clock_offset_));
+  }
 
   SimulatedDisk& get_disk() { return disk_; }
   Simulator& get_simulator() { return simulator_; }
@@ -107,6 +114,7 @@ class SimulatedProcess : public Runtime {
   std::vector<std::function<void(const CrashOptions&)>> crash_handlers_;
   Duration monotonic_clock_offset_;
   Duration wall_clock_offset_;
+  Duration max_earlier_wall_clock_error_{};
   // Counts the crashes.
   uint64_t crash_count_ = 0;
   bool is_running_ = true;

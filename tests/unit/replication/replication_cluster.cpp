@@ -246,6 +246,7 @@ bool ReplicationCluster::poll_until(absl::FunctionRef<bool()> predicate, Duratio
 }
 
 bool ReplicationCluster::wait_for_convergence(Duration timeout) {
+  const Duration deadline = simulator_.get_elapsed_time() + timeout;
   // The state must last long enough for entries in flight to commit and for deletions to end.
   Duration stable_time = Duration::max();
   const auto is_stable = [&] {
@@ -261,7 +262,7 @@ bool ReplicationCluster::wait_for_convergence(Duration timeout) {
         return has_converged() &&
                !simulator_.run_task(machine->get_loop(), machine->has_partial_data());
       };
-      if (!poll_until(is_complete, timeout)) return false;
+      if (!poll_until(is_complete, deadline - simulator_.get_elapsed_time())) return false;
       simulator_.run_task(machine->get_loop(), machine->verify_store());
     }
   }

@@ -65,7 +65,7 @@ class ReplicationCluster {
   // True if every shard's appointed primary serves the epoch in the map.
   [[nodiscard]] bool is_serving();
   // Runs until every shard is served, no replica lags, the replicas of the placement have applied
-  // all entries and all others are empty. Then verifies the stores.
+  // all entries and all others are empty, all within `timeout`. Then verifies the stores.
   [[nodiscard]] bool wait_for_convergence(Duration timeout = 60s);
   // Like Simulator::run_until, but evaluates `predicate` every 5 ms.
   [[nodiscard]] bool poll_until(absl::FunctionRef<bool()> predicate, Duration timeout);
