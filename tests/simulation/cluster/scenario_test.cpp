@@ -163,6 +163,35 @@ TEST(Scenario, VerdictWaitsForACommitEntryThatIsNotDurable) {
   EXPECT_EQ(cluster.wait_for_reply(verdict), "committed");
 }
 
+// The abort is the one that a coordinator sends if it has lost the reply to the statement.
+TEST(Scenario, LateAbortDoesNotEndDecidedChunksOnARestartedHomeShard) {
+  ScenarioCluster cluster({.shard_count = 1});
+  SqlClient& client = open_client(cluster);
+  proto::FinishRequest abort_request;
+  abort_request.set_transaction_id(
+      std::stoull(cluster.run_query(client, "SELECT tessera_next_xact_id()")));
+  abort_request.add_shard_ids(0);
+  SimulatedProcess& sender = cluster.simulator.add_process("sender");
+  RpcServer& rpc_server =
+      sender.own_object(create_rpc_server(sender, "", NodeOptions().cluster_name));
+  // The restored transaction stays prepared until the abort has arrived.
+  int abort_count = 0;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    if (!frame.is_request<proto::ResolveRequest>() || abort_count > 0) return;
+    ++abort_count;
+    cluster.tap.stall_frame(1s);
+    sender.get_loop(0).post_callback([&, address = frame.source.get_name() + ":1"] {
+      rpc_server.get_node(0).get_peer(address, 0).send_message(abort_request);
+    });
+  });
+
+  ASSERT_EQ(cluster.run_query(client, "UPDATE accounts SET balance = 1, note = repeat('x', 50000)"),
+            "");
+  restart_workers(cluster);
+  EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "64");
+  EXPECT_EQ(abort_count, 1);
+}
+
 TEST(Scenario, StalledAutocommitWriteDoesNotCommitAfterItsError) {
   ScenarioCluster cluster;
   SqlClient& client = open_client(cluster);
