@@ -71,8 +71,8 @@ Each row is a build with one protection removed.
 | The coordinator resolves a commit without a reply | Missed in 40 s of single faults; one hidden commit in the short version |
 | A snapshot round waits for prepared transactions | Missed, also with skew. It probably needs a delayed second phase, which this suite does not produce. |
 
-The suite has no transaction large enough for chunks, no DDL or shard moves under faults, no disk
-errors and no power loss. It did not find the four bugs that f66b0f7 fixes.
+The suite has no transaction large enough for chunks, no DDL under faults, no disk errors and no
+power loss, and had no shard moves at that time. It did not find the four bugs that f66b0f7 fixes.
 
 ## Recovery times
 
@@ -85,3 +85,72 @@ and 64 closed-loop clients, which ran at 5,000 to 28,000 tps before the faults. 
 | The same with SIGSTOP, from the first held message | The same | 2.64 s, 3.53 s | 5 s |
 | Worker killed | Its 512 shards are written | 1.48 s, 1.49 s | 3 s |
 | All nodes killed, from the first answered query | 500 final verdicts | 1.56 s, 1.46 s | 5 s |
+
+## An independent check, after moves, escrow columns, savepoints and sequences
+
+By a reviewer who wrote none of the code or tests, on d83b865 and a38aa54, at load averages up to 75.
+No run had a wrong answer, a wrong verdict or lost data.
+
+### Tests that had been changed after a failure
+
+| Change | As strict as the promise? | Action |
+|---|---|---|
+| The simulation polls for final verdicts | Yes: one 30 s deadline from the healing covers all of them | The checker now also rejects `in progress` after a final verdict |
+| The workload reserves ids only before writes | Yes for the documented behavior, but no test asserted that reads are skipped | Two tests in `test_verdicts.py`: reads keep the id, and a write of no rows consumes it |
+| A worker fault waits for the previous failback | Yes: an earlier fault is a second failure, and the wait has a checked limit | None |
+| `wait_for_convergence` waits for a removed replica | No: each replica got another 60 s | One deadline for all; 1,000 further seeds pass |
+| NULL is accepted with a 200 ms retention period | No: it was accepted at any age | The age plus twice the largest clock error must reach the period. 1,400 runs pass. Skew and clock jumps still exempt many of them |
+
+### Mutations
+
+All 46 mutations were run. Two were no longer detected.
+
+- `result_without_lease`: a point read now confirms the lease before it reads, so the scenario no
+  longer reached the check before the reply. `FOR UPDATE` in a block does. The earlier check got the
+  mutation `settled_read_without_lease`.
+- `late_abort_ends_decided_chunks`: the faults at each commit step no longer delivered the abort
+  between the restart and recovery. A directed scenario now forces that order.
+
+All three are detected now. A mutation that is detected through timing can stop being so unnoticed.
+
+### The suite
+
+| Flags | Episodes | Committed workload transactions |
+|---|---|---|
+| `--seed 7101 --partitions` | 84 | 131,722 |
+| `--seed 7102 --partitions --overlap 3` | 58 | 103,757 |
+| `--seed 7103 --partitions --moves --overlap 2 --workers 5` | 26 | 162,805 |
+| `--seed 7104 --moves` | 12 | 224,317 |
+
+### What the suite does not cover
+
+A temporary workload of 15 to 17 clients ran chunked `INSERT`, `UPDATE` and `COPY` on one and on all
+shards, DDL, savepoints, `ON CONFLICT`, sequences and escrow transfers, with concurrent audits. The
+final state was compared with every reply, and with the verdict of every unknown outcome that had an
+id. The 509,553 sequence values had no duplicate within a run.
+
+| Fault | Episodes | Acknowledged transactions |
+|---|---|---|
+| SIGKILL of workers, coordinators or all nodes | 84 | 24,647 |
+| The same while shards move | 74 | 23,165 |
+| SIGTERM and SIGSTOP, with statement timeouts from 1 ms and cancel requests | 32 | 9,839 |
+| One worker's tmpfs is filled | 7 | 11,314 |
+| A tmpfs that all workers share is filled | 5 | 8,932 |
+| A worker stays down until it is replaced, another is wiped, and both return | 5 | 14,996 |
+
+- **A full disk** ended the worker, at least four times through an assertion in RocksDB's
+  `WritableFileWriter` instead of the worker's own message. One worker exited with "No space left on
+  device" 3 s after the space had been freed. Whether that was a late report or the tmpfs filling
+  again was not determined. The data was exact after every restart.
+- **Expiry.** With a retention period of 5 s and three rounds of kills, 44,624 lookups gave 24,100
+  NULLs, none of them early, and no wrong verdict. A transaction that stayed open for three retention
+  periods got 40001 at `COMMIT`.
+- **Garbage collection.** 4,226 MiB of updates went to 29 MiB of live rows. A `REPEATABLE READ`
+  snapshot stayed equal for 80 s and through a worker's restart, while one worker's table files grew
+  to 1,626 MiB. They had 409 MiB 10 s after it ended, and 312 MiB at the
+  end of the run. The log stayed at about 640 MiB. Another snapshot stayed equal through a move of every
+  shard, and gave 72000 after its coordinator had been paused for 40 s.
+- **docs/guarantees.md** omitted lost connections, the limits that the retention period sets, 72000,
+  and that a write just after the loss of both followers gives 08007 (after 4.9 s), not 40001.
+
+Not covered: power loss and failed syncs on real processes, and these features under partitions.
