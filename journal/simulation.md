@@ -140,6 +140,25 @@ minutes on 256 cores. Nine failed, for three reasons. Runs of 5,000 seeds had fo
    with the map version fixed three seeds. The fourth needed the rule that a coordinator is replaced
    only by a successor that the leader hears from.
 
+## 153,352 further seeds, three quarters of them with moves
+
+Six failed. A change of timing changes every seed's run, so a failing seed that passes after a fix
+proves nothing: the first two have directed tests that fail without their fixes.
+
+1. **An acknowledged transaction was stored in part**, with 2 replicas. A move made `{A, B}` into
+   `{A, B, C}` while B was paused, and A and C committed a `PREPARE` entry. Then A's disk was replaced,
+   C paused and the move was rolled back. B had never heard of C, so the takeover did not ask it. The
+   entry that adds a member now also needs a majority of the old members. With 3 or 5 replicas a new
+   majority already contains one. See `Replication.ThirdMemberDoesNotCommit*`.
+2. **A transaction id was used twice, which gave a wrong verdict.** A coordinator got an id block while
+   no worker was reachable, and etcd was then restored. A coordinator now uses a block only once the
+   responsive workers have saved it. See `Scenario.IdIsNotReused*`.
+3. **A coordinator crashed on a map without its workers.** It had version 1 from an empty etcd, and then
+   received the changes since version 1 of the restored one. It now asks for the whole map.
+4. **The leak check was wrong** in two seeds: it read the last heartbeat of a worker that had been
+   removed and had exited. It now skips such workers.
+5. **An administrative function did not return**, after etcd had been lost and restored.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.

@@ -232,6 +232,11 @@ class Controller::Service {
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
       request_change();
     }
+    if (registration == RegistrationStatus::kRegistered && heartbeat.needs_id_block()) {
+      const proto::ClusterNodeRecord& node = state_.nodes.at(heartbeat.node().id());
+      if (monitor_.is_saved_by_workers(state_, node.version()))
+        response.set_usable_id_block(node.id_block());
+    }
     if (registration == RegistrationStatus::kRegistered &&
         heartbeat.map_version() < state_.version) {
       *response.mutable_delta() = build_map_delta(state_, heartbeat.map_version());

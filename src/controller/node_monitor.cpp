@@ -110,6 +110,16 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
+bool NodeMonitor::is_saved_by_workers(const ClusterState& state, uint64_t map_version) const {
+  bool has_worker = false;
+  for (const auto& [id, node] : state.nodes) {
+    if (get_node_role(node) != NodeRole::kWorker || !is_responsive(node)) continue;
+    if (!has_reported_on(node, map_version)) return false;
+    has_worker = true;
+  }
+  return has_worker;
+}
+
 bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
                              const proto::ClusterShardRecord& shard) const {
   return is_responsive(primary) && has_reported_on(primary, shard.version()) &&

@@ -38,6 +38,13 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   }
 }
 
+bool has_all_replica_nodes(const ClusterMap& map) {
+  return std::ranges::all_of(map.shards, [&](const ShardPlacement& shard) {
+    return !shard.replicas.empty() &&
+           std::ranges::all_of(shard.replicas, [&](NodeId id) { return map.nodes.contains(id); });
+  });
+}
+
 // All members other than `loops_`, `id_allocator_` and `horizon_` belong to loop 0.
 class HeartbeatClient final : public ClusterClient {
  public:
@@ -111,7 +118,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_protocol_version(kHeartbeatProtocolVersion);
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
-    request_.set_map_version(installed_version_);
+    request_.set_map_version(is_whole_map_needed_ ? 0 : installed_version_);
     request_.set_max_map_version(newest_map_.map().version());
     request_.set_cluster_id(newest_map_.map().cluster_id());
     if (std::exchange(is_newest_map_needed_, false))
@@ -178,6 +185,7 @@ class HeartbeatClient final : public ClusterClient {
     leader_response_time_ = loop_.get_time();
     horizon_ = response.garbage_collection_horizon();
     if (response.has_delta()) receive_delta(response.delta());
+    receive_id_block(response.usable_id_block());
     if (response.needs_newest_map()) {
       is_newest_map_needed_ = true;
       wake_sender();
@@ -206,6 +214,9 @@ class HeartbeatClient final : public ClusterClient {
 
     auto map = std::make_shared<ClusterMap>(*map_);
     apply_map_delta(delta, *map);
+    // The delta's base is another map of the same version, from before a restore of the metadata.
+    is_whole_map_needed_ = !has_all_replica_nodes(*map);
+    if (is_whole_map_needed_) return;
     map_ = std::move(map);
     merge_map_delta(delta, newest_map_);
     map_received_.notify_all();
@@ -225,12 +236,11 @@ class HeartbeatClient final : public ClusterClient {
 
   Task<> install_maps() {
     while (true) {
-      while (installed_version_ == map_->version) {
+      while (installed_version_ == map_->version || (needs_id_block() && node_.id_block() == 0)) {
         co_await map_received_.wait_for_notification(loop_);
       }
       const std::shared_ptr<const ClusterMap> map = map_;
-      const bool lacks_first_id_block = needs_id_block() && node_.id_block() == 0;
-      if (!map->shards.empty() && !lacks_first_id_block) {
+      if (!map->shards.empty()) {
         if (map_file_ && !co_await try_save_map(*map_file_)) co_return;
         for (size_t index = 0; index < loops_.size(); ++index) {
           runtime_.get_loop(index).post_callback(
@@ -259,10 +269,13 @@ class HeartbeatClient final : public ClusterClient {
       spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
       node_.set_incarnation(node.incarnation());
     }
-    if (node.id_block() > node_.id_block()) {
-      node_.set_id_block(node.id_block());
-      if (id_allocator_.needs_block()) id_allocator_.add_block(node.id_block());
-    }
+  }
+
+  void receive_id_block(uint64_t block) {
+    if (block <= node_.id_block()) return;
+    node_.set_id_block(block);
+    if (id_allocator_.needs_block()) id_allocator_.add_block(block);
+    map_received_.notify_all();
   }
 
   Runtime& runtime_;
@@ -280,6 +293,7 @@ class HeartbeatClient final : public ClusterClient {
   // Equal to `map_` once that is set, and until then the map that the previous process saved.
   proto::SavedClusterMap newest_map_;
   bool is_newest_map_needed_ = false;
+  bool is_whole_map_needed_ = false;
   // Workers only.
   std::optional<MapFile> map_file_;
   uint64_t free_byte_count_ = 0;

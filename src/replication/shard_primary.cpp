@@ -188,9 +188,27 @@ void ShardPrimary::advance_commit_index() {
   }
   std::ranges::sort(member_indexes, std::greater());
   const LogIndex majority_index = member_indexes[majority_size_ - 1];
-  if (majority_index >= start_index_) replica_.raise_commit_index(majority_index);
+  if (majority_index >= start_index_ && is_addition_known(local_index)) {
+    replica_.raise_commit_index(majority_index);
+  }
   replica_.set_replicated_index(std::min(replicated_index_, learner_index));
   start_serving_if_ready();
+}
+
+// When two members become three, the new one and the primary are a majority. If the primary then
+// lost its disk, the other old member would not know that the new one has the committed entries.
+bool ShardPrimary::is_addition_known(LogIndex local_index) const {
+  const LogIndex membership_index = log_.get_membership_index();
+  if (membership_index <= replica_.get_commit_index()) return true;
+  const MemberList old_members = log_.get_members(replica_.get_commit_index());
+  if (log_.get_latest_members().size() != old_members.size() + 1 || old_members.empty())
+    return true;
+  const size_t informed_count = std::ranges::count_if(old_members, [&](NodeId node_id) {
+    if (node_id == loop_.get_local_node_id()) return local_index >= membership_index;
+    const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+    return follower != followers_.end() && follower->match_index >= membership_index;
+  });
+  return informed_count > old_members.size() / 2;
 }
 
 bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {

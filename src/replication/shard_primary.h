@@ -96,6 +96,8 @@ class ShardPrimary {
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
   [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
+  // False while a member is being added and no majority of the old members has synced that entry.
+  [[nodiscard]] bool is_addition_known(LogIndex local_index) const;
   void change_membership();
   [[nodiscard]] const Follower* find_transfer_target() const;
   // Makes `transfer_target_` that of the placement, and ends a cutover to another target.

@@ -24,6 +24,12 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
 
   std::vector<std::string> leaks = cluster.unexpected_terminations;
   for (const auto& [name, snapshot] : monitor.get_oldest_snapshots()) {
+    // The last report of a worker that has been removed, and has exited, stays in the monitor.
+    if (std::ranges::any_of(cluster.workers, [&](const auto& worker) {
+          return worker.process.get_name() == name && !worker.process.is_running();
+        })) {
+      continue;
+    }
     // An idle worker reports its clock, and an idle coordinator reports kMaxTimestamp.
     if (snapshot != kMaxTimestamp && snapshot == earlier_snapshots.at(name)) {
       leaks.push_back(fmt::format("{} retains snapshot {}", name, snapshot));

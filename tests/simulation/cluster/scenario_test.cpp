@@ -273,6 +273,21 @@ TEST(Scenario, WorkerKeepsItsIncarnationWhenTheMetadataLosesItsRegistration) {
   EXPECT_EQ(cluster.run_with_retries(make_deposit(cluster.accounts[0])), "");
 }
 
+TEST(Scenario, IdIsNotReusedWhenTheMetadataLosesABlockThatNoWorkerHasSeen) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  const MetadataRecords old_records = cluster.metadata.get_records();
+  // The id without its home shard.
+  const std::string query = "SELECT tessera_next_xact_id()::text::bigint / 8192";
+  for (auto& worker : cluster.workers) worker.process.crash_process();
+  cluster.coordinators[0].process.restart_process();
+  const auto first_id = ScenarioCluster::start_query(open_client(cluster), query);
+  cluster.simulator.run_for(5s);
+  cluster.simulator.crash_all_processes();
+  cluster.metadata.restore_records(old_records);
+  cluster.heal_cluster();
+  EXPECT_NE(cluster.run_with_retries(query), first_id->value_or("none"));
+}
+
 TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     ScenarioCluster cluster({}, seed);

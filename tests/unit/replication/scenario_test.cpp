@@ -123,6 +123,20 @@ TEST(Replication, EmptyDiskDoesNotCountTowardFencing) {
   EXPECT_EQ(cluster.find_machine(2, 0)->get_applied_count(), 6);
 }
 
+TEST(Replication, ThirdMemberDoesNotCommitBeforeTheSecondKnowsOfIt) {
+  ReplicationCluster cluster({.shard_count = 1, .replica_count = 2});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  cluster.get_process(2).pause_process();
+  cluster.set_replicas(0, {1, 2, 3});
+  cluster.publish_map();
+  cluster.get_simulator().run_for(600ms);
+  // Only workers 1 and 3 would have the entry, and only worker 1 would know where to look for it.
+  EXPECT_FALSE(cluster.commit_entries(1, 16, 1s));
+  cluster.get_process(2).resume_process();
+  EXPECT_TRUE(cluster.wait_for_convergence());
+}
+
 TEST(Replication, PartlyCaughtUpReplicaDoesNotCountTowardFencing) {
   ReplicationCluster cluster({.shard_count = 1, .replication = {}});
   ASSERT_TRUE(cluster.commit_entries(1));
