@@ -303,6 +303,8 @@ def measure_main_job(cluster: LocalCluster, arguments: argparse.Namespace) -> No
               f" {report['errors']}, load average {os.getloadavg()[0]:.0f}", flush=True)
         return float(report["total"]["tps"])
 
+    # The first run overlaps with the compactions of the load, and would lower the first baseline.
+    run_mix(has_moves=False)
     ratios = []
     for _ in range(arguments.repeats):
         baseline = run_mix(has_moves=False)

@@ -81,11 +81,39 @@ moves per second, the ratio of throughput with moves to that without was:
 | A small deletion waits up to 5 s to share a flush | 82%, 80%, 92%, 85%, 88% | 90%, 94%, 84%, 71% |
 | The same, compacting at 12 files instead of 4 | 78%, 100%, 84% | 85%, 92%, 93%, 115% |
 
-Neither change shows a gain above the noise, and the target of 90% is missed. Neither was kept:
+Neither change shows a gain above the noise, and the target of 90% was missed. Neither was kept:
 `ShardCopier::flush_store` now spaces out both kinds of flush, which was not measured here.
 
 These are 8-core virtual machines with the whole cluster and the load on one disk, so the mix is
 bound by commit latency on its hottest row. One more machine had 50% steal time and was discarded.
 On the development machine, at a load average of 60, the ratios were 83% to 126% and say nothing.
-Untested suspects for the remaining loss: every map change makes each loop visit all of its replicas
-and each worker sync its map file, and a move has several.
+
+### On an idle machine
+
+The next suspects were the map changes: each makes every loop visit all of its replicas, and every
+worker sync its map file. Neither is among the 40 largest symbols of a profile, which does not show
+time spent waiting for the disk. The CPU time by thread, on a busy machine, shows compactions:
+
+| CPU seconds per run, 3 runs each | Without moves | With 19 to 21 moves |
+|---|---|---|
+| RocksDB compactions | 0.4 to 0.7 | 7.7 to 12.1 |
+| Workers' event loops | 26 to 49 | 25 to 50 |
+| etcd and controllers | 1.6 to 1.8 | 2.3 to 2.7 |
+
+A typical compaction merged 2 to 10 MB of level 0 into 60 to 80 MB of the base level, with a write
+amplification of 8 to 47. So compacting at 12 files was tried again, on an idle 32-core machine with
+the cluster on 16 cores and 10 s per run:
+
+| Level 0 files per compaction | Throughput with moves | Median |
+|---|---|---|
+| 4 | 94%, 89%, 97%, 91%, 96%, 99%, 83% | 94% |
+| 12 | 94%, 97%, 96%, 101%, 92%, 90%, 95% | 95% |
+
+Both meet the target, and the difference is within the noise. With 12 files the write amplification
+fell to 7 or 8, but the compactions still took 8.9 to 11.7 s, in runs with more transactions. Reads
+would search more files at all times, so the limit stays at 4. The rise from 85% cannot be attributed:
+both the machine and the spacing of the flushes changed.
+
+An earlier series with 4 files gave 129%, 93%, 93% and 80%. Its first baseline ran directly after the
+load, whose compactions were 16 s of CPU time in the same run of the profile. The benchmark now
+discards one run.
