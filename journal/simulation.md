@@ -159,6 +159,15 @@ proves nothing: the first two have directed tests that fail without their fixes.
    removed and had exited. It now skips such workers.
 5. **An administrative function did not return**, after etcd had been lost and restored.
 
+## 158,720 further seeds
+
+One failed: a transaction id was used twice after four restores of etcd within 10 s. Two recoveries
+heard from different workers, both knew id block 5 as the highest, and both skipped exactly 1,024
+blocks. Requiring a majority of all workers for each block would be exact, but would keep coordinators
+from starting in a cluster that has lost half of its workers, which is far more likely. The skip now
+varies with the time, by up to 8,192 blocks and 2^30 epochs. That makes a repetition improbable, not
+impossible.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.

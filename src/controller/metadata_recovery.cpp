@@ -1,6 +1,7 @@
 #include "controller/metadata_recovery.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -12,6 +13,10 @@ namespace {
 // The counters skip this far past the reported maxima, to cover values that were issued to nodes
 // that have not reported.
 constexpr uint64_t kCounterMargin = 1024;
+// They also skip a further amount that depends on the time. Otherwise two recoveries from the same
+// reports would issue the same values. Id blocks have only 22 bits.
+constexpr uint64_t kMaxCounterOffset = uint64_t{1} << 30;
+constexpr uint64_t kMaxIdBlockOffset = uint64_t{1} << 13;
 
 // Takes each shard's placement from `map` if it is newer, and returns the number of such shards.
 //
@@ -71,9 +76,13 @@ bool recover_outdated_metadata(StateChange& change) {
       previous.version, previous.max_epoch, previous.max_id_block, maxima.map_version, maxima.epoch,
       maxima.id_block, adopted_count);
   ClusterState& next = change.next;
-  next.version = std::max(previous.version, maxima.map_version) + kCounterMargin;
-  next.max_epoch = std::max(previous.max_epoch, maxima.epoch) + kCounterMargin;
-  next.max_id_block = std::max(previous.max_id_block, maxima.id_block) + kCounterMargin;
+  const uint64_t offset = XXH3_64bits(&change.wall_time, sizeof(change.wall_time));
+  next.version =
+      std::max(previous.version, maxima.map_version) + kCounterMargin + offset % kMaxCounterOffset;
+  next.max_epoch =
+      std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
+  next.max_id_block = std::max(previous.max_id_block, maxima.id_block) + kCounterMargin +
+                      offset % kMaxIdBlockOffset;
   change.is_changed = true;
   for (auto& [id, node] : next.nodes) change.mark_changed(node);
   return true;
