@@ -91,17 +91,17 @@ class NamespaceCluster(LocalCluster):
             " echo 0 > conf/all/rp_filter; echo 0 > conf/default/rp_filter",
         )
         self.namespaces = {name: NetworkNamespace(self.router) for name in self.roles}
-        self.addresses = {name: f"10.77.{index}.2" for index, name in enumerate(self.roles)}
+        self.addresses = {name: f"10.201.{index}.2" for index, name in enumerate(self.roles)}
         for index, (name, namespace) in enumerate(self.namespaces.items()):
             self.router.run_ip_commands([
                 f"link add name veth{index} type veth peer name eth0 netns {namespace.holder.pid}",
-                f"address add 10.77.{index}.1/24 dev veth{index}",
+                f"address add 10.201.{index}.1/24 dev veth{index}",
                 f"link set veth{index} up",
             ])
             namespace.run_ip_commands([
                 f"address add {self.addresses[name]}/24 dev eth0",
                 "link set eth0 up",
-                f"route add default via 10.77.{index}.1",
+                f"route add default via 10.201.{index}.1",
             ])
 
     def close_namespaces(self) -> None:
