@@ -84,12 +84,20 @@ class InterruptedCommit {
   void check_outcome() {
     const Duration heal_time = cluster_.simulator.get_elapsed_time();
     // The lock waits for the transaction to end on each shard.
-    const std::string balance_sum = cluster_.run_with_retries(
-        "UPDATE accounts SET balance = balance; SELECT sum(balance) FROM accounts");
+    const std::string sum_query =
+        "UPDATE accounts SET balance = balance; SELECT sum(balance) FROM accounts";
+    // A statement that has no reply yet can still be retrying its snapshot, and take its locks
+    // later.
+    const bool can_start_later =
+        !reply_->has_value() &&
+        std::ranges::count(victims_, &cluster_.coordinators[0].process) == 0;
+    const std::string balance_sum = cluster_.run_with_retries(sum_query);
     const std::string verdict = cluster_.run_with_retries(make_lookup());
     ASSERT_THAT(verdict, AnyOf("committed", "aborted"));
     const bool is_committed = verdict == "committed";
-    EXPECT_EQ(balance_sum, std::to_string(is_committed ? row_count_ : 0));
+    const std::string expected_sum = std::to_string(is_committed ? row_count_ : 0);
+    EXPECT_THAT(balance_sum, AnyOf(expected_sum, can_start_later ? "0" : expected_sum));
+    EXPECT_EQ(cluster_.run_with_retries(sum_query), expected_sum);
     EXPECT_LT(cluster_.simulator.get_elapsed_time() - heal_time, kRecoveryTimeout);
     if (early_verdict_) {
       EXPECT_THAT(cluster_.wait_for_reply(early_verdict_),
