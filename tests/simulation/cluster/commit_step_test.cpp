@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -54,6 +55,8 @@ class InterruptedCommit {
     Simulator& simulator = cluster_.simulator;
     const uint64_t fault_step = count_steps() + step_number;
     cluster_.tap.add_listener([this, fault, fault_step](const TappedFrame& frame) {
+      has_sent_statement_ |= &frame.source == &cluster_.coordinators[0].process &&
+                             frame.is_request<proto::ExecuteRequest>();
       if (std::ranges::count(victims_, &frame.source) == 0) return;
       ++message_count_;
       if (fault == Fault::kStalledMessage && count_steps() == fault_step) {
@@ -86,10 +89,9 @@ class InterruptedCommit {
     // The lock waits for the transaction to end on each shard.
     const std::string sum_query =
         "UPDATE accounts SET balance = balance; SELECT sum(balance) FROM accounts";
-    // A statement that has no reply yet can still be retrying its snapshot, and take its locks
-    // later.
+    // A statement that is still retrying its snapshot holds no locks, and can commit later.
     const bool can_start_later =
-        !reply_->has_value() &&
+        !has_sent_statement_ && !reply_->has_value() &&
         std::ranges::count(victims_, &cluster_.coordinators[0].process) == 0;
     const std::string balance_sum = cluster_.run_with_retries(sum_query);
     const std::string verdict = cluster_.run_with_retries(make_lookup());
@@ -133,6 +135,7 @@ class InterruptedCommit {
   std::string statement_;
   size_t row_count_ = 0;
   uint64_t message_count_ = 0;
+  bool has_sent_statement_ = false;
   ScenarioCluster::Reply reply_;
   ScenarioCluster::Reply early_verdict_;
 };

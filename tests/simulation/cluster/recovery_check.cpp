@@ -26,7 +26,8 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
   for (const auto& [name, snapshot] : monitor.get_oldest_snapshots()) {
     // The last report of a worker that has been removed, and has exited, stays in the monitor.
     if (std::ranges::any_of(cluster.workers, [&](const auto& worker) {
-          return worker.process.get_name() == name && !worker.process.is_running();
+          return worker.process.get_name() == name &&
+                 worker.process.get_termination_reason().ends_with("removed from the cluster");
         })) {
       continue;
     }
