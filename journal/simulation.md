@@ -173,6 +173,14 @@ workers, the statement was still retrying its snapshot when the sum was read. A 
 my first replacement of that check, and of the leak check, weaker than needed. A sum of 0 is now
 accepted only if the statement had reached no shard, and only removed workers are skipped.
 
+## 105,600 further seeds
+
+One failed, again by reusing an id: a leader allocated a block from a restored counter before any worker
+had reported, repaired the counter, and then delivered that block. A participant took the commit
+timestamp of the id's first transaction, which hid its write. A repair now discards undelivered blocks,
+and none is delivered while a repair is due. Every safety failure in these four rounds, but one, needed
+a restore of all of etcd.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.

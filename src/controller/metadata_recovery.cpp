@@ -84,7 +84,11 @@ bool recover_outdated_metadata(StateChange& change) {
   next.max_id_block = std::max(previous.max_id_block, maxima.id_block) + kCounterMargin +
                       offset % kMaxIdBlockOffset;
   change.is_changed = true;
-  for (auto& [id, node] : next.nodes) change.mark_changed(node);
+  for (auto& [id, node] : next.nodes) {
+    // A block that has not been delivered yet can come from the outdated counter.
+    node.clear_id_block();
+    change.mark_changed(node);
+  }
   return true;
 }
 

@@ -111,6 +111,8 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
 }
 
 bool NodeMonitor::is_saved_by_workers(const ClusterState& state, uint64_t map_version) const {
+  // Until outdated metadata has been repaired, the reported versions are those of other maps.
+  if (maxima_.map_version > state.version) return false;
   bool has_worker = false;
   for (const auto& [id, node] : state.nodes) {
     if (get_node_role(node) != NodeRole::kWorker || !is_responsive(node)) continue;
