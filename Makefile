@@ -13,6 +13,8 @@ LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellc
 
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 15
+# A simulation seed takes about 15 times as long under the sanitizers.
+SANITIZER_SEED_COUNT ?= 10
 # The test programs that start threads of their own.
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
@@ -42,7 +44,7 @@ test-asan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
 	cmake --preset asan --log-level=WARNING
 	cmake --build build/asan --parallel $(JOBS)
-	$(CTEST) --test-dir build/asan
+	TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
 test-tsan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
