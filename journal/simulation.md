@@ -181,6 +181,10 @@ timestamp of the id's first transaction, which hid its write. A repair now disca
 and none is delivered while a repair is due. Every safety failure in these four rounds, but one, needed
 a restore of all of etcd.
 
+After that fix, 107,520 new seeds passed: 56,320 of `KeepEveryPromise`, 46,080 with moves and 5,120 with
+escrow columns. The administrative function that did not return was never explained; 202,240 later seeds
+with moves did not repeat it.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.
