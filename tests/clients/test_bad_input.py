@@ -161,7 +161,7 @@ INVALID_STATEMENTS = {
     "SELECT id" + " + id" * 100000 + " FROM notes": "54001",
     "SELECT " + "NOT " * 5000 + "true": "54001",
     "SELECT " + "(SELECT " * 500 + "1" + ")" * 500: "54001",
-    "SELECT 1" + " UNION SELECT 1" * 50000: "54001",
+    "SELECT 1" + " UNION (SELECT 1" * 1500 + ")" * 1500: "54001",
     "SELECT 1" + ", 1" * 2000: "54011",
     "SELECT count(*) FROM notes GROUP BY ROLLUP (1)": "0A000",
     "SELECT * FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
