@@ -45,6 +45,72 @@ SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored
           .dependent_tables = {stored.dependent_tables().begin(), stored.dependent_tables().end()}};
 }
 
+void encode_name(const QualifiedName& name, proto::StoredRelation::Name& stored) {
+  stored.set_schema(name.schema);
+  stored.set_name(name.name);
+}
+
+void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& stored) {
+  stored.set_id(index.id);
+  stored.set_oid(index.oid);
+  stored.set_name(index.name);
+  for (const IndexKey& key : index.keys) {
+    auto& stored_key = *stored.add_keys();
+    if (key.column) {
+      stored_key.set_column(*key.column);
+    } else {
+      stored_key.set_expression(key.expression);
+    }
+    stored_key.set_is_descending(key.is_descending);
+    stored_key.set_has_nulls_first(key.has_nulls_first);
+  }
+  stored.set_predicate(index.predicate);
+  stored.set_is_unique(index.is_unique);
+  stored.set_is_constraint(index.is_constraint);
+}
+
+IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
+                             const RelationDescriptor& table) {
+  IndexDescriptor index{.id = stored.id(),
+                        .oid = stored.oid(),
+                        .name = stored.name(),
+                        .predicate = stored.predicate(),
+                        .is_unique = stored.is_unique(),
+                        .is_constraint = stored.is_constraint()};
+  for (const auto& key : stored.keys()) {
+    index.keys.push_back({.expression = key.expression(),
+                          .is_descending = key.is_descending(),
+                          .has_nulls_first = key.has_nulls_first()});
+    if (key.has_column()) index.keys.back().column = check_column_index(key.column(), table);
+  }
+  return index;
+}
+
+void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey& stored) {
+  stored.set_name(key.name);
+  stored.mutable_columns()->Add(key.columns.begin(), key.columns.end());
+  stored.mutable_referenced_columns()->Add(key.referenced_columns.begin(),
+                                           key.referenced_columns.end());
+  encode_name(key.referenced_table, *stored.mutable_referenced_table());
+  stored.set_on_update(static_cast<uint32_t>(key.on_update));
+  stored.set_on_delete(static_cast<uint32_t>(key.on_delete));
+  stored.set_is_match_full(key.is_match_full);
+  stored.set_timing(static_cast<uint32_t>(key.timing));
+}
+
+ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
+  return {
+      .name = stored.name(),
+      .columns = {stored.columns().begin(), stored.columns().end()},
+      .referenced_columns = {stored.referenced_columns().begin(),
+                             stored.referenced_columns().end()},
+      .referenced_table = {stored.referenced_table().schema(), stored.referenced_table().name()},
+      .on_update = static_cast<ReferentialAction>(stored.on_update()),
+      .on_delete = static_cast<ReferentialAction>(stored.on_delete()),
+      .is_match_full = stored.is_match_full(),
+      .timing = static_cast<ConstraintTiming>(stored.timing())};
+}
+
 }  // namespace
 
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
@@ -62,6 +128,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_default_expression(column.default_expression);
     stored_column.set_is_escrow(column.is_escrow);
     stored_column.set_identity(static_cast<uint32_t>(column.identity));
+    stored_column.set_is_dropped(column.is_dropped);
   }
   for (const uint32_t index : descriptor.primary_key) stored.add_primary_key(index);
   stored.set_primary_key_name(descriptor.primary_key_name);
@@ -76,6 +143,17 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored.set_shard_id(descriptor.placement.shard_id);
   }
   if (descriptor.sequence) encode_sequence(*descriptor.sequence, *stored.mutable_sequence());
+  stored.set_schema(descriptor.schema);
+  stored.set_oid(descriptor.oid);
+  for (const IndexDescriptor& index : descriptor.indexes)
+    encode_index(index, *stored.add_indexes());
+  for (const ForeignKey& key : descriptor.foreign_keys) {
+    encode_foreign_key(key, *stored.add_foreign_keys());
+  }
+  for (const QualifiedName& name : descriptor.referencing_tables) {
+    encode_name(name, *stored.add_referencing_tables());
+  }
+  stored.set_view_query(descriptor.view_query);
   return stored.SerializeAsString();
 }
 
@@ -91,7 +169,10 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   RelationDescriptor descriptor{.id = stored.id(),
                                 .version = stored.version(),
                                 .name = stored.name(),
-                                .primary_key_name = stored.primary_key_name()};
+                                .primary_key_name = stored.primary_key_name(),
+                                .schema = stored.schema(),
+                                .oid = stored.oid(),
+                                .view_query = stored.view_query()};
   for (const auto& column : stored.columns()) {
     const std::optional<TypeId> type_id = find_type_by_oid(column.type_oid());
     if (!type_id) {
@@ -102,7 +183,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
                                   .is_not_null = column.is_not_null(),
                                   .default_expression = column.default_expression(),
                                   .is_escrow = column.is_escrow(),
-                                  .identity = static_cast<ColumnIdentity>(column.identity())});
+                                  .identity = static_cast<ColumnIdentity>(column.identity()),
+                                  .is_dropped = column.is_dropped()});
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));
@@ -111,6 +193,15 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.check_constraints.push_back({check.name(), check.expression()});
   }
   if (stored.has_sequence()) descriptor.sequence = decode_sequence(stored.sequence());
+  for (const auto& index : stored.indexes()) {
+    descriptor.indexes.push_back(decode_index(index, descriptor));
+  }
+  for (const auto& key : stored.foreign_keys()) {
+    descriptor.foreign_keys.push_back(decode_foreign_key(key));
+  }
+  for (const auto& name : stored.referencing_tables()) {
+    descriptor.referencing_tables.push_back({name.schema(), name.name()});
+  }
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id()};

@@ -26,6 +26,8 @@ struct ColumnDescriptor {
   bool is_escrow = false;
   // The default of an identity column calls nextval.
   ColumnIdentity identity = ColumnIdentity::kNone;
+  // A dropped column keeps its index in the row, and is invisible to SQL.
+  bool is_dropped = false;
 
   bool operator==(const ColumnDescriptor&) const = default;
 };
@@ -36,6 +38,67 @@ struct CheckConstraint {
   std::string expression;
 
   bool operator==(const CheckConstraint&) const = default;
+};
+
+struct QualifiedName {
+  std::string schema;
+  std::string name;
+
+  auto operator<=>(const QualifiedName&) const = default;
+};
+
+// The numbers are stored.
+enum class ConstraintTiming : uint8_t { kNotDeferrable = 0, kImmediate = 1, kDeferred = 2 };
+
+struct IndexKey {
+  // An index in RelationDescriptor::columns, unless the key is an expression.
+  std::optional<uint32_t> column;
+  // SQL text, or empty.
+  std::string expression;
+  bool is_descending = false;
+  bool has_nulls_first = false;
+
+  bool operator==(const IndexKey&) const = default;
+};
+
+// A secondary index. It is in its table's schema.
+struct IndexDescriptor {
+  // The relation that stores the entries.
+  RelationId id = 0;
+  // pg_class.oid.
+  uint32_t oid = 0;
+  std::string name;
+  std::vector<IndexKey> keys;
+  // The WHERE clause of a partial index as SQL text, or empty.
+  std::string predicate;
+  bool is_unique = false;
+  // It implements a constraint of the same name.
+  bool is_constraint = false;
+
+  bool operator==(const IndexDescriptor&) const = default;
+};
+
+// The characters are those of pg_constraint.confdeltype, and are stored.
+enum class ReferentialAction : char {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd',
+};
+
+struct ForeignKey {
+  std::string name;
+  // Indexes in the columns of the referencing and of the referenced table, pairwise.
+  std::vector<uint32_t> columns;
+  std::vector<uint32_t> referenced_columns;
+  QualifiedName referenced_table;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_match_full = false;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+
+  bool operator==(const ForeignKey&) const = default;
 };
 
 // Where the rows of a relation are stored.
@@ -85,6 +148,15 @@ struct RelationDescriptor {
   RelationPlacement placement;
   // If set, the relation is a sequence, which has no columns and is on no shard.
   std::optional<SequenceDefinition> sequence = std::nullopt;
+  std::string schema = "public";
+  // pg_class.oid, at least 16384. Unlike `id`, it survives rewrites of the table.
+  uint32_t oid = 0;
+  std::vector<IndexDescriptor> indexes;
+  std::vector<ForeignKey> foreign_keys;
+  // The tables that have a foreign key to this one.
+  std::vector<QualifiedName> referencing_tables;
+  // If not empty, the relation is a view with this query as SQL text, and is on no shard.
+  std::string view_query;
 
   bool operator==(const RelationDescriptor&) const = default;
 
