@@ -87,3 +87,19 @@ The random fault simulation passed 3,000 seeds. Six protections were then remove
 Three removals failed tests: the revision guard, publishing only after the write, and the counter
 file. Three went unnoticed, also by the random faults: the incarnation check on registration, the
 0.8 s threshold, and the wait for initial reports. Each now has a test that fails without it.
+
+## Revisions repeat
+
+Seed 5028010 (with moves, at a38aa54) left `tessera_rebalance()` waiting forever. It was first filed as
+a liveness problem that later seeds did not show. Replaying it with the operations printed showed an
+unfinished rebalance from 17 s earlier, with one of its two moves missing: a state that no controller
+had ever computed.
+
+etcd had been backed up at revision 25, emptied, filled again by the leader, and restored from the
+backup just when the new history had also reached revision 25. The leader's condition on the revision
+held, and it wrote its changed records on top of the backup. The store then had the new header, and
+old records in every bucket that had not changed since. The same mix could have brought back old
+placements under a new version, so this was a safety bug.
+
+The condition is now on the leader key's value, which has a process token and a write count and so
+never repeats. `LeaderElection.RefusesToWriteOnTopOfARestoredBackup` builds the collision directly.

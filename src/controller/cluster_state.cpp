@@ -26,9 +26,9 @@ constexpr size_t kBucketCount = kFirstOperationBucket + kOperationBucketCount;
 static_assert(kBucketCount + 2 <= kMaxMetadataWriteCount, "the header and leader keys must fit");
 
 template <typename Message>
-Message parse_record(const std::string& key, const MetadataRecord& record) {
+Message parse_record(const std::string& key, const std::string& record) {
   Message message;
-  if (!message.ParseFromString(record.value)) {
+  if (!message.ParseFromString(record)) {
     throw std::runtime_error(fmt::format("metadata record \"{}\" is malformed", key));
   }
   return message;
@@ -78,8 +78,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   return delta;
 }
 
-std::map<std::string, std::string> encode_state(const ClusterState& state,
-                                                const std::string& key_prefix) {
+MetadataRecords encode_state(const ClusterState& state, const std::string& key_prefix) {
   std::array<proto::ClusterRecordBucket, kBucketCount> buckets;
   for (const auto& [id, node] : state.nodes) *buckets[id % kNodeBucketCount].add_nodes() = node;
   for (const proto::ClusterShardRecord& shard : state.shards) {
@@ -103,7 +102,7 @@ std::map<std::string, std::string> encode_state(const ClusterState& state,
   header.set_cluster_id(state.cluster_id);
   header.set_max_move_id(state.max_move_id);
   header.set_max_operation_id(state.max_operation_id);
-  std::map<std::string, std::string> values = {{key_prefix + "header", header.SerializeAsString()}};
+  MetadataRecords values = {{key_prefix + "header", header.SerializeAsString()}};
   for (size_t index = 0; index < kBucketCount; ++index) {
     values[fmt::format("{}bucket/{:03}", key_prefix, index)] = buckets[index].SerializeAsString();
   }

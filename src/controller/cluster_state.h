@@ -59,8 +59,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
 
 // Returns the stored form of `state`, which has few enough keys for one MetadataTransaction. They
 // start with `key_prefix`, and are the same for every state.
-std::map<std::string, std::string> encode_state(const ClusterState& state,
-                                                const std::string& key_prefix);
+MetadataRecords encode_state(const ClusterState& state, const std::string& key_prefix);
 
 // `records` are those below `key_prefix`. Throws std::runtime_error if they are malformed or have
 // an unknown format version.

@@ -134,8 +134,7 @@ class Controller::Service {
       }
       // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
       if (state_.version < previous_version) monitor_ = {};
-      stored_values_.clear();
-      for (const auto& [key, record] : *records) stored_values_[key] = record.value;
+      stored_values_ = *records;
       has_state_ = true;
       co_await reconcile_state();
       spdlog::warn("a write of {} to the metadata store failed", options_.name);
@@ -164,7 +163,7 @@ class Controller::Service {
       if (!election_.needs_renewal()) co_return true;
       co_return co_await election_.write_as_leader({});
     }
-    std::map<std::string, std::string> values = encode_state(change.next, state_prefix_);
+    MetadataRecords values = encode_state(change.next, state_prefix_);
     std::erase_if(
         values, [this](const auto& entry) { return stored_values_[entry.first] == entry.second; });
     if (!co_await election_.write_as_leader(values)) co_return false;
@@ -253,7 +252,7 @@ class Controller::Service {
   // Always a state that was durable in the store.
   ClusterState state_;
   // The stored form of `state_`.
-  std::map<std::string, std::string> stored_values_;
+  MetadataRecords stored_values_;
   bool has_state_ = false;
   NodeMonitor monitor_;
   Timestamp horizon_ = 0;

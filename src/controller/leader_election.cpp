@@ -23,20 +23,20 @@ LeaderElection::LeaderElection(EventLoop& loop, MetadataStore& store, std::strin
       process_token_(loop.generate_random()) {}
 
 Task<bool> LeaderElection::acquire_leadership() {
-  std::optional<int64_t> observed_revision;
+  std::optional<std::string> observed_value;
   TimePoint observation_time;
   bool is_continuous = true;
   for (;; co_await loop_.sleep_for(kRetryInterval)) {
     const TimePoint read_time = loop_.get_time();
     std::optional<MetadataRecords> records = co_await store_.read_records(key_);
     if (!records.has_value()) continue;
-    const MetadataRecord& record = (*records)[key_];
-    if (observed_revision != record.revision) {
-      observed_revision = record.revision;
+    const std::string& value = (*records)[key_];
+    if (observed_value != value) {
+      observed_value = value;
       observation_time = loop_.get_time();
     }
     proto::ControllerLeaderRecord leader;
-    const bool is_vacant = record.revision == 0 || !leader.ParseFromString(record.value);
+    const bool is_vacant = value.empty() || !leader.ParseFromString(value);
     const bool is_own = !is_vacant && leader.process_token() == process_token_;
     if (!is_own) {
       is_continuous = false;
@@ -44,9 +44,9 @@ Task<bool> LeaderElection::acquire_leadership() {
     }
     // A restarted leader replaces its predecessor at once. It does so only once, so that two
     // processes with one name do not keep deposing each other.
-    const bool is_predecessor = leader.name() == name_ && !has_attempted_write_;
+    const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
     if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration) {
-      revision_ = record.revision;
+      expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
     } else {
       co_await loop_.sleep_for(kStandbyPollInterval - kRetryInterval);
@@ -54,17 +54,15 @@ Task<bool> LeaderElection::acquire_leadership() {
   }
 }
 
-Task<bool> LeaderElection::write_as_leader(std::map<std::string, std::string> values) {
+Task<bool> LeaderElection::write_as_leader(MetadataRecords values) {
   proto::ControllerLeaderRecord leader;
   leader.set_name(name_);
   leader.set_process_token(process_token_);
-  values[key_] = leader.SerializeAsString();
-  has_attempted_write_ = true;
+  leader.set_write_count(++write_count_);
+  const std::string new_value = values[key_] = leader.SerializeAsString();
   const TimePoint start_time = loop_.get_time();
-  const std::optional<int64_t> revision = co_await store_.write_records(
-      {.condition_key = key_, .expected_revision = revision_, .values = std::move(values)});
-  if (!revision.has_value()) co_return false;
-  revision_ = *revision;
+  if (!co_await store_.write_records({key_, expected_value_, std::move(values)})) co_return false;
+  expected_value_ = new_value;
   lease_expiry_ = start_time + kLeaseDuration;
   co_return true;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 
 #include "metadata/metadata_store.h"
@@ -10,7 +9,7 @@
 namespace tessera {
 
 // Elects one controller through a single key. Each write of the leader is conditional on the key's
-// revision and rewrites the key, so all writes form one chain: a deposed leader's write, or a
+// value and gives it a new one, so all writes form one chain: a deposed leader's write, or a
 // delayed one, fails. Safety does not depend on the timeouts.
 class LeaderElection {
  public:
@@ -21,7 +20,7 @@ class LeaderElection {
   Task<bool> acquire_leadership();
   // Writes `values` and renews the lease. After false, call acquire_leadership and read the state
   // again: the write may have been applied.
-  Task<bool> write_as_leader(std::map<std::string, std::string> values);
+  Task<bool> write_as_leader(MetadataRecords values);
 
   // True if no standby can have timed out since the last successful write.
   [[nodiscard]] bool has_lease() const { return loop_.get_time() < lease_expiry_; }
@@ -33,8 +32,8 @@ class LeaderElection {
   std::string key_;
   std::string name_;
   uint64_t process_token_;
-  int64_t revision_ = 0;
-  bool has_attempted_write_ = false;
+  std::string expected_value_;
+  uint64_t write_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();
 };
 

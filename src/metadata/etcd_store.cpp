@@ -40,10 +40,12 @@ Json encode_transaction(const MetadataTransaction& transaction) {
         {{"request_put",
           {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}});
   }
-  const Json condition = {{"key", absl::Base64Escape(transaction.condition_key)},
-                          {"target", "MOD"},
-                          {"result", "EQUAL"},
-                          {"mod_revision", std::to_string(transaction.expected_revision)}};
+  Json condition = {{"key", absl::Base64Escape(transaction.condition_key)}, {"result", "EQUAL"}};
+  // A comparison of values fails for a key that does not exist.
+  condition.update(
+      transaction.expected_value.empty()
+          ? Json{{"target", "MOD"}, {"mod_revision", "0"}}
+          : Json{{"target", "VALUE"}, {"value", absl::Base64Escape(transaction.expected_value)}});
   return {{"compare", Json::array({condition})}, {"success", operations}};
 }
 
@@ -61,15 +63,14 @@ class EtcdStore final : public MetadataStore {
     co_return records;
   }
 
-  Task<std::optional<int64_t>> write_records(MetadataTransaction transaction) override {
-    std::optional<int64_t> revision;
+  Task<bool> write_records(MetadataTransaction transaction) override {
+    bool is_written = false;
     co_await run_operation([&] {
       const Json response = call_gateway("/v3/kv/txn", encode_transaction(transaction));
-      if (!response.value("succeeded", false)) return;
-      revision = decode_integer(response.at("header"), "revision");
-      compact_history(*revision);
+      is_written = response.value("succeeded", false);
+      if (is_written) compact_history(decode_integer(response.at("header"), "revision"));
     });
-    co_return revision;
+    co_return is_written;
   }
 
  private:
@@ -115,8 +116,7 @@ class EtcdStore final : public MetadataStore {
     while (true) {
       const Json response = call_gateway("/v3/kv/range", request);
       for (const Json& entry : response.value("kvs", Json::array())) {
-        records[decode_bytes(entry, "key")] = {.value = decode_bytes(entry, "value"),
-                                               .revision = decode_integer(entry, "mod_revision")};
+        records[decode_bytes(entry, "key")] = decode_bytes(entry, "value");
       }
       if (!response.value("more", false) || records.empty()) return records;
       // Later pages are read at the revision of the first.

@@ -1,7 +1,5 @@
 #include "simulation/metadata/simulated_metadata_store.h"
 
-#include <algorithm>
-
 #include "common/check.h"
 
 namespace tessera {
@@ -14,8 +12,6 @@ constexpr Duration kRequestTimeout = 1s;
 void SimulatedMetadataService::restore_records(MetadataRecords records) {
   records_ = std::move(records);
   delayed_transactions_.clear();
-  revision_ = 0;
-  for (const auto& [key, record] : records_) revision_ = std::max(revision_, record.revision);
 }
 
 Duration SimulatedMetadataService::draw_latency() {
@@ -26,15 +22,11 @@ bool SimulatedMetadataService::draw_failure() {
   return std::bernoulli_distribution(options_.failure_probability)(random_);
 }
 
-std::optional<int64_t> SimulatedMetadataService::apply_transaction(
-    const MetadataTransaction& transaction) {
+bool SimulatedMetadataService::apply_transaction(const MetadataTransaction& transaction) {
   const auto guard = records_.find(transaction.condition_key);
-  if ((guard == records_.end() ? 0 : guard->second.revision) != transaction.expected_revision) {
-    return std::nullopt;
-  }
-  ++revision_;
-  for (const auto& [key, value] : transaction.values) records_[key] = {value, revision_};
-  return revision_;
+  if ((guard == records_.end() ? "" : guard->second) != transaction.expected_value) return false;
+  for (const auto& [key, value] : transaction.values) records_[key] = value;
+  return true;
 }
 
 void SimulatedMetadataService::apply_delayed_transaction() {
@@ -63,25 +55,24 @@ Task<std::optional<MetadataRecords>> SimulatedMetadataStore::read_records(std::s
   co_return records;
 }
 
-Task<std::optional<int64_t>> SimulatedMetadataStore::write_records(
-    MetadataTransaction transaction) {
+Task<bool> SimulatedMetadataStore::write_records(MetadataTransaction transaction) {
   size_t byte_count = 0;
   for (const auto& [key, value] : transaction.values) byte_count += key.size() + value.size();
   TESSERA_CHECK(
       transaction.values.size() <= kMaxMetadataWriteCount && byte_count <= kMaxMetadataWriteSize,
       "metadata transaction has {} values and {} bytes", transaction.values.size(), byte_count);
 
-  if (!co_await deliver_request()) co_return std::nullopt;
-  std::optional<int64_t> revision;
+  if (!co_await deliver_request()) co_return false;
+  bool is_written = false;
   if (!service_.draw_failure()) {
-    revision = service_.apply_transaction(transaction);
+    is_written = service_.apply_transaction(transaction);
   } else if (service_.random_() % 2 == 0) {
     service_.apply_transaction(transaction);
   } else {
     service_.delayed_transactions_.push_back(std::move(transaction));
   }
   co_await loop_.sleep_for(service_.draw_latency());
-  co_return revision;
+  co_return is_written;
 }
 
 }  // namespace tessera

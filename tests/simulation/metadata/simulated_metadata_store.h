@@ -36,14 +36,13 @@ class SimulatedMetadataService {
 
   Duration draw_latency();
   bool draw_failure();
-  std::optional<int64_t> apply_transaction(const MetadataTransaction& transaction);
+  bool apply_transaction(const MetadataTransaction& transaction);
   void apply_delayed_transaction();
 
   std::mt19937_64 random_;
   SimulatedMetadataOptions options_;
   bool is_available_ = true;
   MetadataRecords records_;
-  int64_t revision_ = 0;
   std::vector<MetadataTransaction> delayed_transactions_;
 };
 
@@ -57,7 +56,7 @@ class SimulatedMetadataStore final : public MetadataStore {
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
 
   Task<std::optional<MetadataRecords>> read_records(std::string prefix) override;
-  Task<std::optional<int64_t>> write_records(MetadataTransaction transaction) override;
+  Task<bool> write_records(MetadataTransaction transaction) override;
 
  private:
   // Returns false, after a timeout, if the request does not reach the service.

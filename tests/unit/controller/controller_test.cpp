@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "controller/leader_election.h"
 #include "unit/controller/controller_test_cluster.h"
 
 namespace tessera {
@@ -215,6 +216,30 @@ TEST_F(ControllerTest, WaitsForTheWorkersBeforeItAllocatesFromRestoredMetadata) 
   EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
 }
 
+// The leader writes only the changed records, so a write on top of a backup would mix two states.
+// A store that was emptied before the restore has issued the backup's revision a second time.
+TEST(LeaderElection, RefusesToWriteOnTopOfARestoredBackup) {
+  Simulator simulator(1);
+  SimulatedMetadataService service(1);
+  EventLoop& loop = simulator.add_process("controller", 1).get_loop(0);
+  SimulatedMetadataStore store(service, loop);
+  LeaderElection election(loop, store, "leader", "controller");
+  bool is_finished = false;
+  const auto run_scenario = [&]() -> Task<> {
+    co_await election.acquire_leadership();
+    const MetadataRecords backup = service.get_records();
+    service.restore_records({});
+    EXPECT_FALSE(co_await election.write_as_leader({}));
+    co_await election.acquire_leadership();
+    service.restore_records(backup);
+    EXPECT_FALSE(co_await election.write_as_leader({{"state", "mixed"}}));
+    EXPECT_EQ(service.get_records(), backup);
+    is_finished = true;
+  };
+  loop.spawn_task(run_scenario());
+  EXPECT_TRUE(simulator.run_until([&] { return is_finished; }, 10s));
+}
+
 TEST_F(ControllerTest, FailsOverThroughTheStandby) {
   cluster_.controllers[cluster_.find_leader()]->crash_process({.is_silent = true});
   worker_.process->crash_process();
@@ -269,7 +294,7 @@ TEST_F(ControllerTest, RaisesCountersAfterTheMetadataIsRestoredOrLost) {
 
 TEST_F(ControllerTest, ExitsOnAnUnknownMetadataFormat) {
   MetadataRecords records = cluster_.metadata.get_records();
-  records.at("tessera/tessera/state/header").value += "\x08\x63";
+  records.at("tessera/tessera/state/header") += "\x08\x63";
   cluster_.metadata.restore_records(records);
   SimulatedProcess& leader = *cluster_.controllers[cluster_.find_leader()];
   leader.restart_process();

@@ -103,19 +103,21 @@ class EtcdStoreTest : public testing::Test {
 
 Task<> check_conditional_writes(MetadataStore& store) {
   const std::string binary_value("\0\xff\n", 3);
-  MetadataTransaction transaction{"a/guard", 0, {{"a/guard", binary_value}, {"a/empty", ""}}};
-  const int64_t revision = (co_await store.write_records(transaction)).value();
+  MetadataTransaction transaction{"a/guard", "other", {{"a/guard", binary_value}, {"a/empty", ""}}};
+  EXPECT_FALSE(co_await store.write_records(transaction));
+  transaction.expected_value = "";
+  EXPECT_TRUE(co_await store.write_records(transaction));
+  const MetadataRecords expected_records = transaction.values;
   transaction.values["a/guard"] = "second";
-  EXPECT_EQ(co_await store.write_records(transaction), std::nullopt);
+  EXPECT_FALSE(co_await store.write_records(transaction));
+  transaction.expected_value = "other";
+  EXPECT_FALSE(co_await store.write_records(transaction));
 
-  const MetadataRecords records = (co_await store.read_records("a/")).value();
-  EXPECT_EQ(records.at("a/guard").value, binary_value);
-  EXPECT_EQ(records.at("a/guard").revision, revision);
-  EXPECT_EQ(records.at("a/empty").value, "");
+  EXPECT_EQ(co_await store.read_records("a/"), expected_records);
   EXPECT_TRUE((co_await store.read_records("b/")).value().empty());
 
-  transaction.expected_revision = revision;
-  EXPECT_EQ(co_await store.write_records(transaction), revision + 1);
+  transaction.expected_value = binary_value;
+  EXPECT_TRUE(co_await store.write_records(transaction));
 }
 
 TEST_F(EtcdStoreTest, WritesOnlyIfTheConditionHolds) {
@@ -129,13 +131,13 @@ Task<> check_largest_transaction(MetadataStore& store) {
     transaction.values[key].assign(kMaxMetadataWriteSize / kMaxMetadataWriteCount - key.size(),
                                    static_cast<char>(index));
   }
-  EXPECT_TRUE((co_await store.write_records(transaction)).has_value());
+  EXPECT_TRUE(co_await store.write_records(transaction));
   // "a0" is the end of the range of the prefix "a/".
-  EXPECT_TRUE((co_await store.write_records({"absent", 0, {{"a0", "x"}}})).has_value());
+  EXPECT_TRUE(co_await store.write_records({"absent", "", {{"a0", "x"}}}));
 
   const MetadataRecords records = (co_await store.read_records("a/")).value();
   EXPECT_EQ(records.size(), kMaxMetadataWriteCount);
-  for (const auto& [key, record] : records) EXPECT_TRUE(record.value == transaction.values[key]);
+  for (const auto& [key, record] : records) EXPECT_TRUE(record == transaction.values[key]);
 }
 
 TEST_F(EtcdStoreTest, WritesTheLargestTransactionAndReadsItInPages) {
@@ -156,7 +158,7 @@ TEST_F(EtcdStoreTest, TimesOutAndUsesTheNextMember) {
 
 Task<> write_revisions(MetadataStore& store, int revision_count) {
   for (int index = 0; index < revision_count; ++index) {
-    EXPECT_TRUE((co_await store.write_records({"absent", 0, {{"a", "x"}}})).has_value());
+    EXPECT_TRUE(co_await store.write_records({"absent", "", {{"a", "x"}}}));
   }
 }
 
