@@ -63,10 +63,16 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
     }
     stored_key.set_is_descending(key.is_descending);
     stored_key.set_has_nulls_first(key.has_nulls_first);
+    stored_key.set_operator_class(key.operator_class);
   }
   stored.set_predicate(index.predicate);
   stored.set_is_unique(index.is_unique);
   stored.set_is_constraint(index.is_constraint);
+  stored.set_has_equal_nulls(index.has_equal_nulls);
+  stored.set_is_hash(index.is_hash);
+  stored.set_has_global_option(index.has_global_option);
+  stored.set_state(static_cast<uint32_t>(index.state));
+  for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
 }
 
 IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
@@ -76,11 +82,19 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .name = stored.name(),
                         .predicate = stored.predicate(),
                         .is_unique = stored.is_unique(),
-                        .is_constraint = stored.is_constraint()};
+                        .is_constraint = stored.is_constraint(),
+                        .has_equal_nulls = stored.has_equal_nulls(),
+                        .is_hash = stored.is_hash(),
+                        .has_global_option = stored.has_global_option(),
+                        .state = static_cast<IndexState>(stored.state())};
+  for (const uint32_t column : stored.included_columns()) {
+    index.included_columns.push_back(check_column_index(column, table));
+  }
   for (const auto& key : stored.keys()) {
     index.keys.push_back({.expression = key.expression(),
                           .is_descending = key.is_descending(),
-                          .has_nulls_first = key.has_nulls_first()});
+                          .has_nulls_first = key.has_nulls_first(),
+                          .operator_class = key.operator_class()});
     if (key.has_column()) index.keys.back().column = check_column_index(key.column(), table);
   }
   return index;
@@ -147,6 +161,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   stored.set_oid(descriptor.oid);
   for (const IndexDescriptor& index : descriptor.indexes)
     encode_index(index, *stored.add_indexes());
+  stored.set_primary_key_index_id(descriptor.primary_key_index_id);
   for (const ForeignKey& key : descriptor.foreign_keys) {
     encode_foreign_key(key, *stored.add_foreign_keys());
   }
@@ -193,6 +208,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.check_constraints.push_back({check.name(), check.expression()});
   }
   if (stored.has_sequence()) descriptor.sequence = decode_sequence(stored.sequence());
+  descriptor.primary_key_index_id = stored.primary_key_index_id();
   for (const auto& index : stored.indexes()) {
     descriptor.indexes.push_back(decode_index(index, descriptor));
   }

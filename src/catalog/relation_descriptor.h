@@ -57,8 +57,19 @@ struct IndexKey {
   std::string expression;
   bool is_descending = false;
   bool has_nulls_first = false;
+  // As written, or empty. It has no effect, because strings compare by their bytes.
+  std::string operator_class;
 
   bool operator==(const IndexKey&) const = default;
+};
+
+// The numbers are stored.
+enum class IndexState : uint8_t {
+  kValid = 0,
+  // Writers maintain it, but entries of older rows can be missing.
+  kBuilding = 1,
+  // A concurrent build has failed. Nothing reads or writes it.
+  kFailed = 2,
 };
 
 // A secondary index. It is in its table's schema.
@@ -74,6 +85,15 @@ struct IndexDescriptor {
   bool is_unique = false;
   // It implements a constraint of the same name.
   bool is_constraint = false;
+  // NULLS NOT DISTINCT.
+  bool has_equal_nulls = false;
+  // USING hash, which is stored like any other index.
+  bool is_hash = false;
+  // WITH (global = true). See is_global_index.
+  bool has_global_option = false;
+  IndexState state = IndexState::kValid;
+  // INCLUDE. The entries do not store these columns.
+  std::vector<uint32_t> included_columns;
 
   bool operator==(const IndexDescriptor&) const = default;
 };
@@ -111,7 +131,7 @@ struct RelationPlacement {
   };
   Kind kind = Kind::kSingleShard;
   ShardId shard_id = 0;
-  // An index in RelationDescriptor::columns. A primary key always contains this column.
+  // An index in RelationDescriptor::columns.
   uint32_t distribution_column = 0;
 
   bool operator==(const RelationPlacement&) const = default;
@@ -152,6 +172,8 @@ struct RelationDescriptor {
   // pg_class.oid, at least 16384. Unlike `id`, it survives rewrites of the table.
   uint32_t oid = 0;
   std::vector<IndexDescriptor> indexes;
+  // The relation that stores the global entries of a primary key without the distribution column.
+  RelationId primary_key_index_id = 0;
   std::vector<ForeignKey> foreign_keys;
   // The tables that have a foreign key to this one.
   std::vector<QualifiedName> referencing_tables;

@@ -88,6 +88,7 @@ enum class SqlState : uint32_t {
   kDuplicateTable = encode_sqlstate("42P07"),
   kAmbiguousParameter = encode_sqlstate("42P08"),
   kInvalidColumnReference = encode_sqlstate("42P10"),
+  kInvalidObjectDefinition = encode_sqlstate("42P17"),
   kInvalidTableDefinition = encode_sqlstate("42P16"),
   kIndeterminateDatatype = encode_sqlstate("42P18"),
   kInvalidRecursion = encode_sqlstate("42P19"),

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "sql/parser/ast_definition.h"
+#include "sql/parser/ast_index.h"
 #include "sql/parser/ast_query.h"
 
 // The syntax tree of session and utility statements, and of a whole statement.

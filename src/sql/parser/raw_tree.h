@@ -132,6 +132,14 @@ class Converter {
   static ast::DropTableStatement convert_drop(const DropStmt& node);
   static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
 
+  // convert_index.cpp
+  ast::CreateIndexStatement convert_create_index(const IndexStmt& node);
+  ast::IndexElement convert_index_element(const IndexElem& node);
+  static ast::IndexDefinition convert_unique_constraint(const Constraint& node,
+                                                        std::vector<std::string> key_columns);
+  static ast::DropIndexStatement convert_drop_index(const DropStmt& node);
+  static ast::ReindexStatement convert_reindex(const ReindexStmt& node);
+
   // convert_statement.cpp
   void convert_statement_node(const Node* node, ast::Statement& statement);
   std::shared_ptr<const ast::Statement> convert_nested_statement(const Node* node);

@@ -1,0 +1,69 @@
+#include "catalog/table_indexes.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+bool has_key_column(const IndexDescriptor& index, uint32_t column) {
+  return std::ranges::count(index.keys, column, &IndexKey::column) > 0;
+}
+
+}  // namespace
+
+bool is_global_index(const RelationDescriptor& table, const IndexDescriptor& index) {
+  return table.is_hash_distributed() && (index.is_unique || index.has_global_option) &&
+         !has_key_column(index, table.placement.distribution_column);
+}
+
+bool has_global_primary_key(const RelationDescriptor& table) {
+  return table.is_hash_distributed() && !table.primary_key.empty() &&
+         std::ranges::count(table.primary_key, table.placement.distribution_column) == 0;
+}
+
+IndexDescriptor make_primary_key_index(const RelationDescriptor& table) {
+  IndexDescriptor index{.id = table.primary_key_index_id,
+                        .name = table.primary_key_name,
+                        .is_unique = true,
+                        .is_constraint = true};
+  for (const uint32_t column : table.primary_key) index.keys.push_back({.column = column});
+  return index;
+}
+
+void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id) {
+  table.primary_key_index_id = allocate_id();
+  for (IndexDescriptor& index : table.indexes) index.id = allocate_id();
+}
+
+RelationVersion get_index_storage(const IndexDescriptor& index) {
+  return {index.id, index.state == IndexState::kValid ? kValidIndexVersion : 0};
+}
+
+std::vector<RelationVersion> list_index_storage(const RelationDescriptor& table) {
+  std::vector<RelationVersion> relations;
+  if (has_global_primary_key(table)) {
+    relations.push_back({table.primary_key_index_id, kValidIndexVersion});
+  }
+  for (const IndexDescriptor& index : table.indexes) relations.push_back(get_index_storage(index));
+  return relations;
+}
+
+const IndexDescriptor* find_index(const RelationDescriptor& table, std::string_view name) {
+  const auto found = std::ranges::find(table.indexes, name, &IndexDescriptor::name);
+  return found == table.indexes.end() ? nullptr : &*found;
+}
+
+const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
+                                         std::span<const uint32_t> columns) {
+  for (const IndexDescriptor& index : table.indexes) {
+    if (index.is_unique && index.state == IndexState::kValid && index.predicate.empty() &&
+        index.keys.size() == columns.size() && std::ranges::all_of(columns, [&](uint32_t column) {
+          return has_key_column(index, column);
+        })) {
+      return &index;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace tessera

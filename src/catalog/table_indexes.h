@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+
+// What a table's descriptor implies about its indexes (docs/indexes.md).
+namespace tessera {
+
+// The version of an index's relation on the table's shards, from when the index is valid.
+inline constexpr uint64_t kValidIndexVersion = 1;
+
+// Whether `index` also has entries on the shards that its key values hash to.
+bool is_global_index(const RelationDescriptor& table, const IndexDescriptor& index);
+bool has_global_primary_key(const RelationDescriptor& table);
+// Describes the primary key of `table`, which must have one, as an index.
+IndexDescriptor make_primary_key_index(const RelationDescriptor& table);
+
+// Gives every index of `table` new, empty storage.
+void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id);
+RelationVersion get_index_storage(const IndexDescriptor& index);
+// Returns the relations that must be created and dropped together with `table`, on its shards.
+std::vector<RelationVersion> list_index_storage(const RelationDescriptor& table);
+
+// Both return nullptr if there is none.
+const IndexDescriptor* find_index(const RelationDescriptor& table, std::string_view name);
+// Finds a valid unique index without a predicate whose keys are `columns`, in any order.
+const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
+                                         std::span<const uint32_t> columns);
+
+}  // namespace tessera

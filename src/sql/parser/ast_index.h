@@ -1,0 +1,53 @@
+#pragma once
+
+#include "sql/parser/ast_query.h"
+
+// The syntax tree of the statements that define indexes.
+namespace tessera::ast {
+
+struct IndexElement {
+  // Empty if the element is `expression`.
+  std::string column_name;
+  std::optional<Expression> expression;
+  std::string operator_class;
+  bool is_descending = false;
+  bool has_nulls_first = false;
+};
+
+// The subject of CREATE INDEX, or a UNIQUE constraint.
+struct IndexDefinition {
+  // Empty if it must be generated.
+  std::string name;
+  std::vector<IndexElement> elements;
+  std::vector<std::string> included_columns;
+  std::optional<Expression> predicate;
+  bool is_unique = false;
+  bool is_constraint = false;
+  bool has_equal_nulls = false;
+  bool is_hash = false;
+  bool has_global_option = false;
+  int position = 0;
+};
+
+struct CreateIndexStatement {
+  TableName table;
+  IndexDefinition index;
+  bool if_not_exists = false;
+  bool is_concurrent = false;
+};
+
+struct DropIndexStatement {
+  std::vector<TableName> indexes;
+  bool if_exists = false;
+  bool is_concurrent = false;
+  bool is_cascading = false;
+};
+
+// REINDEX INDEX or REINDEX TABLE.
+struct ReindexStatement {
+  TableName relation;
+  bool is_table = false;
+  bool is_concurrent = false;
+};
+
+}  // namespace tessera::ast

@@ -1,0 +1,134 @@
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "sql/parser/raw_tree.h"
+
+namespace tessera::raw_tree {
+namespace {
+
+bool parse_boolean_option(const ast::Option& option) {
+  const std::string text = option.value.value_or(option.list.empty() ? "true" : option.list[0]);
+  bool is_enabled = text == "on";
+  if (!is_enabled && text != "off" && !absl::SimpleAtob(text, &is_enabled)) {
+    throw SqlError(SqlState::kInvalidParameterValue, R"(invalid value for boolean option "{}": {})",
+                   option.name, text);
+  }
+  return is_enabled;
+}
+
+// PostgreSQL's own parameters only tune the layout of index pages, which do not exist here.
+void apply_index_options(const List* options, ast::IndexDefinition& index) {
+  for (const ast::Option& option : convert_options(options)) {
+    int percentage = 0;
+    if (option.name == "global") {
+      index.has_global_option = parse_boolean_option(option);
+    } else if (option.name == "deduplicate_items") {
+      parse_boolean_option(option);
+    } else if (option.name != "fillfactor") {
+      throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")",
+                     option.name);
+    } else if (!absl::SimpleAtoi(option.value.value_or(""), &percentage) || percentage < 10 ||
+               percentage > 100) {
+      throw SqlError(SqlState::kInvalidParameterValue,
+                     R"(option "fillfactor" must be an integer from 10 to 100)");
+    }
+  }
+}
+
+void validate_access_method(std::string_view name) {
+  constexpr std::string_view kUnsupportedMethods[] = {"gist", "gin", "spgist", "brin"};
+  if (name == "btree" || name == "hash") return;
+  if (std::ranges::count(kUnsupportedMethods, name) > 0) {
+    throw_unsupported(fmt::format("index access method {}", name));
+  }
+  throw SqlError(SqlState::kUndefinedObject, R"(access method "{}" does not exist)", name);
+}
+
+}  // namespace
+
+ast::IndexElement Converter::convert_index_element(const IndexElem& node) {
+  if (node.collation != nullptr) {
+    const std::string name = get_builtin_name(node.collation, -1);
+    if (name != "C" && name != "POSIX" && name != "default") throw_unsupported("COLLATE " + name);
+  }
+  if (node.opclassopts != nullptr) throw_unsupported("an operator class option");
+  const bool is_descending = node.ordering == SORTBY_DESC;
+  return {.column_name = copy_optional_string(node.name),
+          .expression = convert_optional_expression(node.expr),
+          .operator_class = node.opclass == nullptr ? "" : get_builtin_name(node.opclass, -1),
+          .is_descending = is_descending,
+          .has_nulls_first = node.nulls_ordering == SORTBY_NULLS_DEFAULT
+                                 ? is_descending
+                                 : node.nulls_ordering == SORTBY_NULLS_FIRST};
+}
+
+ast::CreateIndexStatement Converter::convert_create_index(const IndexStmt& node) {
+  if (node.tableSpace != nullptr) throw_unsupported("TABLESPACE");
+  validate_access_method(node.accessMethod);
+  ast::IndexDefinition index{.name = copy_optional_string(node.idxname),
+                             .predicate = convert_optional_expression(node.whereClause),
+                             .is_unique = node.unique,
+                             .has_equal_nulls = node.nulls_not_distinct,
+                             .is_hash = std::string_view(node.accessMethod) == "hash"};
+  for (const ListCell& cell : get_cells(node.indexParams)) {
+    index.elements.push_back(convert_index_element(cast_node<IndexElem>(cell.ptr_value)));
+  }
+  for (const ListCell& cell : get_cells(node.indexIncludingParams)) {
+    const auto& element = cast_node<IndexElem>(cell.ptr_value);
+    if (element.name == nullptr) throw_unsupported("an expression in INCLUDE");
+    if (element.collation != nullptr || element.opclass != nullptr ||
+        element.ordering != SORTBY_DEFAULT || element.nulls_ordering != SORTBY_NULLS_DEFAULT) {
+      throw SqlError(SqlState::kInvalidObjectDefinition,
+                     "an included column cannot have a collation, an operator class or an order");
+    }
+    index.included_columns.emplace_back(element.name);
+  }
+  apply_index_options(node.options, index);
+  return {convert_table_name(*node.relation), std::move(index), node.if_not_exists,
+          node.concurrent};
+}
+
+ast::IndexDefinition Converter::convert_unique_constraint(const Constraint& node,
+                                                          std::vector<std::string> key_columns) {
+  if (node.deferrable || node.initdeferred) throw_unsupported("DEFERRABLE UNIQUE", node.location);
+  if (node.indexname != nullptr) throw_unsupported("USING INDEX", node.location);
+  if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", node.location);
+  ast::IndexDefinition index{.name = copy_optional_string(node.conname),
+                             .included_columns = convert_names(node.including),
+                             .is_unique = true,
+                             .is_constraint = true,
+                             .has_equal_nulls = node.nulls_not_distinct,
+                             .position = node.location + 1};
+  for (std::string& name : key_columns) index.elements.push_back({.column_name = std::move(name)});
+  apply_index_options(node.options, index);
+  return index;
+}
+
+ast::DropIndexStatement Converter::convert_drop_index(const DropStmt& node) {
+  ast::DropIndexStatement statement{.indexes = convert_drop(node).tables,
+                                    .if_exists = node.missing_ok,
+                                    .is_concurrent = node.concurrent,
+                                    .is_cascading = node.behavior == DROP_CASCADE};
+  if (node.concurrent && (statement.indexes.size() > 1 || statement.is_cascading)) {
+    throw_unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
+  }
+  return statement;
+}
+
+ast::ReindexStatement Converter::convert_reindex(const ReindexStmt& node) {
+  if (node.relation == nullptr) throw_unsupported("REINDEX of a schema or database");
+  ast::ReindexStatement statement{.relation = convert_table_name(*node.relation),
+                                  .is_table = node.kind == REINDEX_OBJECT_TABLE};
+  for (const ast::Option& option : convert_options(node.params)) {
+    if (option.name == "tablespace") throw_unsupported("TABLESPACE");
+    if (option.name != "concurrently" && option.name != "verbose") {
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized REINDEX option "{}")", option.name);
+    }
+    const bool is_enabled = parse_boolean_option(option);
+    if (option.name == "concurrently") statement.is_concurrent = is_enabled;
+  }
+  return statement;
+}
+
+}  // namespace tessera::raw_tree
