@@ -110,6 +110,9 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
   stored.set_on_delete(static_cast<uint32_t>(key.on_delete));
   stored.set_is_match_full(key.is_match_full);
   stored.set_timing(static_cast<uint32_t>(key.timing));
+  stored.set_is_validated(key.is_validated);
+  stored.mutable_delete_set_columns()->Add(key.delete_set_columns.begin(),
+                                           key.delete_set_columns.end());
 }
 
 ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
@@ -122,7 +125,10 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
       .on_update = static_cast<ReferentialAction>(stored.on_update()),
       .on_delete = static_cast<ReferentialAction>(stored.on_delete()),
       .is_match_full = stored.is_match_full(),
-      .timing = static_cast<ConstraintTiming>(stored.timing())};
+      .timing = static_cast<ConstraintTiming>(stored.timing()),
+      .is_validated = stored.is_validated(),
+      .delete_set_columns = {stored.delete_set_columns().begin(),
+                             stored.delete_set_columns().end()}};
 }
 
 }  // namespace
@@ -165,9 +171,12 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   for (const ForeignKey& key : descriptor.foreign_keys) {
     encode_foreign_key(key, *stored.add_foreign_keys());
   }
-  for (const QualifiedName& name : descriptor.referencing_tables) {
-    encode_name(name, *stored.add_referencing_tables());
+  for (const auto& [table, key] : descriptor.referencing_keys) {
+    auto& referencing = *stored.add_referencing_keys();
+    encode_name(table, *referencing.mutable_table());
+    encode_foreign_key(key, *referencing.mutable_key());
   }
+  stored.set_is_reference(descriptor.placement.is_reference);
   stored.set_view_query(descriptor.view_query);
   return stored.SerializeAsString();
 }
@@ -215,12 +224,14 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   for (const auto& key : stored.foreign_keys()) {
     descriptor.foreign_keys.push_back(decode_foreign_key(key));
   }
-  for (const auto& name : stored.referencing_tables()) {
-    descriptor.referencing_tables.push_back({name.schema(), name.name()});
+  for (const auto& referencing : stored.referencing_keys()) {
+    descriptor.referencing_keys.push_back(
+        {{referencing.table().schema(), referencing.table().name()},
+         decode_foreign_key(referencing.key())});
   }
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
-      descriptor.placement = {.shard_id = stored.shard_id()};
+      descriptor.placement = {.shard_id = stored.shard_id(), .is_reference = stored.is_reference()};
       break;
     case proto::StoredRelation::kDistributionColumn:
       descriptor.placement = {

@@ -117,8 +117,20 @@ struct ForeignKey {
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   bool is_match_full = false;
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+  // False after NOT VALID: older rows can violate it.
+  bool is_validated = true;
+  // The subset of `columns` that ON DELETE SET NULL or SET DEFAULT assigns. Empty means all.
+  std::vector<uint32_t> delete_set_columns;
 
   bool operator==(const ForeignKey&) const = default;
+};
+
+// A copy of a foreign key in the table that it references.
+struct ReferencingKey {
+  QualifiedName table;
+  ForeignKey key;
+
+  bool operator==(const ReferencingKey&) const = default;
 };
 
 // Where the rows of a relation are stored.
@@ -133,6 +145,8 @@ struct RelationPlacement {
   ShardId shard_id = 0;
   // An index in RelationDescriptor::columns.
   uint32_t distribution_column = 0;
+  // With kSingleShard: joins can send the rows to the workers (docs/reference-tables.md).
+  bool is_reference = false;
 
   bool operator==(const RelationPlacement&) const = default;
 };
@@ -175,8 +189,8 @@ struct RelationDescriptor {
   // The relation that stores the global entries of a primary key without the distribution column.
   RelationId primary_key_index_id = 0;
   std::vector<ForeignKey> foreign_keys;
-  // The tables that have a foreign key to this one.
-  std::vector<QualifiedName> referencing_tables;
+  // The foreign keys to this table, its own included, in order of creation.
+  std::vector<ReferencingKey> referencing_keys;
   // If not empty, the relation is a view with this query as SQL text, and is on no shard.
   std::string view_query;
 

@@ -18,7 +18,7 @@ enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead };
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
 
 struct StatementOptions {
-  // Must not change within a transaction.
+  // The transaction's level, or kReadCommitted for a statement that must see the latest commits.
   IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
   // commit_transaction follows this statement directly, and nothing in between can fail.
   bool is_last_statement = false;

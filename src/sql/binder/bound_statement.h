@@ -81,7 +81,7 @@ struct BoundSelect {
   std::vector<BoundSortKey> order_by;
   // DISTINCT ON: indexes in `outputs`.
   std::vector<uint32_t> distinct_on;
-  std::optional<LockWaitPolicy> lock_policy;
+  std::optional<LockPolicy> lock_policy;
   // If `source` is a join: the first column of each table to lock.
   std::vector<uint32_t> locked_tables;
   ExpressionPtr limit;

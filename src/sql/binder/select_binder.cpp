@@ -248,10 +248,7 @@ class SelectBinder {
       select_locked_tables(locking);
       if (select_.locked_tables.empty()) return;
     }
-    using Policy = ast::LockingClause::WaitPolicy;
-    select_.lock_policy = locking.wait_policy == Policy::kWait     ? LockWaitPolicy::kWait
-                          : locking.wait_policy == Policy::kNoWait ? LockWaitPolicy::kNoWait
-                                                                   : LockWaitPolicy::kSkipLocked;
+    select_.lock_policy = locking.policy;
   }
 
   void select_locked_tables(const ast::LockingClause& locking) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/interval_evaluation.h"
+#include "sql/executor/reference_changes.h"
 
 namespace tessera {
 namespace {
@@ -55,7 +56,8 @@ std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& upda
   EscrowUpdate result;
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
     result.is_escrow_column.push_back(relation.columns[index].is_escrow &&
-                                      !relation.is_key_column(index));
+                                      !relation.is_key_column(index) &&
+                                      !is_reference_column(relation, index));
   }
   const auto reads_escrow_column = [&](const ExpressionPtr& expression) {
     return expression && uses_marked_column(*expression, result.is_escrow_column);

@@ -7,6 +7,7 @@
 
 #include "sql/executor/evaluator.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/reference_changes.h"
 #include "sql/executor/session_services.h"
 #include "sql/executor/shard_dispatcher.h"
 
@@ -27,12 +28,15 @@ struct ExecutionContext : EvaluationContext {
   // Workers only.
   ShardAccess* access = nullptr;
   std::span<const std::string_view> inputs;
+  // Since the last batch.
+  std::string encoded_reference_changes;
 
   // Coordinators only.
   const StatementPlan* plan = nullptr;
   ShardDispatcher* dispatcher = nullptr;
   SessionServices* services = nullptr;
   CteStore* ctes = nullptr;
+  std::vector<ReferenceChange> reference_changes;
   // The rows of each WorkTableNode, which its recursive union sets.
   std::vector<const RowBatch*> work_tables;
   // Cleared by the first request.

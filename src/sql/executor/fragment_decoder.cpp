@@ -159,9 +159,10 @@ class FragmentDecoder {
       case Message::Operation::kLimit:
         return LimitNode{find_expression(message.limit().count()),
                          find_expression(message.limit().offset()), message.limit().is_partial()};
-      case Message::Operation::kLockWaitPolicy:
-        return LockNode{
-            decode_enum(message.lock_wait_policy(), LockWaitPolicy::kSkipLocked, "wait policy")};
+      case Message::Operation::kLockRows:
+        return LockNode{{decode_enum(message.lock_rows().mode(), kUpdateLock, "lock mode"),
+                         decode_enum(message.lock_rows().wait_policy(), LockWaitPolicy::kSkipLocked,
+                                     "wait policy")}};
       case Message::Operation::kUpdateRows:
         return decode_update(message.update_rows());
       case Message::Operation::kDeleteRows:

@@ -203,7 +203,9 @@ class FragmentEncoder {
   }
 
   void encode_operation(const LockNode& node, Message::Operation& operation) {
-    operation.set_lock_wait_policy(static_cast<uint32_t>(node.wait_policy));
+    Message::Lock& lock = *operation.mutable_lock_rows();
+    lock.set_mode(static_cast<uint32_t>(node.policy.mode));
+    lock.set_wait_policy(static_cast<uint32_t>(node.policy.wait_policy));
     takes_locks_ = true;
   }
 

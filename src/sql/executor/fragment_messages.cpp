@@ -10,7 +10,7 @@ namespace tessera {
 
 namespace {
 
-constexpr size_t kBatchHeaderSize = sizeof(uint32_t);
+constexpr size_t kBatchHeaderSize = 2 * sizeof(uint32_t);
 
 void encode_integer(uint64_t number, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(number)), output);
@@ -106,21 +106,34 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
 
 void begin_result_batch(std::string& batch) { batch.resize(kBatchHeaderSize); }
 
-void finish_result_batch(uint32_t affected_row_count, std::string& batch) {
+void finish_result_batch(ExecutionContext& context, std::string& batch) {
+  const uint32_t affected_row_count = std::exchange(context.affected_row_count, 0);
+  std::string& changes = context.encoded_reference_changes;
+  batch += changes;
   if (affected_row_count == 0 && batch.size() == kBatchHeaderSize) return batch.clear();
-  boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(batch.data()),
-                                  affected_row_count);
+  auto* header = reinterpret_cast<unsigned char*>(batch.data());
+  boost::endian::store_little_u32(header, affected_row_count);
+  boost::endian::store_little_u32(header + sizeof(uint32_t), changes.size());
+  changes.clear();
 }
 
-uint32_t decode_affected_row_count(std::string_view& batch) {
-  if (batch.size() < kBatchHeaderSize) {
+std::string_view open_result_batch(std::string_view batch, ExecutionContext& context) {
+  const auto* header = reinterpret_cast<const unsigned char*>(batch.data());
+  const size_t trailer_size = batch.size() < kBatchHeaderSize
+                                  ? 0
+                                  : boost::endian::load_little_u32(header + sizeof(uint32_t));
+  if (batch.size() < kBatchHeaderSize + trailer_size) {
     throw SqlError(SqlState::kProtocolViolation, "result batch has {} bytes; expected at least {}",
-                   batch.size(), kBatchHeaderSize);
+                   batch.size(), kBatchHeaderSize + trailer_size);
   }
-  const uint32_t row_count =
-      boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(batch.data()));
-  batch.remove_prefix(kBatchHeaderSize);
-  return row_count;
+  context.affected_row_count += boost::endian::load_little_u32(header);
+  if (trailer_size > 0) {
+    // The changes are held until the statement ends, so their reservation is never released.
+    context.reserved_byte_count += decode_reference_changes(
+        batch.substr(batch.size() - trailer_size), *context.plan, context.reference_changes);
+    MemoryReservation(context).reserve_bytes(0);
+  }
+  return batch.substr(kBatchHeaderSize, batch.size() - kBatchHeaderSize - trailer_size);
 }
 
 }  // namespace tessera

@@ -23,11 +23,11 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
 void decode_arguments(std::string_view arguments, const FragmentProgram& program,
                       ExecutionContext& context);
 
-// Rows are appended to the empty string `batch` between these two calls. A batch without rows and
-// affected rows becomes empty.
+// Rows are appended to the empty string `batch` between these two calls. The second one takes the
+// affected row count and the reference changes from `context`. A batch with nothing becomes empty.
 void begin_result_batch(std::string& batch);
-void finish_result_batch(uint32_t affected_row_count, std::string& batch);
-// Removes the affected row count from the start of `batch`, and returns it.
-uint32_t decode_affected_row_count(std::string_view& batch);
+void finish_result_batch(ExecutionContext& context, std::string& batch);
+// Adds those two to the coordinator's `context`, and returns the rows.
+std::string_view open_result_batch(std::string_view batch, ExecutionContext& context);
 
 }  // namespace tessera

@@ -64,7 +64,8 @@ class FragmentExecution final : public ProgramExecution {
       root_ = create_operator(*program_->root, context_);
     }
     begin_result_batch(batch);
-    while (has_more_rows() && batch.size() < kBatchByteCount &&
+    while (has_more_rows() &&
+           batch.size() + context_.encoded_reference_changes.size() < kBatchByteCount &&
            context_.affected_row_count < kMaxAffectedRowCount) {
       if (next_index_ < rows_.get_row_count()) {
         const std::span<const Value> row = rows_.get_row(next_index_++);
@@ -75,7 +76,7 @@ class FragmentExecution final : public ProgramExecution {
         has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
       }
     }
-    finish_result_batch(std::exchange(context_.affected_row_count, 0), batch);
+    finish_result_batch(context_, batch);
     co_return has_more_rows();
   }
 

@@ -85,7 +85,7 @@ class IncrementOperator final : public Operator {
   Task<bool> update_exclusively(std::span<Value> row) {
     const OperatorPtr update = create_update_operator(
         node_, relation_,
-        create_lock_operator(scan_, LockWaitPolicy::kWait, std::make_unique<SingleRowOperator>(row),
+        create_lock_operator(scan_, {kNoKeyUpdateLock}, std::make_unique<SingleRowOperator>(row),
                              context_),
         context_);
     RowBatch result;

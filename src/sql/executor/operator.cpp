@@ -52,19 +52,20 @@ class OperatorFactory {
   OperatorPtr operator()(const LimitNode& /*limit*/) {
     return create_limit_operator(node_, create_input(), context_);
   }
-  OperatorPtr operator()(const LockNode& lock) { return create_locked_input(lock.wait_policy); }
+  OperatorPtr operator()(const LockNode& lock) { return create_locked_input(lock.policy); }
   OperatorPtr operator()(const UpdateNode& update) {
     if (update.escrow) {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }
-    return add_returning(update.returning, create_update_operator(update, *get_scan().relation,
-                                                                  create_locked_input(), context_));
+    return add_returning(update.returning,
+                         create_update_operator(update, *get_scan().relation,
+                                                create_locked_input({kNoKeyUpdateLock}), context_));
   }
   OperatorPtr operator()(const DeleteNode& deletion) {
-    return add_returning(
-        deletion.returning,
-        create_delete_operator(deletion, *get_scan().relation, create_locked_input(), context_));
+    return add_returning(deletion.returning,
+                         create_delete_operator(deletion, *get_scan().relation,
+                                                create_locked_input({kUpdateLock}), context_));
   }
   OperatorPtr operator()(const InsertNode& insert) {
     return add_returning(insert.returning, create_insert_operator(insert, context_));
@@ -113,8 +114,8 @@ class OperatorFactory {
  private:
   OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
 
-  OperatorPtr create_locked_input(LockWaitPolicy wait_policy = LockWaitPolicy::kWait) {
-    return create_lock_operator(get_scan(), wait_policy, create_input(), context_);
+  OperatorPtr create_locked_input(LockPolicy policy) {
+    return create_lock_operator(get_scan(), policy, create_input(), context_);
   }
 
   [[nodiscard]] const ScanNode& get_scan() const {

@@ -83,8 +83,8 @@ OperatorPtr create_window_operator(const WindowNode& node, OperatorPtr input,
 
 // scan_operators.cpp. The input of a lock operator has the rows of `scan`.
 OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context);
-OperatorPtr create_lock_operator(const ScanNode& scan, LockWaitPolicy wait_policy,
-                                 OperatorPtr input, ExecutionContext& context);
+OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
+                                 ExecutionContext& context);
 
 // write_operators.cpp. The input has locked rows. If the node has `returning`, the output is the
 // rows to evaluate it on.

@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/executor/fragment_codec.h"
 #include "sql/executor/plan_traversal.h"
+#include "sql/executor/reference_changes.h"
 
 namespace tessera {
 
@@ -62,6 +63,7 @@ class PlanFinalizer {
       }
     });
 
+    plan_.changes_references |= can_change_references(node);
     if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
     if (gather != nullptr) {
       const ScanNode* scan = find_scan(*node.inputs[0]);
@@ -83,8 +85,8 @@ class PlanFinalizer {
     } else if (auto* lock = std::get_if<RoutedLockNode>(&operation)) {
       PlanNodePtr scan = make_plan_node(
           ScanNode{.relation = lock->relation, .filter = lock->filter, .reads_input_keys = true});
-      lock->fragment = create_fragment(
-          *make_plan_node(LockNode{lock->wait_policy}, std::move(scan)), lock->relation);
+      lock->fragment =
+          create_fragment(*make_plan_node(LockNode{lock->policy}, std::move(scan)), lock->relation);
       plan_.has_several_cursors = true;
     }
   }
@@ -122,6 +124,9 @@ class PlanFinalizer {
                            const std::shared_ptr<const RelationDescriptor>& relation) {
     Fragment fragment = encode_fragment(root, relation);
     plan_.takes_locks |= fragment.takes_locks;
+    fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
+                           std::holds_alternative<UpdateNode>(root.operation) ||
+                           std::holds_alternative<DeleteNode>(root.operation);
     add_relation(relation);
     for (const auto& joined_relation : fragment.joined_relations) {
       add_relation(joined_relation);

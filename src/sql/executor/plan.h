@@ -186,7 +186,7 @@ struct LimitNode {
 // FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent
 // requests them. A concurrently updated row is replaced and tested with the scan's filter again.
 struct LockNode {
-  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+  LockPolicy policy;
 };
 
 // The three modifying nodes output `returning`, evaluated over the table's columns (of the new
@@ -239,6 +239,7 @@ struct Fragment {
   std::vector<uint32_t> parameter_indexes;
   std::vector<uint32_t> subquery_indexes;
   bool takes_locks = false;
+  bool writes_rows = false;
 };
 
 // Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
@@ -285,7 +286,7 @@ struct RoutedLockNode {
   // Indexes in the input rows.
   uint32_t shard_column = 0;
   uint32_t key_column = 0;
-  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+  LockPolicy policy;
   Fragment fragment;
 };
 
@@ -391,6 +392,8 @@ struct StatementPlan : StatementDefinition {
   // The statement opens several cursors, even if it reads only one shard.
   bool has_several_cursors = false;
   bool has_session_calls = false;
+  // The statement can change values on either side of a foreign key.
+  bool changes_references = false;
 
   // Whether the client gets a result set: SELECT, or RETURNING.
   [[nodiscard]] bool returns_rows() const {

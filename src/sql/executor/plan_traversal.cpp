@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "sql/executor/reference_changes.h"
 
 namespace tessera {
 
@@ -48,7 +49,8 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
   if (is_write || std::holds_alternative<ProjectNode>(operation) ||
       std::holds_alternative<AggregateNode>(operation)) {
     const auto* aggregate = std::get_if<AggregateNode>(&operation);
-    const bool uses_all = is_update || (aggregate && aggregate->mode == AggregateMode::kFinal);
+    const bool uses_all = is_update || can_change_references(node) ||
+                          (aggregate && aggregate->mode == AggregateMode::kFinal);
     is_used.assign(count_output_columns(*node.inputs[0]), uses_all);
   }
   if (is_write || std::holds_alternative<LockNode>(operation)) is_used.back() = true;

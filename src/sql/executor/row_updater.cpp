@@ -23,12 +23,27 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
                                                  return std::ranges::count(relation.primary_key,
                                                                            target.column_index) > 0;
                                                })),
+      compares_rows_(
+          std::ranges::any_of(assignments,
+                              [&](const Assignment& target) {
+                                return is_locked_key_column(relation, target.column_index) ||
+                                       is_reference_column(relation, target.column_index);
+                              })),
       is_relocating_(is_relocating) {}
 
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
+  if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
   apply_assignments(row);
   row = row.first(relation_.columns.size());
   check_row_constraints(relation_, check_constraints_, row, context_);
+  if (compares_rows_) {
+    encode_reference_changes(relation_, old_row_, row, context_.encoded_reference_changes);
+    if (has_changed_key(relation_, old_row_, row)) return false;
+  }
+  return write_row(shard_id, key, row);
+}
+
+bool RowUpdater::write_row(ShardId shard_id, std::string_view key, std::span<const Value> row) {
   if (relation_.is_hash_distributed() &&
       get_row_shard(relation_, row, context_.shard_count) != shard_id) {
     if (!is_relocating_) {
@@ -51,11 +66,13 @@ bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Va
   return true;
 }
 
-Task<> RowUpdater::move_row(ShardId shard_id, std::string_view key, std::span<const Value> row) {
+Task<> RowUpdater::change_key(ShardId shard_id, std::string_view key, std::span<const Value> row) {
+  row = row.first(relation_.columns.size());
+  co_await context_.access->upgrade_row_lock(shard_id, relation_.id, key);
+  if (write_row(shard_id, key, row)) co_return;
   if (!co_await context_.access->move_row(shard_id, relation_.id, key, new_key_,
                                           std::move(stored_row_))) {
-    throw make_duplicate_key_error(relation_, row.first(relation_.columns.size()),
-                                   context_.functions);
+    throw make_duplicate_key_error(relation_, row, context_.functions);
   }
 }
 

@@ -17,20 +17,25 @@ class RowUpdater {
              bool is_relocating);
 
   // `row` starts with the relation's columns, which get the assigned values. Returns false if that
-  // changes the row's key, in which case nothing is written until move_row.
+  // changes a key of the row, in which case nothing is written until change_key.
   [[nodiscard]] bool update_row(ShardId shard_id, std::string_view key, std::span<Value> row);
   // Takes the arguments of the last update_row.
-  Task<> move_row(ShardId shard_id, std::string_view key, std::span<const Value> row);
+  Task<> change_key(ShardId shard_id, std::string_view key, std::span<const Value> row);
 
  private:
   void apply_assignments(std::span<Value> row);
+  // Returns false, without writing, if the primary key has changed.
+  [[nodiscard]] bool write_row(ShardId shard_id, std::string_view key, std::span<const Value> row);
 
   const RelationDescriptor& relation_;
   std::span<const Assignment> assignments_;
   const ExpressionList& check_constraints_;
   ExecutionContext& context_;
   bool assigns_primary_key_;
+  // An assigned column is part of a key or of a foreign key.
+  bool compares_rows_;
   bool is_relocating_;
+  Row old_row_;
   std::string new_key_;
   std::string stored_row_;
 };

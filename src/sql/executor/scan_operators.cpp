@@ -5,6 +5,7 @@
 
 #include "sql/executor/batch_sizer.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/reference_changes.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
 
@@ -115,9 +116,9 @@ class ScanOperator final : public Operator {
 // if it still passes the filter.
 class LockOperator final : public Operator {
  public:
-  LockOperator(const ScanNode& scan, LockWaitPolicy wait_policy, OperatorPtr input,
+  LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
                ExecutionContext& context)
-      : scan_(scan), wait_policy_(wait_policy), input_(std::move(input)), context_(context) {}
+      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -127,14 +128,22 @@ class LockOperator final : public Operator {
       LockedRow locked_row;
       try {
         locked_row = co_await context_.access->lock_row(get_scanned_shard(row), scan_.relation->id,
-                                                        get_scanned_key(row), wait_policy_);
+                                                        get_scanned_key(row), policy_);
       } catch (SqlError& error) {
         if (error.sqlstate == SqlState::kLockNotAvailable &&
-            wait_policy_ == LockWaitPolicy::kNoWait) {
+            policy_.wait_policy == LockWaitPolicy::kNoWait) {
           error.message =
               fmt::format("could not obtain lock on row in relation \"{}\"", scan_.relation->name);
         }
         throw;
+      }
+      if (locked_row.state == LockedRow::State::kUpdatedAfterSnapshot) {
+        if (has_changed_key(*scan_.relation, decode_row(locked_row.snapshot_value),
+                            decode_row(locked_row.value))) {
+          throw SqlError(SqlState::kSerializationFailure,
+                         "could not serialize access due to concurrent update");
+        }
+        locked_row.state = LockedRow::State::kUnchanged;
       }
       if (scan_.recheck_guard && locked_row.state == LockedRow::State::kUpdated &&
           !decode_matching_row(scan_, scan_.recheck_guard, locked_row.value, row, context_)) {
@@ -156,7 +165,7 @@ class LockOperator final : public Operator {
 
  private:
   const ScanNode& scan_;
-  LockWaitPolicy wait_policy_;
+  LockPolicy policy_;
   OperatorPtr input_;
   ExecutionContext& context_;
 };
@@ -167,9 +176,9 @@ OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context
   return std::make_unique<ScanOperator>(node, context);
 }
 
-OperatorPtr create_lock_operator(const ScanNode& scan, LockWaitPolicy wait_policy,
-                                 OperatorPtr input, ExecutionContext& context) {
-  return std::make_unique<LockOperator>(scan, wait_policy, std::move(input), context);
+OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
+                                 ExecutionContext& context) {
+  return std::make_unique<LockOperator>(scan, policy, std::move(input), context);
 }
 
 }  // namespace tessera

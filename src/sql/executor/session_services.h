@@ -4,8 +4,10 @@
 #include <span>
 
 #include "catalog/relation_descriptor.h"
+#include "common/sql_error.h"
 #include "runtime/event_loop.h"
 #include "sql/executor/expression.h"
+#include "sql/executor/reference_changes.h"
 #include "sql/executor/row_batch.h"
 
 namespace tessera {
@@ -30,6 +32,10 @@ class SessionServices {
   virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) = 0;
   // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+  // Checks the foreign keys and runs their actions, once a statement has made all of its changes.
+  virtual Task<> enforce_foreign_keys(std::vector<ReferenceChange> /*changes*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "foreign keys are not supported here");
+  }
   // Reads the monotonic clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
 };

@@ -12,6 +12,7 @@
 
 #include "common/ids.h"
 #include "common/key_range.h"
+#include "common/lock_mode.h"
 #include "common/row_buffer.h"
 #include "runtime/event_loop.h"
 #include "types/increment.h"
@@ -38,11 +39,15 @@ struct LockedRow {
     kUpdated,
     // The row has been deleted since the snapshot, or was written by this statement: skip it.
     kSkipped,
+    // Only for kKeyShareLock under REPEATABLE READ: `value` has replaced `snapshot_value`, which is
+    // a conflict only if their keys differ.
+    kUpdatedAfterSnapshot,
   };
   State state = State::kUnchanged;
   std::string value;
   // With kUpdated: the row's key, which is locked too, if an update has changed it.
   std::optional<std::string> new_key;
+  std::string snapshot_value;
 };
 
 // The newest version of a row whose key an INSERT ... ON CONFLICT proposes.
@@ -50,8 +55,6 @@ struct ConflictingRow {
   std::string value;
   bool is_written_by_statement = false;
 };
-
-enum class LockWaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
 
 // The values that a row with an escrow lock can have when the transaction commits.
 struct EscrowOutcomes {
@@ -87,9 +90,14 @@ class ShardAccess {
                                                  std::vector<KeyRange> ranges) = 0;
 
   // The rest requires ShardRequest::takes_locks.
-  // Locks a row that a cursor returned, exclusively, until the transaction ends.
+  // Locks a row that a cursor returned, until the transaction ends.
   virtual Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                   LockWaitPolicy wait_policy) = 0;
+                                   LockPolicy policy) = 0;
+  // Raises kNoKeyUpdateLock to kUpdateLock, which deleting a row or changing its key requires.
+  virtual Task<> upgrade_row_lock(ShardId /*shard_id*/, RelationId /*relation_id*/,
+                                  std::string_view /*key*/) {
+    co_return;
+  }
   // Replaces a locked row, or deletes it if `value` is empty.
   virtual void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                          std::optional<std::string> value) = 0;

@@ -28,6 +28,8 @@ struct ShardRequest {
   // This is the statement's only request, and the coordinator cannot fail while processing its
   // results. An autocommit statement on one shard then commits within the request.
   bool is_whole_statement = false;
+  // With `takes_locks`: how `relation` is locked on each shard.
+  LockPolicy relation_lock{LockMode::kRowExclusive};
 };
 
 // The results of a ShardRequest, with a bounded number of batches in flight per worker loop.

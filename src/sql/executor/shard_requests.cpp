@@ -27,13 +27,15 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   // Any operator above `node` could fail after the request has committed.
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
                                   is_last_request && &node == context.plan->root.get();
-  return context.dispatcher->start_request({.program = fragment.program,
-                                            .arguments = encode_arguments(fragment, context),
-                                            .shards = std::move(shards),
-                                            .relation = fragment.relation->get_relation_version(),
-                                            .joined_relations = list_joined_versions(fragment),
-                                            .takes_locks = fragment.takes_locks,
-                                            .is_whole_statement = is_whole_statement});
+  return context.dispatcher->start_request(
+      {.program = fragment.program,
+       .arguments = encode_arguments(fragment, context),
+       .shards = std::move(shards),
+       .relation = fragment.relation->get_relation_version(),
+       .joined_relations = list_joined_versions(fragment),
+       .takes_locks = fragment.takes_locks,
+       .is_whole_statement = is_whole_statement,
+       .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
 }
 
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {
@@ -65,8 +67,7 @@ Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) 
 }
 
 void ResultDecoder::start_batch(ExecutionContext& context) {
-  remaining_rows_ = buffer_;
-  context.affected_row_count += decode_affected_row_count(remaining_rows_);
+  remaining_rows_ = open_result_batch(buffer_, context);
 }
 
 void ResultDecoder::decode_rows(RowBatch& batch, size_t max_row_count) {

@@ -25,7 +25,7 @@ class PlanExecution final : public StatementExecution {
     context_.plan = plan_.get();
     context_.dispatcher = &dispatcher;
     context_.services = &services;
-    context_.allows_whole_statement = options.allows_whole_statement;
+    context_.allows_whole_statement = options.allows_whole_statement && !plan_->changes_references;
     context_.variables.resize(plan_->variable_count);
     if (!plan_->ctes.empty()) {
       ctes_ = std::make_unique<CteStore>(context_);
@@ -50,7 +50,8 @@ class PlanExecution final : public StatementExecution {
       root_ = create_operator(*plan_->root, context_);
       // A later request would get the snapshot of whichever statement the session has run since.
       const bool can_suspend = !plan_->takes_locks && !plan_->has_several_cursors;
-      if (has_pending_modifications_ ||
+      // Foreign keys are enforced before the client sees a row.
+      if (has_pending_modifications_ || (plan_->changes_references && plan_->returns_rows()) ||
           (max_row_count != kNoRowLimit && !can_suspend && plan_->returns_rows())) {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;
@@ -61,6 +62,10 @@ class PlanExecution final : public StatementExecution {
       is_complete_ = !co_await root_->read_batch(batch, std::min(max_row_count, kBatchRowCount));
     } while (!is_complete_ && batch.get_row_count() == 0);
     if (std::exchange(has_pending_modifications_, false)) co_await ctes_->finish_modifications();
+    if (!context_.reference_changes.empty()) {
+      co_await context_.services->enforce_foreign_keys(
+          std::exchange(context_.reference_changes, {}));
+    }
     returned_row_count_ += batch.get_row_count();
     // Cancels the requests that a LIMIT has left unread.
     if (is_complete_) {

@@ -40,6 +40,8 @@ class InsertOperator final : public Operator {
         } else if (!co_await access.insert_row(shard_id_, relation_.id, key_,
                                                std::move(stored_row))) {
           throw make_duplicate_key_error(relation_, row_, context_.functions);
+        } else {
+          encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
         }
       } catch (SqlError& error) {
         attach_input_row_index(error, ordinal.get_integer());
@@ -61,6 +63,7 @@ class InsertOperator final : public Operator {
         co_await context_.access->find_conflicting_row(shard_id_, relation_.id, key_, is_update);
     if (!conflict) {
       context_.access->write_row(shard_id_, relation_.id, key_, std::move(stored_row));
+      encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
       co_return true;
     }
     if (!is_update) co_return false;
@@ -74,7 +77,8 @@ class InsertOperator final : public Operator {
     if (!evaluate_condition(action.condition, row, context_)) co_return false;
     RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_,
                        /*is_relocating=*/false);
-    if (!updater.update_row(shard_id_, key_, row)) co_await updater.move_row(shard_id_, key_, row);
+    if (!updater.update_row(shard_id_, key_, row))
+      co_await updater.change_key(shard_id_, key_, row);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
     co_return true;
@@ -114,7 +118,8 @@ class UpdateOperator final : public Operator {
       const std::span<Value> row = batch.get_row(index);
       const ShardId shard_id = get_scanned_shard(row);
       const std::string_view key = get_scanned_key(row);
-      if (!updater_.update_row(shard_id, key, row)) co_await updater_.move_row(shard_id, key, row);
+      if (!updater_.update_row(shard_id, key, row))
+        co_await updater_.change_key(shard_id, key, row);
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
@@ -140,6 +145,7 @@ class DeleteOperator final : public Operator {
       const std::span<const Value> row = batch.get_row(index);
       context_.access->write_row(get_scanned_shard(row), relation_.id, get_scanned_key(row),
                                  std::nullopt);
+      encode_reference_changes(relation_, row, {}, context_.encoded_reference_changes);
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);

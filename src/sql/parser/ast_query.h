@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/lock_mode.h"
 #include "common/sql_error.h"
 
 // The syntax tree of expressions, queries and data modification. Names are case-folded but not
@@ -188,8 +189,7 @@ struct SetOperation {
 };
 
 struct LockingClause {
-  enum class WaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
-  WaitPolicy wait_policy = WaitPolicy::kWait;
+  LockPolicy policy;
   // The list after OF.
   std::vector<TableName> tables;
 };

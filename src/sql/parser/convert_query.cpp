@@ -25,13 +25,12 @@ ast::ColumnName convert_target_column(const ResTarget& target) {
 ast::LockingClause convert_locking(const List* clauses) {
   if (list_length(clauses) > 1) throw_unsupported("more than one locking clause");
   const auto& node = cast_node<LockingClause>(linitial(clauses));
-  // FOR NO KEY UPDATE differs from FOR UPDATE only in being compatible with FOR KEY SHARE.
-  if (node.strength == LCS_FORSHARE) throw_unsupported("FOR SHARE");
-  if (node.strength == LCS_FORKEYSHARE) throw_unsupported("FOR KEY SHARE");
-  using WaitPolicy = ast::LockingClause::WaitPolicy;
   ast::LockingClause locking;
-  if (node.waitPolicy == LockWaitSkip) locking.wait_policy = WaitPolicy::kSkipLocked;
-  if (node.waitPolicy == LockWaitError) locking.wait_policy = WaitPolicy::kNoWait;
+  if (node.strength == LCS_FORKEYSHARE) locking.policy.mode = kKeyShareLock;
+  if (node.strength == LCS_FORSHARE) locking.policy.mode = kShareLock;
+  if (node.strength == LCS_FORNOKEYUPDATE) locking.policy.mode = kNoKeyUpdateLock;
+  if (node.waitPolicy == LockWaitSkip) locking.policy.wait_policy = LockWaitPolicy::kSkipLocked;
+  if (node.waitPolicy == LockWaitError) locking.policy.wait_policy = LockWaitPolicy::kNoWait;
   for (const ListCell& cell : get_cells(node.lockedRels)) {
     locking.tables.push_back(convert_table_name(cast_node<RangeVar>(cell.ptr_value)));
   }

@@ -268,11 +268,14 @@ class ExpressionFormatter {
   }
 
   void append_locking(const ast::LockingClause& locking) {
-    using WaitPolicy = ast::LockingClause::WaitPolicy;
-    append(" FOR UPDATE");
+    const auto [mode, wait_policy] = locking.policy;
+    append(mode == kKeyShareLock      ? " FOR KEY SHARE"
+           : mode == kShareLock       ? " FOR SHARE"
+           : mode == kNoKeyUpdateLock ? " FOR NO KEY UPDATE"
+                                      : " FOR UPDATE");
     append_clause(" OF ", locking.tables, [&](const auto& table) { append(table); });
-    if (locking.wait_policy == WaitPolicy::kNoWait) append(" NOWAIT");
-    if (locking.wait_policy == WaitPolicy::kSkipLocked) append(" SKIP LOCKED");
+    if (wait_policy == LockWaitPolicy::kNoWait) append(" NOWAIT");
+    if (wait_policy == LockWaitPolicy::kSkipLocked) append(" SKIP LOCKED");
   }
 
   void append_column(const ast::Expression& column) {

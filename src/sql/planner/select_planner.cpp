@@ -335,7 +335,7 @@ class SelectPlanner {
   }
 
   // Rows are sorted first, and then locked one by one as LIMIT requests them.
-  void plan_locking(LockWaitPolicy wait_policy) {
+  void plan_locking(LockPolicy policy) {
     for (const BoundSortKey& key : select_.order_by) {
       if (key.output_index < select_.columns.size() && needs_projection(key)) {
         throw_unsupported_locking("ORDER BY a volatile output column");
@@ -344,7 +344,7 @@ class SelectPlanner {
     std::vector<SortKey> keys = list_sort_keys();
     if (!is_on_several_shards() || (keys.empty() && !has_limit())) {
       add_sort(std::move(keys));
-      pipeline_.add_operator(LockNode{wait_policy});
+      pipeline_.add_operator(LockNode{policy});
       return;
     }
     const ScanNode& scan = *pipeline_.find_top_scan();
@@ -360,7 +360,7 @@ class SelectPlanner {
                                           .filter = scan.filter,
                                           .shard_column = shard_column->index,
                                           .key_column = key_column->index,
-                                          .wait_policy = wait_policy});
+                                          .policy = policy});
   }
 
   BoundSelect& select_;

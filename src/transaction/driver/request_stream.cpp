@@ -144,6 +144,10 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_holds_other_locks(holds_other_locks);
   request.set_savepoint_id(savepoint_id_);
   request.set_rolls_back(is_rollback_);
+  if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
+    request.set_relation_lock_mode(static_cast<uint32_t>(mode));
+  }
+  request.set_is_nowait(request_.relation_lock.wait_policy == LockWaitPolicy::kNoWait);
   if (new_relation_version_) request.set_new_relation_version(*new_relation_version_);
 }
 

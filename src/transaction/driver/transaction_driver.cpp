@@ -27,7 +27,9 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void begin_statement(const StatementOptions& options) override {
-    session_.statement = {.options = options, .snapshot = session_.transaction.snapshot};
+    const bool has_own_snapshot = options.isolation_level == IsolationLevel::kReadCommitted;
+    session_.statement = {.options = options,
+                          .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot};
     ++session_.command_id;
     time_slice_.restart_slice();
   }

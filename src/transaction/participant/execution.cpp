@@ -82,11 +82,12 @@ Task<> Execution::delay_writer(const Target& target) {
 }
 
 Task<> Execution::settle_targets() {
-  const RelationId relation_id = request_.relation_id();
+  absl::InlinedVector<RelationId, 2> relation_ids{request_.relation_id()};
+  for (const auto& relation : request_.joined_relations()) relation_ids.push_back(relation.id());
   for (Target& target : targets_) {
     if (target.transaction) continue;
     check_target(target);
-    auto undecided = target.primary->get_locks().find_undecided_in_relations({&relation_id, 1});
+    auto undecided = target.primary->get_locks().find_undecided_in_relations(relation_ids);
     std::erase_if(undecided, [&](const auto& other) { return other->timestamp > snapshot_; });
     if (!undecided.empty()) co_await wait_until_ended(target, std::move(undecided));
     if (!target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
@@ -153,13 +154,7 @@ Task<> Execution::open_relation() {
           target.primary->get_write_delay() > Duration::zero()) {
         co_await delay_writer(target);
       }
-      const LockMode mode =
-          request_.has_new_relation_version() ? LockMode::kExclusive : LockMode::kShared;
-      const auto record_lock = [&] {
-        target.transaction->relation_locks.push_back({.relation_id = relation_id});
-      };
-      co_await acquire_lock(target, locks.open_relation_lock(relation_id), mode,
-                            LockWaitPolicy::kWait, record_lock);
+      co_await lock_relation(target);
     } else if (auto change = locks.find_undecided_change(relation_id)) {
       co_await wait_until_ended(target, {std::move(change)});
     }
@@ -221,24 +216,39 @@ std::unique_ptr<RowCursor> Execution::open_cursor(ShardId shard_id, RelationId r
                                           std::move(ranges));
 }
 
-Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockMode mode,
-                                   LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant) {
+Task<> Execution::lock_relation(const Target& target) {
+  const RelationId relation_id = request_.relation_id();
+  const LockPolicy policy{request_.has_new_relation_version() ? LockMode::kAccessExclusive
+                          : request_.has_relation_lock_mode()
+                              ? static_cast<LockMode>(request_.relation_lock_mode())
+                              : LockMode::kRowExclusive,
+                          request_.is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
+  Lock& lock = target.primary->get_locks().open_relation_lock(relation_id);
+  const auto record_lock = [&] {
+    target.transaction->relation_locks.push_back({.relation_id = relation_id, .lock = &lock});
+  };
+  co_await acquire_lock(target, lock, policy, record_lock);
+  target.transaction->has_explicit_lock |= policy.mode > LockMode::kRowExclusive;
+}
+
+Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockPolicy policy,
+                                   absl::FunctionRef<void()> on_grant, bool ignores_queue) {
   ShardTransaction& transaction = *target.transaction;
-  const bool was_held = lock.is_held_by(transaction);
-  if (was_held && transaction.undo_log && lock.get_mode() != mode &&
-      lock.get_mode() != LockMode::kExclusive) {
-    transaction.undo_log->upgrades.emplace_back(&lock, lock.get_mode());
+  const LockModes held_modes = lock.get_modes(transaction);
+  if ((held_modes & get_mode_bit(policy.mode)) != 0) co_return true;
+  if (held_modes != 0 && transaction.undo_log) {
+    transaction.undo_log->upgrades.emplace_back(&lock, held_modes);
   }
-  if (lock.try_acquire(transaction, mode)) {
-    if (!was_held) on_grant();
+  if (lock.try_acquire(transaction, policy.mode, ignores_queue)) {
+    if (held_modes == 0) on_grant();
     co_return true;
   }
-  if (wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
-  if (wait_policy == LockWaitPolicy::kNoWait) {
-    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock on row");
+  if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
+  if (policy.wait_policy == LockWaitPolicy::kNoWait) {
+    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
   }
 
-  LockWaiter waiter(transaction, lock, mode, on_grant);
+  LockWaiter waiter(transaction, lock, policy.mode, on_grant);
   lock.enqueue_waiter(waiter);
   co_await wait_for_lock(target, waiter);
   co_return true;
@@ -259,9 +269,12 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
   const TimePoint timeout_time = request_.lock_timeout_nanoseconds() == 0
                                      ? TimePoint::max()
                                      : start_time + Duration(request_.lock_timeout_nanoseconds());
-  // A transaction without row locks can only block DDL, whose own probes find that cycle.
-  const bool sends_probes = request_.holds_other_locks() || request_.has_new_relation_version() ||
-                            !target.transaction->rows.empty();
+  // A transaction without row locks can only block DDL and LOCK TABLE, whose own probes find that
+  // cycle.
+  const bool sends_probes =
+      request_.holds_other_locks() || request_.has_new_relation_version() ||
+      request_.relation_lock_mode() > static_cast<uint32_t>(LockMode::kRowExclusive) ||
+      !target.transaction->rows.empty();
   Duration probe_interval = kFirstProbeDelay;
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
@@ -291,13 +304,15 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
 }
 
 Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId relation_id,
-                                            std::string_view key, LockWaitPolicy wait_policy) {
+                                            std::string_view key, LockPolicy policy) {
   TESSERA_CHECK(request_.takes_locks(), "a request without takes_locks locked a row");
   check_target(target);
   const auto row = target.primary->get_locks().open_row(relation_id, key);
   const auto record_lock = [&] { target.transaction->rows.push_back(row); };
-  const bool is_locked = co_await acquire_lock(target, row->second.lock, LockMode::kExclusive,
-                                               wait_policy, record_lock);
+  // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
+  const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
+  const bool is_locked =
+      co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
   co_return is_locked ? &row->second : nullptr;
 }
 
@@ -310,21 +325,21 @@ Task<RowVersion> Execution::read_newest_version(const Target& target, RelationId
 }
 
 Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                    LockWaitPolicy wait_policy) {
+                                    LockPolicy policy) {
   const Target& target = get_target(shard_id);
-  const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
+  const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, policy);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
   const TransactionId id = target.transaction->id;
   if (row->escrow && row->escrow->is_incremented_since(id, request_.command_id())) {
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   }
-  const bool is_written =
-      !row->writes.empty() && row->writes.back().command_id >= request_.command_id();
+  const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
+                          row->writes.back().command_id >= request_.command_id();
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
   // A cursor that ignores pending increments can have missed versions at or below the snapshot.
   const Timestamp seen_timestamp = ignores_pending_increments_ ? 0 : snapshot_;
-  if (row->find_write_before(request_.command_id()) != nullptr ||
+  if (row->find_write_before(*target.transaction, request_.command_id()) != nullptr ||
       target.primary->get_state().get_max_timestamp() <= seen_timestamp) {
     co_return LockedRow{.state = unchanged_state};
   }
@@ -332,11 +347,19 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   RowVersion newest = co_await read_newest_version(target, relation_id, key);
   if (newest.commit_timestamp <= seen_timestamp) co_return LockedRow{.state = unchanged_state};
   if (request_.is_repeatable_read()) {
+    if (policy.mode == kKeyShareLock && newest.value) {
+      RowVersion seen =
+          co_await environment_.store.read_row({relation_id, shard_id}, key, snapshot_);
+      check_target(target);
+      co_return LockedRow{.state = LockedRow::State::kUpdatedAfterSnapshot,
+                          .value = std::move(*newest.value),
+                          .snapshot_value = std::move(seen.value).value_or("")};
+    }
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent {}",
                    newest.value ? "update" : "delete");
   }
-  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, wait_policy);
+  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, policy);
   if (result.state == LockedRow::State::kSkipped) co_return result;
   if (result.new_key) newest = co_await read_newest_version(target, relation_id, *result.new_key);
   if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
@@ -351,7 +374,7 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
 
 Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId relation_id,
                                               std::string_view key, const RowEntry* row,
-                                              LockWaitPolicy wait_policy) {
+                                              LockPolicy policy) {
   const KeyChangeHistory& history = target.primary->get_key_changes();
   LockedRow result{.state = LockedRow::State::kUpdated};
   for (Timestamp timestamp = snapshot_; row != nullptr;) {
@@ -363,7 +386,7 @@ Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId r
     }
     // A change is recorded before its locks are released, so none can be missing for a locked key.
     auto change = history.find_change(relation_id, key, timestamp);
-    if (!change && row->writes.empty()) co_return result;
+    if (!change && (row->writes.empty() || !row->is_writer(*target.transaction))) co_return result;
     if (!change || !change->new_key) break;
     if (change->new_key == kRelocatedKey) {
       throw SqlError(SqlState::kSerializationFailure,
@@ -372,9 +395,13 @@ Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId r
     }
     timestamp = change->commit_timestamp;
     key = result.new_key.emplace(std::move(*change->new_key));
-    row = co_await acquire_row_lock(target, relation_id, key, wait_policy);
+    row = co_await acquire_row_lock(target, relation_id, key, policy);
   }
   co_return LockedRow{.state = LockedRow::State::kSkipped};
+}
+
+Task<> Execution::upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) {
+  co_await acquire_row_lock(get_target(shard_id), relation_id, key, {kUpdateLock});
 }
 
 void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -382,7 +409,7 @@ void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_
   const Target& target = get_target(shard_id);
   check_target(target);
   RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
-  TESSERA_CHECK(row.lock.is_held_by(*target.transaction), "write to a row that is not locked");
+  TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
   if (!value) target.transaction->key_changes.record_deletion(relation_id, key);
   buffer_write(target, row, key.size(), std::move(value));
 }
@@ -404,7 +431,7 @@ void Execution::delete_relocated_row(ShardId shard_id, RelationId relation_id,
 Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                  std::string value) {
   const Target& target = get_target(shard_id);
-  RowEntry& row = *co_await acquire_row_lock(target, relation_id, key, LockWaitPolicy::kWait);
+  RowEntry& row = *co_await acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
   if (row.writes.empty()) {
     const RowVersion newest = co_await read_newest_version(target, relation_id, key);
     if (newest.value) co_return false;

@@ -54,7 +54,8 @@ class Execution final : public ShardAccess {
   std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                          std::vector<KeyRange> ranges) override;
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           LockWaitPolicy wait_policy) override;
+                           LockPolicy policy) override;
+  Task<> upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                  std::optional<std::string> value) override;
   Task<bool> insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -91,21 +92,21 @@ class Execution final : public ShardAccess {
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);
+  Task<> lock_relation(const Target& target);
   // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
   // was skipped.
-  Task<bool> acquire_lock(const Target& target, Lock& lock, LockMode mode,
-                          LockWaitPolicy wait_policy, absl::FunctionRef<void()> on_grant);
+  Task<bool> acquire_lock(const Target& target, Lock& lock, LockPolicy policy,
+                          absl::FunctionRef<void()> on_grant, bool ignores_queue = false);
   // `waiter` is in a queue. Returns when it has been granted.
   Task<> wait_for_lock(const Target& target, LockWaiter& waiter);
   Task<RowEntry*> acquire_row_lock(const Target& target, RelationId relation_id,
-                                   std::string_view key, LockWaitPolicy wait_policy);
+                                   std::string_view key, LockPolicy policy);
   Task<RowVersion> read_newest_version(const Target& target, RelationId relation_id,
                                        std::string_view key);
   // For a locked row that has changed since the snapshot: locks each key that the row has had
   // since. Returns kUpdated with the last key if it differs from `key`, and without a value.
   Task<LockedRow> follow_key_changes(const Target& target, RelationId relation_id,
-                                     std::string_view key, const RowEntry* row,
-                                     LockWaitPolicy wait_policy);
+                                     std::string_view key, const RowEntry* row, LockPolicy policy);
   Task<> undo_changes(const Target& target, const ShardTransaction::UndoLog::Mark& mark);
   void buffer_write(const Target& target, RowEntry& row, size_t key_size,
                     std::optional<std::string> value);

@@ -21,8 +21,10 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
 
   const auto known = locks.get_rows().find(RowIdView(relation_id, key));
   const bool is_locked = known != locks.get_rows().end();
-  const bool was_held = is_locked && known->second.lock.is_held_by(transaction);
-  if (!locks_existing_row && is_locked && !was_held && known->second.writes.empty()) {
+  const LockModes held_modes = is_locked ? known->second.lock.get_modes(transaction) : 0;
+  const bool can_have_changed =
+      (held_modes & (RowEntry::kWriteModes | get_mode_bit(kEscrowLock))) != 0;
+  if (!locks_existing_row && is_locked && !can_have_changed && known->second.writes.empty()) {
     // The holders have not deleted the row, so skipping it does not depend on their outcome.
     RowVersion newest = co_await read_newest_version(target, relation_id, key);
     if (newest.value) {
@@ -32,8 +34,8 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
   }
 
   // An upgrade of the transaction's escrow lock would wait for increments, which delete no row.
-  if (locks_existing_row || !was_held || !known->second.escrow) {
-    co_await acquire_row_lock(target, relation_id, key, LockWaitPolicy::kWait);
+  if (locks_existing_row || !can_have_changed || !known->second.escrow) {
+    co_await acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
   }
   const auto entry = locks.open_row(relation_id, key);
   const RowEntry& row = entry->second;
@@ -53,7 +55,7 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
       conflict.value = add_to_encoded_row(conflict.value, *total);
     }
   }
-  if (!locks_existing_row && !was_held) locks.release_row_lock(transaction, entry);
+  if (!locks_existing_row) locks.restore_row_lock(transaction, entry, held_modes);
   co_return conflict;
 }
 

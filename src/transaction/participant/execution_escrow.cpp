@@ -29,11 +29,10 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     check_target(target);
     const auto row = locks.open_row(relation_id, key);
     RowEntry& entry = row->second;
-    const bool was_held = entry.lock.is_held_by(transaction);
+    const LockModes held_modes = entry.lock.get_modes(transaction);
     const auto record_lock = [&] { transaction.rows.push_back(row); };
-    co_await acquire_lock(target, entry.lock, LockMode::kEscrow, LockWaitPolicy::kWait,
-                          record_lock);
-    if (entry.lock.get_exclusive_holder() != nullptr) co_return false;
+    co_await acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
+    if (entry.is_writer(transaction)) co_return false;
     if (!entry.escrow) {
       // Without an EscrowRow no increment is pending, so the store has every committed one.
       const RowVersion newest = co_await read_newest_version(target, relation_id, key);
@@ -45,12 +44,12 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     if (action == IncrementAction::kApply) co_return true;
 
     // Two statements that kept an unused escrow lock and then upgraded it would deadlock.
-    if (!was_held) locks.release_row_lock(transaction, row);
+    locks.restore_row_lock(transaction, row, held_modes);
     if (action == IncrementAction::kLockExclusively || wait_count == kMaxAmbiguousWaitCount) {
       co_return false;
     }
-    // Another transaction's increment keeps `entry` alive. The mode makes all holders blockers.
-    LockWaiter waiter(transaction, entry.lock, LockMode::kExclusive, record_lock);
+    // Another transaction's increment keeps `entry` alive. The mode makes all increments blockers.
+    LockWaiter waiter(transaction, entry.lock, kShareLock, record_lock);
     entry.escrow->enqueue_waiter(waiter);
     co_await wait_for_lock(target, waiter);
   }

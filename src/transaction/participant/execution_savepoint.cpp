@@ -67,7 +67,7 @@ Task<> Execution::undo_changes(const Target& target, const UndoLog::Mark& mark) 
     check_target(target);
   }
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
-    log.upgrades.back().first->downgrade_lock(log.upgrades.back().second);
+    log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
   }
   while (transaction.rows.size() > mark.row_count) {
     locks.release_row_lock(transaction, transaction.rows.back());

@@ -1,32 +1,62 @@
 #include "transaction/participant/lock.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tessera {
 
-bool Lock::is_held_by(const ShardTransaction& transaction) const {
-  return std::ranges::find(holders_, &transaction) != holders_.end();
+LockModes Lock::get_modes(const ShardTransaction& transaction) const {
+  const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  return holder == holders_.end() ? 0 : holder->modes;
 }
 
-bool Lock::is_compatible(const ShardTransaction& transaction, LockMode mode) const {
-  return holders_.empty() || (holders_.size() == 1 && holders_.front() == &transaction) ||
-         (mode == mode_ && mode != LockMode::kExclusive);
+ShardTransaction* Lock::find_holder(LockModes modes) const {
+  for (const Holder& holder : holders_) {
+    if ((holder.modes & modes) != 0) return holder.transaction;
+  }
+  return nullptr;
+}
+
+bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return (holder.modes & get_conflicting_modes(mode)) != 0 && holder.transaction != &transaction;
+  });
+}
+
+const LockWaiter* Lock::find_conflicting_waiter(LockMode mode) const {
+  const LockModes conflicts = get_conflicting_modes(mode);
+  if ((queued_modes_ & conflicts) == 0) return nullptr;
+  for (const LockWaiter& waiter : waiters_) {
+    if ((get_mode_bit(waiter.mode) & conflicts) != 0) return &waiter;
+  }
+  return nullptr;
 }
 
 void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
-  mode_ = holders_.empty() || mode == mode_ ? mode : LockMode::kExclusive;
-  if (!is_held_by(transaction)) holders_.push_back(&transaction);
+  auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  if (holder == holders_.end()) holder = &holders_.emplace_back(Holder{&transaction, 0});
+  holder->modes |= get_mode_bit(mode);
 }
 
-bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode) {
-  if (!is_compatible(transaction, mode)) return false;
-  if (!waiters_.empty() && !is_held_by(transaction)) return false;
+bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
+  if (has_conflicting_holder(transaction, mode)) return false;
+  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_held_by(transaction)) {
+    return false;
+  }
   grant_lock(transaction, mode);
+  return true;
+}
+
+bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
+  for (; modes != 0; modes &= modes - 1) {
+    if (!try_acquire(transaction, static_cast<LockMode>(std::countr_zero(modes)))) return false;
+  }
   return true;
 }
 
 void Lock::enqueue_waiter(LockWaiter& waiter) {
   waiters_.insert(is_held_by(waiter.transaction) ? waiters_.begin() : waiters_.end(), waiter);
+  queued_modes_ |= get_mode_bit(waiter.mode);
 }
 
 void Lock::remove_waiter(LockWaiter& waiter) {
@@ -36,31 +66,49 @@ void Lock::remove_waiter(LockWaiter& waiter) {
 }
 
 void Lock::release_lock(const ShardTransaction& transaction) {
-  holders_.erase(std::ranges::find(holders_, &transaction));
+  holders_.erase(std::ranges::find(holders_, &transaction, &Holder::transaction));
   grant_waiters();
 }
 
-void Lock::downgrade_lock(LockMode mode) {
-  mode_ = mode;
+void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) {
+  std::ranges::find(holders_, &transaction, &Holder::transaction)->modes = modes;
   grant_waiters();
 }
 
 void Lock::grant_waiters() {
-  while (!waiters_.empty() && is_compatible(waiters_.front().transaction, waiters_.front().mode)) {
-    LockWaiter& waiter = waiters_.front();
-    waiters_.pop_front();
+  LockModes blocked_modes = 0;
+  LockModes remaining_modes = 0;
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    LockWaiter& waiter = *next++;
+    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_held_by(waiter.transaction)) ||
+        has_conflicting_holder(waiter.transaction, waiter.mode)) {
+      blocked_modes |= get_conflicting_modes(waiter.mode);
+      remaining_modes |= get_mode_bit(waiter.mode);
+      // Only upgrades overtake, and they precede all other requests.
+      if ((queued_modes_ & ~blocked_modes) == 0 && !is_held_by(waiter.transaction)) return;
+      continue;
+    }
+    waiter.unlink();
     if (!is_held_by(waiter.transaction)) waiter.on_grant();
     grant_lock(waiter.transaction, waiter.mode);
     waiter.is_granted = true;
     waiter.wakeup.notify_all();
   }
+  queued_modes_ = remaining_modes;
 }
 
 TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
-  // A waiter that is compatible with the holders waits for the head of the queue, which is not.
-  if (is_compatible(waiter.transaction, waiter.mode)) return {&waiters_.front().transaction};
   TransactionList blockers;
-  std::ranges::remove_copy(holders_, std::back_inserter(blockers), &waiter.transaction);
+  for (const auto& [holder, modes] : holders_) {
+    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && holder != &waiter.transaction) {
+      blockers.push_back(holder);
+    }
+  }
+  if (!blockers.empty()) return blockers;
+  // A waiter that is compatible with the holders waits for an earlier request, which is not.
+  if (const LockWaiter* earlier = find_conflicting_waiter(waiter.mode)) {
+    blockers.push_back(&earlier->transaction);
+  }
   return blockers;
 }
 

@@ -6,15 +6,13 @@
 
 #include <cstdint>
 
+#include "common/lock_mode.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
 
 struct ShardTransaction;
 class Lock;
-
-// kShared and kEscrow are each compatible only with themselves. Holding both is kExclusive.
-enum class LockMode : uint8_t { kShared, kEscrow, kExclusive };
 
 using TransactionList = absl::InlinedVector<ShardTransaction*, 1>;
 
@@ -43,37 +41,51 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   WaitQueue wakeup;
 };
 
-// A lock with a first-in, first-out queue. A holder's upgrade goes to the front of the queue.
+// A lock whose requests wait for the conflicting holders, and for the conflicting requests before
+// them. A holder's upgrade goes to the front of the queue.
 class Lock {
  public:
-  // Grants the lock if that overtakes no waiter.
-  bool try_acquire(ShardTransaction& transaction, LockMode mode);
+  struct Holder {
+    ShardTransaction* transaction;
+    LockModes modes;
+  };
+  using Holders = absl::InlinedVector<Holder, 1>;
+
+  // Grants the lock if it need not wait. With `ignores_queue`, only holders count.
+  bool try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue = false);
+  // For a prepared transaction of the log. Returns false if `modes` conflict with a holder.
+  bool restore_holder(ShardTransaction& transaction, LockModes modes);
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
-  // Returns the holders to the mode that they had before an upgrade.
-  void downgrade_lock(LockMode mode);
+  // Returns a holder to the modes that it had before an upgrade.
+  void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
 
-  [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const;
+  // Returns 0 unless `transaction` is a holder.
+  [[nodiscard]] LockModes get_modes(const ShardTransaction& transaction) const;
+  [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const {
+    return get_modes(transaction) != 0;
+  }
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
-  [[nodiscard]] LockMode get_mode() const { return mode_; }
-  [[nodiscard]] const TransactionList& get_holders() const { return holders_; }
-  [[nodiscard]] ShardTransaction* get_exclusive_holder() const {
-    return mode_ == LockMode::kExclusive && !holders_.empty() ? holders_.front() : nullptr;
-  }
+  [[nodiscard]] const Holders& get_holders() const { return holders_; }
+  // Returns the first holder that has one of `modes`, or null.
+  [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;
   // Returns transactions that `waiter` cannot proceed without. If there is a deadlock, following
   // these edges finds it; the rest of the queue is left out, so that long queues cost nothing.
   [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
 
  private:
-  [[nodiscard]] bool is_compatible(const ShardTransaction& transaction, LockMode mode) const;
+  [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,
+                                            LockMode mode) const;
+  [[nodiscard]] const LockWaiter* find_conflicting_waiter(LockMode mode) const;
   void grant_lock(ShardTransaction& transaction, LockMode mode);
   void grant_waiters();
 
-  TransactionList holders_;
-  LockMode mode_ = LockMode::kShared;
+  Holders holders_;
   boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>> waiters_;
+  // A superset of the modes in `waiters_`, which ends searches of a long queue early.
+  LockModes queued_modes_ = 0;
 };
 
 }  // namespace tessera

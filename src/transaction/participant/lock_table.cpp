@@ -51,13 +51,19 @@ void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterat
   unlock_row(transaction, row);
 }
 
+void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterator row,
+                                 LockModes modes) {
+  if (modes == 0) return release_row_lock(transaction, row);
+  row->second.lock.downgrade_lock(transaction, modes);
+}
+
 void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
   RowEntry& entry = row->second;
-  if (entry.escrow) {
-    entry.escrow->release_increments(transaction.id);
+  if (entry.escrow) entry.escrow->release_increments(transaction.id);
+  if (entry.is_writer(transaction)) {
     if (!entry.writes.empty()) entry.escrow.reset();
+    entry.writes.clear();
   }
-  entry.writes.clear();
   entry.lock.release_lock(transaction);
   if (entry.lock.is_free()) rows_.erase(row);
 }
@@ -79,8 +85,9 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
          range.contains_key(row->first.second);
          ++row) {
       if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
-      for (ShardTransaction* writer : row->second.lock.get_holders()) {
+      for (const auto& [writer, modes] : row->second.lock.get_holders()) {
         if (writer->is_undecided() && writer->timestamp <= timestamp &&
+            row->second.is_changed_under(modes, includes_increments) &&
             (undecided.empty() || undecided.back().get() != writer)) {
           undecided.push_back(writer->shared_from_this());
         }
@@ -107,7 +114,7 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
 ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id) const {
   const auto lock = relation_locks_.find(relation_id);
   if (lock == relation_locks_.end()) return nullptr;
-  ShardTransaction* holder = lock->second.get_exclusive_holder();
+  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(LockMode::kAccessExclusive));
   return holder != nullptr && holder->is_undecided() ? holder->shared_from_this() : nullptr;
 }
 

@@ -29,6 +29,8 @@ class LockTable {
 
   // Releases one row lock, under which the transaction has changed nothing, before its end.
   void release_row_lock(ShardTransaction& transaction, RowTable::iterator row);
+  // Returns such a lock to the `modes` that the transaction had before, which can be none.
+  void restore_row_lock(ShardTransaction& transaction, RowTable::iterator row, LockModes modes);
   // Releases the relation locks after the first `kept_count`.
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 

@@ -26,13 +26,14 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     proto::RowWrite& row = *write_set.add_rows();
     row.set_relation_id(row_id.first);
     row.set_key(row_id.second);
-    row.set_is_lock_only(entry.writes.empty());
-    if (!entry.writes.empty()) {
+    const bool is_written = !entry.writes.empty() && entry.is_writer(transaction);
+    row.set_is_lock_only(!is_written);
+    if (is_written) {
       if (const auto& value = entry.writes.back().value) row.set_value(*value);
     } else if (entry.escrow) {
       entry.escrow->encode_increment(transaction.id, row);
     }
-    row.set_has_escrow_lock(entry.lock.get_mode() == LockMode::kEscrow);
+    row.set_lock_modes(entry.lock.get_modes(transaction));
     byte_count += row.key().size() + row.value().size();
   }
   if (row_index == transaction.rows.size()) {
@@ -40,6 +41,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
       proto::RelationLock& lock = *write_set.add_relations();
       lock.set_relation_id(held.relation_id);
       if (held.new_version) lock.set_new_version(*held.new_version);
+      lock.set_modes(held.lock->get_modes(transaction));
     }
   }
   return write_set.SerializeAsString();
@@ -101,8 +103,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
     transaction.has_unknown_key_changes |= write_set.has_key_changes();
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
-      const LockMode mode = write.has_escrow_lock() ? LockMode::kEscrow : LockMode::kExclusive;
-      TESSERA_CHECK(row->second.lock.try_acquire(transaction, mode),
+      TESSERA_CHECK(row->second.lock.restore_holder(transaction, write.lock_modes()),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
       transaction.rows.push_back(row);
       if (write.has_increment()) {
@@ -113,11 +114,12 @@ void ShardParticipant::restore_prepared(TransactionId id,
       }
     }
     for (const proto::RelationLock& lock : write_set.relations()) {
-      const LockMode mode = lock.has_new_version() ? LockMode::kExclusive : LockMode::kShared;
-      TESSERA_CHECK(locks_.open_relation_lock(lock.relation_id()).try_acquire(transaction, mode),
+      Lock& relation_lock = locks_.open_relation_lock(lock.relation_id());
+      TESSERA_CHECK(relation_lock.restore_holder(transaction, lock.modes()),
                     "prepared transaction {} has a relation lock conflict on shard {}", id,
                     shard_id_);
-      transaction.relation_locks.push_back({.relation_id = lock.relation_id()});
+      transaction.relation_locks.push_back(
+          {.relation_id = lock.relation_id(), .lock = &relation_lock});
     }
   }
 }
@@ -174,7 +176,7 @@ ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id)
 Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
-  if (transaction->rows.empty() && !transaction->has_writes) {
+  if (!transaction->has_state_to_prepare()) {
     end_transaction(*transaction);
     co_return 0;
   }

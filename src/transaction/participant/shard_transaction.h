@@ -17,16 +17,30 @@
 
 namespace tessera {
 
-// A locked row, with the uncommitted writes of its holder.
+// A locked row, with the uncommitted writes of one holder.
 struct RowEntry {
+  static constexpr LockModes kWriteModes =
+      get_mode_bit(kNoKeyUpdateLock) | get_mode_bit(kUpdateLock);
+
   struct Write {
     uint32_t command_id = 0;
     // Empty for a deletion.
     std::optional<std::string> value;
   };
 
-  // Returns the newest write of a statement before `command_id`, or null.
-  [[nodiscard]] const Write* find_write_before(uint32_t command_id) const {
+  // Whether `writes` belong to `transaction`. Others can hold kKeyShareLock meanwhile.
+  [[nodiscard]] bool is_writer(const ShardTransaction& transaction) const {
+    return (lock.get_modes(transaction) & kWriteModes) != 0;
+  }
+  // Whether a holder of `modes` can have written the row or, if that counts, incremented it.
+  [[nodiscard]] bool is_changed_under(LockModes modes, bool includes_increments) const {
+    return ((modes & kWriteModes) != 0 && !writes.empty()) ||
+           ((modes & get_mode_bit(kEscrowLock)) != 0 && includes_increments && escrow);
+  }
+  // Returns the newest write of a statement of `transaction` before `command_id`, or null.
+  [[nodiscard]] const Write* find_write_before(const ShardTransaction& transaction,
+                                               uint32_t command_id) const {
+    if (writes.empty() || !is_writer(transaction)) return nullptr;
     for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
       if (write->command_id < command_id) return &*write;
     }
@@ -69,6 +83,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
 
   struct RelationLock {
     RelationId relation_id = 0;
+    const Lock* lock = nullptr;
     // Set by DDL, under an exclusive lock.
     std::optional<uint64_t> new_version;
   };
@@ -92,8 +107,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
     std::vector<Mark> marks;
     // One element for each write and increment.
     std::vector<RowEntry*> changed_rows;
-    // Each lock with the mode that the transaction held before.
-    std::vector<std::pair<Lock*, LockMode>> upgrades;
+    // Each lock with the modes that the transaction held before.
+    std::vector<std::pair<Lock*, LockModes>> upgrades;
   };
 
   // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
@@ -103,7 +118,11 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // True if its only request is running and has changed nothing, so that it could start again on
   // another primary.
   [[nodiscard]] bool can_restart() const {
-    return request_count == 1 && running_request_count == 1 && rows.empty() && !has_writes;
+    return request_count == 1 && running_request_count == 1 && !has_state_to_prepare();
+  }
+  // False if its locks can be released before its outcome is known.
+  [[nodiscard]] bool has_state_to_prepare() const {
+    return !rows.empty() || has_writes || has_explicit_lock;
   }
   [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
     for (RelationLock& lock : relation_locks) {
@@ -127,6 +146,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   size_t written_byte_count = 0;
   bool has_writes = false;
   bool has_increments = false;
+  // LOCK TABLE has given it a mode that excludes others.
+  bool has_explicit_lock = false;
   TimePoint start_time;
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.

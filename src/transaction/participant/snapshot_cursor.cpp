@@ -84,7 +84,7 @@ std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& rang
     }
     if (!row->second.lock.is_held_by(*target_.transaction)) continue;
     const uint32_t command_id = execution_.request_.command_id();
-    const auto* write = row->second.find_write_before(command_id);
+    const auto* write = row->second.find_write_before(*target_.transaction, command_id);
     const Increment* total =
         write == nullptr && row->second.escrow
             ? row->second.escrow->find_total_before(target_.transaction->id, command_id)

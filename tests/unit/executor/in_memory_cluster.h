@@ -250,10 +250,11 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
     }
 
     Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/, std::string_view key,
-                             LockWaitPolicy wait_policy) override {
+                             LockPolicy policy) override {
       check_contract(takes_locks_, "lock without takes_locks");
       cluster_.trace.locked_keys.emplace_back(key);
-      co_return cluster_.lock_handler ? cluster_.lock_handler(key, wait_policy) : LockedRow{};
+      co_return cluster_.lock_handler ? cluster_.lock_handler(key, policy.wait_policy)
+                                      : LockedRow{};
     }
 
     void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,

@@ -77,7 +77,6 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT 1 FROM t GROUP BY ROLLUP (a)", "ROLLUP"},
       {"SELECT 1 FROM t ORDER BY a USING <", "USING"},
       {"SELECT 1 FROM t ORDER BY a FETCH FIRST ROW WITH TIES", "WITH TIES"},
-      {"SELECT 1 FROM t FOR SHARE", "FOR SHARE"},
       {"SELECT 1 FROM information_schema.tables", "information_schema"},
       {"SELECT string_agg(a, ',' ORDER BY a) FROM t", "ORDER BY"},
       {"SELECT ARRAY[1]", "ARRAY"},
