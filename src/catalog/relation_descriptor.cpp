@@ -8,7 +8,7 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 SqlError make_corruption_error(std::string_view cause) {
   return {SqlState::kDataCorrupted, "could not decode relation descriptor: {}", cause};
@@ -30,7 +30,7 @@ void encode_sequence(const SequenceDefinition& sequence, proto::StoredRelation::
   stored.set_is_cyclic(sequence.is_cyclic);
   stored.set_owner_table(sequence.owner_table);
   stored.set_owner_column(sequence.owner_column);
-  for (const std::string& name : sequence.dependent_tables) stored.add_dependent_tables(name);
+  stored.set_type_oid(get_type_oid(sequence.type));
 }
 
 SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored) {
@@ -42,7 +42,7 @@ SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored
           .is_cyclic = stored.is_cyclic(),
           .owner_table = stored.owner_table(),
           .owner_column = stored.owner_column(),
-          .dependent_tables = {stored.dependent_tables().begin(), stored.dependent_tables().end()}};
+          .type = find_type_by_oid(stored.type_oid()).value_or(TypeId::kInt8)};
 }
 
 void encode_name(const QualifiedName& name, proto::StoredRelation::Name& stored) {
@@ -113,6 +113,7 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
   stored.set_is_validated(key.is_validated);
   stored.mutable_delete_set_columns()->Add(key.delete_set_columns.begin(),
                                            key.delete_set_columns.end());
+  stored.set_oid(key.oid);
 }
 
 ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
@@ -128,7 +129,57 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
       .timing = static_cast<ConstraintTiming>(stored.timing()),
       .is_validated = stored.is_validated(),
       .delete_set_columns = {stored.delete_set_columns().begin(),
-                             stored.delete_set_columns().end()}};
+                             stored.delete_set_columns().end()},
+      .oid = stored.oid()};
+}
+
+// The fields that only DDL and the system catalogs use.
+void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
+  for (const ViewSource& source : descriptor.view_sources) {
+    auto& stored_source = *stored.add_view_sources();
+    encode_name(source.relation, *stored_source.mutable_relation());
+    stored_source.set_column_count(source.column_count);
+    stored_source.mutable_used_columns()->Add(source.used_columns.begin(),
+                                              source.used_columns.end());
+  }
+  stored.set_kind(static_cast<uint32_t>(descriptor.kind));
+  stored.set_database_oid(descriptor.database_oid);
+  stored.set_primary_key_oid(descriptor.primary_key_oid);
+  stored.set_index_table(descriptor.index_table);
+  for (const std::string& name : descriptor.owned_sequences) stored.add_owned_sequences(name);
+  for (const QualifiedName& name : descriptor.dependents)
+    encode_name(name, *stored.add_dependents());
+  stored.set_persistence(static_cast<uint32_t>(descriptor.persistence));
+  for (const auto& [name, value] : descriptor.options) {
+    auto& option = *stored.add_options();
+    option.set_name(name);
+    option.set_value(value);
+  }
+  for (const auto& [oid, text] : descriptor.comments) {
+    auto& comment = *stored.add_comments();
+    comment.set_oid(oid);
+    comment.set_text(text);
+  }
+}
+
+void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
+  for (const auto& source : stored.view_sources()) {
+    descriptor.view_sources.push_back(
+        {{source.relation().schema(), source.relation().name()},
+         source.column_count(),
+         {source.used_columns().begin(), source.used_columns().end()}});
+  }
+  descriptor.kind = static_cast<RelationKind>(stored.kind());
+  descriptor.database_oid = stored.database_oid();
+  descriptor.primary_key_oid = stored.primary_key_oid();
+  descriptor.index_table = stored.index_table();
+  descriptor.owned_sequences = {stored.owned_sequences().begin(), stored.owned_sequences().end()};
+  for (const auto& name : stored.dependents()) {
+    descriptor.dependents.push_back({name.schema(), name.name()});
+  }
+  descriptor.persistence = static_cast<RelationPersistence>(stored.persistence());
+  for (const auto& option : stored.options()) descriptor.options[option.name()] = option.value();
+  for (const auto& comment : stored.comments()) descriptor.comments[comment.oid()] = comment.text();
 }
 
 }  // namespace
@@ -149,6 +200,9 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_is_escrow(column.is_escrow);
     stored_column.set_identity(static_cast<uint32_t>(column.identity));
     stored_column.set_is_dropped(column.is_dropped);
+    stored_column.set_missing_value(column.missing_value);
+    stored_column.set_is_generated(column.is_generated);
+    stored_column.set_comment(column.comment);
   }
   for (const uint32_t index : descriptor.primary_key) stored.add_primary_key(index);
   stored.set_primary_key_name(descriptor.primary_key_name);
@@ -156,6 +210,8 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     auto& stored_check = *stored.add_check_constraints();
     stored_check.set_name(check.name);
     stored_check.set_expression(check.expression);
+    stored_check.set_oid(check.oid);
+    stored_check.set_is_validated(check.is_validated);
   }
   if (descriptor.is_hash_distributed()) {
     stored.set_distribution_column(descriptor.placement.distribution_column);
@@ -178,6 +234,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   }
   stored.set_is_reference(descriptor.placement.is_reference);
   stored.set_view_query(descriptor.view_query);
+  encode_entry_fields(descriptor, stored);
   return stored.SerializeAsString();
 }
 
@@ -208,13 +265,17 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
                                   .default_expression = column.default_expression(),
                                   .is_escrow = column.is_escrow(),
                                   .identity = static_cast<ColumnIdentity>(column.identity()),
-                                  .is_dropped = column.is_dropped()});
+                                  .is_dropped = column.is_dropped(),
+                                  .missing_value = column.missing_value(),
+                                  .is_generated = column.is_generated(),
+                                  .comment = column.comment()});
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));
   }
   for (const auto& check : stored.check_constraints()) {
-    descriptor.check_constraints.push_back({check.name(), check.expression()});
+    descriptor.check_constraints.push_back(
+        {check.name(), check.expression(), check.oid(), check.is_validated()});
   }
   if (stored.has_sequence()) descriptor.sequence = decode_sequence(stored.sequence());
   descriptor.primary_key_index_id = stored.primary_key_index_id();
@@ -229,6 +290,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
         {{referencing.table().schema(), referencing.table().name()},
          decode_foreign_key(referencing.key())});
   }
+  decode_entry_fields(stored, descriptor);
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id(), .is_reference = stored.is_reference()};

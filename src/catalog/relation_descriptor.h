@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,6 +29,11 @@ struct ColumnDescriptor {
   ColumnIdentity identity = ColumnIdentity::kNone;
   // A dropped column keeps its index in the row, and is invisible to SQL.
   bool is_dropped = false;
+  // The value in rows that were stored before ADD COLUMN, as an encoded row. Empty for NULL.
+  std::string missing_value{};
+  // `default_expression` is that of GENERATED ALWAYS AS, over the other columns.
+  bool is_generated = false;
+  std::string comment{};
 
   bool operator==(const ColumnDescriptor&) const = default;
 };
@@ -36,6 +42,9 @@ struct CheckConstraint {
   std::string name;
   // A boolean expression over the table's columns, as SQL text.
   std::string expression;
+  uint32_t oid = 0;
+  // False after NOT VALID.
+  bool is_validated = true;
 
   bool operator==(const CheckConstraint&) const = default;
 };
@@ -121,6 +130,7 @@ struct ForeignKey {
   bool is_validated = true;
   // The subset of `columns` that ON DELETE SET NULL or SET DEFAULT assigns. Empty means all.
   std::vector<uint32_t> delete_set_columns;
+  uint32_t oid = 0;
 
   bool operator==(const ForeignKey&) const = default;
 };
@@ -161,13 +171,42 @@ struct SequenceDefinition {
   // The serial or identity column that the sequence is dropped with, or empty strings.
   std::string owner_table;
   std::string owner_column;
-  // The names of all tables whose defaults call the sequence, and possibly of dropped ones.
-  std::vector<std::string> dependent_tables;
+  TypeId type = TypeId::kInt8;
 
   bool operator==(const SequenceDefinition&) const = default;
 };
 
-// The definition of one version of a table. Immutable once shared.
+// A table or view that the query of a view names.
+struct ViewSource {
+  QualifiedName relation;
+  // The size of its `columns` when the view was defined. The query does not see later columns.
+  uint32_t column_count = 0;
+  std::vector<uint32_t> used_columns;
+
+  bool operator==(const ViewSource&) const = default;
+};
+
+// The numbers are stored. Only a table is on shards.
+enum class RelationKind : uint8_t {
+  kTable = 0,
+  kSequence = 1,
+  kView = 2,
+  // The name of a secondary index or a primary key, whose definition is in that of `index_table`.
+  kIndex = 3,
+  kEnum = 4,
+  // These two have an empty `schema`, and a database has no `database_oid`.
+  kSchema = 5,
+  kDatabase = 6,
+};
+
+// The characters are those of pg_class.relpersistence, and are stored.
+enum class RelationPersistence : char { kPermanent = 'p', kUnlogged = 'u', kTemporary = 't' };
+
+// Each allocated OID is a multiple of this. The numbers up to the next one are for the objects that
+// exist with it: an index's constraint has the index's OID plus 1.
+inline constexpr uint32_t kOidStride = 4;
+
+// The definition of one version of a table, or another entry of the catalog. Immutable once shared.
 struct RelationDescriptor {
   RelationId id = 0;
   // At least 1, except for built-in relations.
@@ -193,10 +232,28 @@ struct RelationDescriptor {
   std::vector<ReferencingKey> referencing_keys;
   // If not empty, the relation is a view with this query as SQL text, and is on no shard.
   std::string view_query;
+  std::vector<ViewSource> view_sources;
+  RelationKind kind = RelationKind::kTable;
+  uint32_t database_oid = 0;
+  // The OID of the index called `primary_key_name`.
+  uint32_t primary_key_oid = 0;
+  // For kIndex. It is in the same schema.
+  std::string index_table;
+  // The sequences, in the same schema, that have this table as their `owner_table`.
+  std::vector<std::string> owned_sequences;
+  // The views that name this relation, or the tables whose defaults call this sequence. Names that
+  // no longer do so can remain. Shards do not check this list, so read it with the entry's lock.
+  std::vector<QualifiedName> dependents;
+  RelationPersistence persistence = RelationPersistence::kPermanent;
+  // WITH (name = value).
+  std::map<std::string, std::string> options;
+  // COMMENT ON, by the OID of this entry or of one of its indexes and constraints.
+  std::map<uint32_t, std::string> comments;
 
   bool operator==(const RelationDescriptor&) const = default;
 
   [[nodiscard]] RelationVersion get_relation_version() const { return {id, version}; }
+  [[nodiscard]] QualifiedName get_qualified_name() const { return {schema, name}; }
   [[nodiscard]] bool is_hash_distributed() const {
     return placement.kind == RelationPlacement::Kind::kHashDistributed;
   }
@@ -207,7 +264,7 @@ struct RelationDescriptor {
   }
   [[nodiscard]] std::optional<uint32_t> find_column(std::string_view column_name) const {
     for (uint32_t index = 0; index < columns.size(); ++index) {
-      if (columns[index].name == column_name) return index;
+      if (columns[index].name == column_name && !columns[index].is_dropped) return index;
     }
     return std::nullopt;
   }

@@ -22,6 +22,10 @@ struct CompiledStatement {
   const ast::Statement* syntax = nullptr;
   // For a query or data modification, also inside EXPLAIN or COPY TO. Otherwise null.
   std::shared_ptr<const StatementPlan> plan;
+  // What the names of `plan` resolved to, views included.
+  std::vector<std::shared_ptr<const RelationDescriptor>> relations;
+  // The names must be resolved again for each execution: see get_unchecked_lookup_count.
+  bool has_unchecked_names = false;
   std::vector<DataType> parameter_types;
   // Whether the client gets RowDescription, with `result_columns`.
   bool returns_rows = false;

@@ -14,6 +14,14 @@
 
 namespace tessera {
 
+struct CatalogState {
+  // The catalog's initial rows are known to have been inserted.
+  bool is_initialized = false;
+  // The OIDs that the loop has reserved.
+  uint32_t next_oid = 0;
+  uint32_t end_oid = 0;
+};
+
 // What the sessions of one coordinator event loop share. Not thread-safe.
 struct LoopContext {
   const CoordinatorOptions& options;
@@ -24,6 +32,7 @@ struct LoopContext {
   std::unique_ptr<TransactionDriver> transaction_driver;
   std::shared_ptr<const SettingValues> default_settings;
   CatalogPlans catalog_plans{};
+  CatalogState catalog_state{};
   DescriptorCache descriptor_cache{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};

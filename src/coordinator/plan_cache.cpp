@@ -12,7 +12,7 @@ constexpr size_t kOfferedHashCount = 4096;
 constexpr size_t kMinEntryCount = 16;
 
 uint64_t hash_key(const PlanCache::Key& key) {
-  return XXH3_64bits(key.text.data(), key.text.size()) ^
+  return key.scope_hash ^ XXH3_64bits(key.text.data(), key.text.size()) ^
          XXH3_64bits(key.parameter_type_oids.data(), key.parameter_type_oids.size_bytes());
 }
 

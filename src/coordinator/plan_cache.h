@@ -23,6 +23,8 @@ class PlanCache {
     std::string_view text;
     // As declared in Parse.
     std::span<const uint32_t> parameter_type_oids;
+    // SessionCatalog::get_scope_hash.
+    uint64_t scope_hash = 0;
   };
 
   // An entry weighs the size of its text, which the size of its plan is proportional to, plus

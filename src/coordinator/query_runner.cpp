@@ -154,7 +154,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       co_return progress;
     } catch (const SqlError& error) {
       if (error.sqlstate != SqlState::kStalePlan) throw;
-      for (const DescriptorPtr& relation : plan->relations) {
+      for (const DescriptorPtr& relation : statement.compiled->relations) {
         session.loop.descriptor_cache.invalidate_descriptor(relation);
       }
       statement.catalog_generation = 0;

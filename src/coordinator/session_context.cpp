@@ -26,7 +26,8 @@ BindingContext SessionContext::create_binding_context(std::span<const Descriptor
           .virtual_tables = get_virtual_tables(),
           .session_functions = get_session_functions(),
           .format_context = transaction.get_format_context(),
-          .stored_expression_cache = &loop.stored_expression_cache};
+          .stored_expression_cache = &loop.stored_expression_cache,
+          .search_path = catalog.get_search_path()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/catalog/ddl.h"
+#include "coordinator/catalog/distribution.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "metadata/admin_client.h"
@@ -210,13 +210,12 @@ Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.sessi
 Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
 
 Task<Value> get_database(Call call) {
-  co_return Value::from_string(call.session.loop.options.database);
+  co_return Value::from_string(call.session.catalog.get_database_name());
 }
 
 Task<Value> get_schema(Call call) {
-  co_return call.session.settings.get_values().has_public_in_search_path
-      ? Value::from_string("public")
-      : Value();
+  const std::vector<std::string> names = co_await call.session.catalog.list_current_schemas();
+  co_return names.empty() ? Value() : Value::from_string(names.front());
 }
 
 // SessionFunction::id is an index in both vectors.

@@ -104,15 +104,37 @@ Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const Stat
 
 Task<std::optional<Row>> SessionTransaction::run_plan_separately(
     std::shared_ptr<const StatementPlan> plan, Row parameters) {
+  std::vector<Row> rows = co_await read_rows_separately(std::move(plan), std::move(parameters));
+  co_return rows.empty() ? std::nullopt : std::optional(std::move(rows.front()));
+}
+
+Task<std::vector<Row>> SessionTransaction::read_rows_separately(
+    std::shared_ptr<const StatementPlan> plan, Row parameters) {
   throw_if_canceled();
   separate_transaction_ = loop_.transaction_driver->create_transaction();
   const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
   separate_transaction_->begin_statement({.is_last_statement = true});
-  std::optional<Row> row = co_await read_first_row(
-      start_statement(std::move(plan), std::move(parameters), create_function_context(),
-                      *separate_transaction_, services_));
-  co_await separate_transaction_->commit_transaction();
-  co_return row;
+  std::vector<Row> rows;
+  try {
+    auto execution = start_statement(std::move(plan), std::move(parameters),
+                                     create_function_context(), *separate_transaction_, services_);
+    RowBatch batch;
+    for (bool has_more = true; has_more;) {
+      has_more = co_await execution->read_rows(batch, kNoRowLimit);
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
+      }
+    }
+    execution.reset();
+    co_await separate_transaction_->commit_transaction();
+  } catch (const SqlError& error) {
+    // The unknown outcome is not that of the client's transaction.
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not change a sequence or the catalog: its shard lost its primary")
+        .with_hint("The transaction did not commit and can be retried.");
+  }
+  co_return rows;
 }
 
 Task<> SessionTransaction::commit_transaction() {

@@ -56,6 +56,9 @@ class SessionTransaction {
   // Like run_plan, but in a separate transaction that sees all committed data.
   Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);
+  // The same, but returns all rows.
+  Task<std::vector<Row>> read_rows_separately(std::shared_ptr<const StatementPlan> plan,
+                                              Row parameters);
 
   // Both end the transaction, also when they throw. Its executions must have been destroyed.
   Task<> commit_transaction();

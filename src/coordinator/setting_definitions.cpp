@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/charconv.h>
 #include <absl/strings/numbers.h>
+#include <xxhash.h>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -173,7 +174,9 @@ std::string parse_search_path(const SettingDefinition& definition, std::string_v
                               SettingValues& values) {
   const auto schemas = split_identifiers(text, ',');
   if (!schemas) throw make_invalid_value_error(definition, text);
-  values.has_public_in_search_path = std::ranges::count(*schemas, "public") > 0;
+  values.search_path = *schemas;
+  std::erase(values.search_path, "");
+  values.search_path_hash = XXH3_64bits(text.data(), text.size());
   return std::string(text);
 }
 
@@ -278,6 +281,8 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
     values->texts.emplace_back(
         definition.name == "session_authorization" ? user : definition.default_text);
   }
+  const SettingDefinition& search_path = *find_setting_definition("search_path");
+  parse_search_path(search_path, search_path.default_text, *values);
   return values;
 }
 

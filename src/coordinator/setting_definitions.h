@@ -37,7 +37,8 @@ struct SettingValues {
   int extra_float_digits = 1;
   bool sends_notices = true;
   bool sends_warnings = true;
-  bool has_public_in_search_path = true;
+  std::vector<std::string> search_path;
+  uint64_t search_path_hash = 0;
   TransactionModes default_modes;
 };
 

@@ -74,7 +74,8 @@ Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::strin
 PreparedStatementPtr StatementCompiler::find_cached_statement(const PlanCache::Key& key) {
   const uint64_t generation = session_.catalog.get_generation();
   if (generation == 0) return nullptr;
-  auto compiled = session_.loop.plan_cache.find_statement(key, generation);
+  auto compiled = session_.loop.plan_cache.find_statement(
+      add_scope(key), session_.loop.descriptor_cache.get_generation());
   return compiled ? std::make_shared<PreparedStatement>(std::move(compiled), generation) : nullptr;
 }
 
@@ -91,7 +92,11 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
                       compiled->find_node<ast::ExecuteStatement>() == nullptr &&
                       compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
-    PlannedStatement planned = co_await plan_query(*query, declared_types, policy);
+    const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
+    PlannedStatement planned =
+        co_await plan_query(*query, declared_types, policy, compiled->relations);
+    compiled->has_unchecked_names =
+        unchecked_count != session_.catalog.get_unchecked_lookup_count();
     is_cacheable = is_cacheable && planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
     compiled->parameter_types = compiled->plan->parameter_types;
@@ -100,16 +105,18 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   }
   describe_result(*compiled);
   if (is_cacheable && generation != 0 && generation == session_.catalog.get_generation()) {
-    session_.loop.plan_cache.offer_statement(*cache_key, generation, compiled);
+    session_.loop.plan_cache.offer_statement(
+        add_scope(*cache_key), session_.loop.descriptor_cache.get_generation(), compiled);
   }
   co_return std::make_shared<PreparedStatement>(std::move(compiled), generation);
 }
 
 Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
                                                      std::span<const DataType> declared_types,
-                                                     ParameterPolicy policy) {
+                                                     ParameterPolicy policy,
+                                                     std::vector<DescriptorPtr>& tables) {
   SessionCatalog& catalog = session_.catalog;
-  std::vector<DescriptorPtr> tables = co_await catalog.find_tables(query.referenced_tables);
+  tables = co_await catalog.find_tables(query.referenced_tables);
   for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
     std::exception_ptr error;
     try {
@@ -160,14 +167,19 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
 
 Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const std::shared_ptr<const CompiledStatement> old = statement.compiled;
-  const uint64_t generation = session_.catalog.get_generation();
+  uint64_t generation = session_.catalog.get_generation();
+  const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
   const std::vector<DescriptorPtr> tables =
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
-  if (!std::ranges::is_permutation(tables, old->plan->relations, is_same_version)) {
+  if (!std::ranges::equal(tables, old->relations, is_same_version)) {
     const PreparedStatementPtr replanned = co_await compile_statement(
         old->source, old->syntax, old->parameter_types, ParameterPolicy::kDeclaredOnly);
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
+  } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&
+             !old->has_unchecked_names) {
+    // Another search_path has led to the same tables.
+    generation = 0;
   }
   statement.catalog_generation = generation;
 }

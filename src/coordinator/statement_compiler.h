@@ -46,7 +46,7 @@ class StatementCompiler {
 
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {
-    return statement.catalog_generation != 0 &&
+    return statement.catalog_generation != 0 && !statement.compiled->has_unchecked_names &&
            statement.catalog_generation == session_.catalog.get_generation();
   }
   // Plans `statement` again if one of its tables has changed.
@@ -61,9 +61,14 @@ class StatementCompiler {
   void remove_named_statements() { named_statements_.clear(); }
 
  private:
+  // Sets `tables` to the descriptors that the plan is made from.
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,
-                                    ParameterPolicy policy);
+                                    ParameterPolicy policy, std::vector<DescriptorPtr>& tables);
+  [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
+    key.scope_hash = session_.catalog.get_scope_hash();
+    return key;
+  }
   void describe_result(CompiledStatement& compiled) const;
 
   SessionContext& session_;

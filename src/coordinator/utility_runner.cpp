@@ -6,7 +6,7 @@
 
 #include "common/check.h"
 #include "coordinator/buffered_rows.h"
-#include "coordinator/catalog/ddl.h"
+#include "coordinator/catalog/definition_runner.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/virtual_tables.h"
 #include "sql/executor/explain.h"
@@ -45,30 +45,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     session_.settings.apply_statement(*set);
     co_return "SET";
   }
-  if (const auto* create = compiled.find_node<ast::CreateTableStatement>()) {
-    co_await create_table(session_, *create);
-    co_return "CREATE TABLE";
-  }
-  if (const auto* drop = compiled.find_node<ast::DropTableStatement>()) {
-    co_await drop_tables(session_, *drop);
-    co_return drop->is_sequence ? "DROP SEQUENCE" : "DROP TABLE";
-  }
-  if (const auto* create = compiled.find_node<ast::CreateSequenceStatement>()) {
-    co_await create_sequence(session_, *create);
-    co_return "CREATE SEQUENCE";
-  }
-  if (const auto* truncate = compiled.find_node<ast::TruncateStatement>()) {
-    co_await truncate_tables(session_, *truncate);
-    co_return "TRUNCATE TABLE";
-  }
-  if (const auto* alter = compiled.find_node<ast::AlterColumnOptionsStatement>()) {
-    co_await alter_column_options(session_, *alter);
-    co_return "ALTER TABLE";
-  }
-  if (const auto* alter = compiled.find_node<ast::AddPrimaryKeyStatement>()) {
-    co_await add_table_primary_key(session_, *alter);
-    co_return "ALTER TABLE";
-  }
+  if (const auto tag = co_await run_definition(session_, block_, *compiled.syntax)) co_return *tag;
   if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
   if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {

@@ -9,33 +9,47 @@ namespace {
 constexpr RelationId kCatalogRelationId = 1;
 constexpr RelationId kSequenceStateRelationId = 2;
 
-std::shared_ptr<const StatementPlan> plan_internal_statement(
-    std::string_view text, std::initializer_list<RelationDescriptor> descriptors) {
-  std::vector<std::shared_ptr<const RelationDescriptor>> tables;
-  for (const RelationDescriptor& descriptor : descriptors) {
-    tables.push_back(std::make_shared<RelationDescriptor>(descriptor));
-  }
-  return plan_statement(parse_statements(text).front(), {.tables = tables}).plan;
-}
-
 }  // namespace
+
+std::shared_ptr<const StatementPlan> plan_internal_statement(
+    std::string_view text, std::initializer_list<RelationDescriptor> tables) {
+  std::vector<std::shared_ptr<const RelationDescriptor>> descriptors;
+  std::vector<std::string> search_path;
+  for (const RelationDescriptor& table : tables) {
+    descriptors.push_back(std::make_shared<RelationDescriptor>(table));
+    search_path.push_back(table.schema);
+  }
+  return plan_statement(parse_statements(text).front(),
+                        {.tables = descriptors, .search_path = search_path})
+      .plan;
+}
 
 CatalogPlans::CatalogPlans() {
   const RelationDescriptor catalog{
       .id = kCatalogRelationId,
       .name = "tessera_catalog",
-      .columns = {{.name = "name", .type = TypeId::kText, .is_not_null = true},
+      .columns = {{.name = "database_oid", .type = TypeId::kInt8, .is_not_null = true},
+                  {.name = "schema", .type = TypeId::kText, .is_not_null = true},
+                  {.name = "name", .type = TypeId::kText, .is_not_null = true},
                   {.name = "descriptor", .type = TypeId::kBytea, .is_not_null = true}},
-      .primary_key = {0},
+      .primary_key = {0, 1, 2},
       .primary_key_name = "tessera_catalog_pkey"};
   const auto plan_text = [&](std::string_view text) {
     return plan_internal_statement(text, {catalog});
   };
-  select_row = plan_text("SELECT descriptor FROM tessera_catalog WHERE name = $1");
-  lock_row = plan_text("SELECT descriptor FROM tessera_catalog WHERE name = $1 FOR UPDATE");
-  insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2)");
-  update_row = plan_text("UPDATE tessera_catalog SET descriptor = $2 WHERE name = $1");
-  delete_row = plan_text("DELETE FROM tessera_catalog WHERE name = $1");
+  const std::string key_condition = " WHERE database_oid = $1 AND schema = $2 AND name = $3";
+  const std::string query = "SELECT descriptor FROM tessera_catalog";
+  select_row = plan_text(query + key_condition);
+  lock_row = plan_text(query + key_condition + " FOR UPDATE");
+  insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2, $3, $4)");
+  update_row = plan_text("UPDATE tessera_catalog SET descriptor = $4" + key_condition);
+  delete_row = plan_text("DELETE FROM tessera_catalog" + key_condition);
+  select_rows = plan_text(query + " WHERE database_oid = $1");
+  insert_initial_rows = plan_text(
+      "WITH marker AS (INSERT INTO tessera_catalog VALUES (-1, '', '', '') ON CONFLICT DO NOTHING "
+      "RETURNING name) INSERT INTO tessera_catalog SELECT initial.* FROM marker, (VALUES "
+      "($1::int8, $2::text, $3::text, $4::bytea), ($5, $6, $7, $8), ($9, $10, $11, $12), "
+      "($13, $14, $15, $16)) initial");
 
   RelationDescriptor sequences{.id = kSequenceStateRelationId,
                                .name = "tessera_sequences",

@@ -6,9 +6,9 @@
 
 namespace tessera {
 
-// The catalog is a built-in table on shard 0 with one row per user table: its name (text, the
-// primary key) and its encoded RelationDescriptor (bytea). These are the plans that access it. In
-// each one, $1 is the name and $2 the descriptor; the queries return the descriptor.
+// The catalog is a built-in table on shard 0 with one row per entry: the three fields of its
+// CatalogKey and its encoded RelationDescriptor. These are the plans that access it. In each one,
+// $1 to $3 are the key and $4 the descriptor; the queries return the descriptor.
 struct CatalogPlans {
   CatalogPlans();
 
@@ -17,6 +17,10 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> insert_row;
   std::shared_ptr<const StatementPlan> update_row;
   std::shared_ptr<const StatementPlan> delete_row;
+  // Returns the entries of database $1.
+  std::shared_ptr<const StatementPlan> select_rows;
+  // Inserts four rows, of four parameters each, unless this plan has ever committed.
+  std::shared_ptr<const StatementPlan> insert_initial_rows;
 
   // A second built-in table has the state of each sequence that has been used, by its id ($1): the
   // number of setval calls, a base value, and how many values from there on have been reserved.
@@ -26,6 +30,10 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> reset_sequence;
   std::shared_ptr<const StatementPlan> select_sequence_reset_count;
 };
+
+// Plans `text`, in which each of `tables` has its unqualified name.
+std::shared_ptr<const StatementPlan> plan_internal_statement(
+    std::string_view text, std::initializer_list<RelationDescriptor> tables);
 
 // Plans the insertion of all rows of `source` into `target`, which has the same columns.
 std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor source,

@@ -6,11 +6,8 @@
 namespace tessera {
 namespace {
 
-// An unresponsive coordinator delays the acknowledgement of DDL by this much.
-constexpr Duration kInvalidationTimeout = 1s;
-
 Task<> send_invalidation(RpcPeer& peer, const proto::InvalidateTablesRequest& request) {
-  co_await peer.call_method<proto::InvalidateTablesResponse>(request, kInvalidationTimeout);
+  co_await peer.call_method<proto::InvalidateTablesResponse>(request, kUncheckedEntryLifetime);
 }
 
 }  // namespace
@@ -18,15 +15,22 @@ Task<> send_invalidation(RpcPeer& peer, const proto::InvalidateTablesRequest& re
 void register_invalidation_handler(RpcNode& rpc_node, DescriptorCache& cache) {
   rpc_node.register_handler<proto::InvalidateTablesRequest>(
       [&](const proto::InvalidateTablesRequest& request, RpcCaller caller) {
-        for (const std::string& name : request.table_names()) cache.invalidate_name(name);
+        for (const auto& key : request.keys()) {
+          cache.invalidate_key({key.database_oid(), key.schema(), key.name()});
+        }
         rpc_node.send_response(caller, proto::InvalidateTablesResponse());
       });
 }
 
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<std::string> table_names) {
+                              std::vector<CatalogKey> keys) {
   proto::InvalidateTablesRequest request;
-  for (std::string& name : table_names) request.add_table_names(std::move(name));
+  for (CatalogKey& key : keys) {
+    auto& encoded_key = *request.add_keys();
+    encoded_key.set_database_oid(key.database_oid);
+    encoded_key.set_schema(std::move(key.schema));
+    encoded_key.set_name(std::move(key.name));
+  }
   TaskGroup calls(rpc_node.get_loop());
   for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
     if (node.role != NodeRole::kCoordinator || !node.is_alive) continue;

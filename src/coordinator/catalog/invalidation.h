@@ -6,15 +6,19 @@
 #include "coordinator/catalog/descriptor_cache.h"
 #include "metadata/cluster_view.h"
 
-// After DDL, every coordinator is told to drop the changed descriptors. Results never depend on
-// this, because shards reject stale plans. It keeps current the answers that involve no shard:
-// Describe, inferred parameter types and EXPLAIN.
+// After DDL, every coordinator is told to drop the changed descriptors. The rows of a table never
+// depend on this, because shards reject stale plans. It keeps current the answers that involve no
+// shard: Describe, inferred parameter types and EXPLAIN.
 namespace tessera {
+
+// How long a loop trusts a cached entry that no shard checks, such as a view or the absence of a
+// name. DDL is acknowledged this much later if a coordinator does not answer.
+inline constexpr Duration kUncheckedEntryLifetime = 1s;
 
 void register_invalidation_handler(RpcNode& rpc_node, DescriptorCache& cache);
 
 // Returns when every loop of every coordinator has answered, or after a timeout. Never throws.
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<std::string> table_names);
+                              std::vector<CatalogKey> keys);
 
 }  // namespace tessera

@@ -2,30 +2,18 @@
 
 #include <set>
 
-#include "coordinator/catalog/invalidation.h"
 #include "coordinator/virtual_tables.h"
+#include "sql/binder/binder.h"
 
 namespace tessera {
 namespace {
 
-Row make_name_parameters(const std::string& name) { return {Value::from_string(name)}; }
-
-Row make_row_parameters(const RelationDescriptor& descriptor) {
-  return {Value::from_string(descriptor.name),
-          Value::from_string(encode_relation_descriptor(descriptor))};
+bool is_system_catalog(const ast::TableName& name) {
+  return (name.schema.empty() || is_system_schema(name.schema)) && is_virtual_table(name);
 }
 
-DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
-  if (!row) return nullptr;
-  return std::make_shared<RelationDescriptor>(
-      decode_relation_descriptor(row->front().get_string()));
-}
-
-SqlError make_concurrent_ddl_error(std::string_view name) {
-  return SqlError(SqlState::kSerializationFailure,
-                  "could not serialize access due to concurrent update")
-      .with_detail(fmt::format(
-          R"(The definition of table "{}" has changed since the transaction's snapshot.)", name));
+bool is_table_or_view(const RelationDescriptor& entry) {
+  return entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView;
 }
 
 }  // namespace
@@ -35,11 +23,15 @@ ast::TableName parse_table_name(std::string_view text) {
   if (!parts || parts->empty() || parts->size() > 2) {
     throw SqlError(SqlState::kInvalidName, "invalid name syntax");
   }
-  ast::TableName table{.schema = parts->size() == 2 ? parts->front() : "", .name = parts->back()};
-  if (parts->size() == 2 && table.schema != "public" && table.schema != "pg_catalog") {
-    throw SqlError(SqlState::kInvalidSchemaName, R"(schema "{}" does not exist)", table.schema);
-  }
-  return table;
+  return {.schema = parts->size() == 2 ? parts->front() : "", .name = parts->back()};
+}
+
+std::string format_qualified_name(const QualifiedName& name) {
+  return quote_identifier(name.schema) + "." + quote_identifier(name.name);
+}
+
+bool is_system_schema(std::string_view name) {
+  return name == "pg_catalog" || name == "information_schema";
 }
 
 SqlError make_undefined_table_error(const ast::TableName& table) {
@@ -47,104 +39,160 @@ SqlError make_undefined_table_error(const ast::TableName& table) {
           table.schema.empty() ? "" : ".", table.name};
 }
 
-SqlError make_duplicate_table_error(std::string_view name) {
-  return {SqlState::kDuplicateTable, R"(relation "{}" already exists)", name};
+SqlError make_undefined_schema_error(std::string_view name) {
+  return {SqlState::kInvalidSchemaName, R"(schema "{}" does not exist)", name};
 }
 
-bool SessionCatalog::is_user_table_name(const ast::TableName& table) const {
-  if (!table.schema.empty()) return table.schema == "public";
-  return settings_.get_values().has_public_in_search_path && !is_virtual_table(table);
+SqlError make_undefined_column_error(const RelationDescriptor& relation, std::string_view name) {
+  return {SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name,
+          relation.name};
 }
 
-Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& table, Source source) {
-  DescriptorPtr relation = co_await find_relation(table, source);
-  // No shard checks the version of a cached sequence, which a table can have replaced.
-  if (relation && relation->sequence) relation = co_await find_relation(table, Source::kCatalog);
-  if (relation && relation->sequence) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(using sequence "{}" as a table is not supported)", table.name);
+std::span<const std::string> SessionCatalog::get_search_path() const {
+  if (std::exchange(search_path_scope_hash_, get_scope_hash()) != get_scope_hash()) {
+    search_path_ = settings_.get_values().search_path;
+    std::ranges::replace(search_path_, std::string("$user"), get_loop().options.user);
   }
-  co_return relation;
+  return search_path_;
 }
 
-Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& table, Source source) {
-  if (!is_user_table_name(table)) co_return nullptr;
-  if (const auto change = changes_.find(table.name); change != changes_.end()) {
-    co_return change->second;
+Task<bool> SessionCatalog::has_schema(std::string name) {
+  if (is_system_schema(name)) co_return true;
+  const CatalogKey key = make_key({"", std::move(name)});
+  if (co_await find_entry(key, Source::kCache)) co_return true;
+  co_return co_await find_entry(key, Source::kCatalog) != nullptr;
+}
+
+Task<std::vector<std::string>> SessionCatalog::list_current_schemas() {
+  std::vector<std::string> names;
+  for (const std::string& name : get_search_path()) {
+    if (std::ranges::count(names, name) > 0) continue;
+    if (co_await has_schema(name)) names.push_back(name);
   }
-  DescriptorCache& cache = loop_.descriptor_cache;
-  DescriptorPtr descriptor = source == Source::kCache ? cache.find_descriptor(table.name) : nullptr;
-  if (descriptor) co_return descriptor;
-  const uint64_t generation = cache.get_generation();
-  descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
-      loop_.catalog_plans.select_row, make_name_parameters(table.name)));
-  cache.store_descriptor(table.name, descriptor, generation);
-  co_return descriptor;
+  co_return names;
 }
 
-Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast::TableName> tables,
+Task<> SessionCatalog::check_schema(const ast::TableName& name) {
+  if (name.schema.empty()) co_return;
+  if (!co_await has_schema(name.schema)) throw make_undefined_schema_error(name.schema);
+}
+
+Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& name,
+                                                       RelationKind kind) {
+  const std::span<const std::string> schemas =
+      name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
+  for (const std::string& schema : schemas) {
+    if (is_system_schema(schema)) {
+      throw SqlError(SqlState::kInsufficientPrivilege, R"(permission denied to create "{}.{}")",
+                     schema, name.name);
+    }
+    CatalogKey key = make_key({"", schema});
+    if (!co_await find_entry(std::move(key), Source::kCatalog)) continue;
+    co_return RelationDescriptor{
+        .name = name.name, .schema = schema, .kind = kind, .database_oid = database_oid_};
+  }
+  if (!name.schema.empty()) throw make_undefined_schema_error(name.schema);
+  throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
+}
+
+Task<std::string> SessionCatalog::choose_relation_name(std::string schema, std::string table,
+                                                       std::string column, std::string label,
+                                                       std::vector<std::string> excluded_names) {
+  CatalogKey key = make_key({std::move(schema), join_name(table, column, label)});
+  for (int number = 1;; ++number) {
+    if (std::ranges::count(excluded_names, key.name) == 0) {
+      if (!co_await find_entry(key, Source::kCatalog)) co_return key.name;
+    }
+    key.name = join_name(table, column, label + std::to_string(number));
+  }
+}
+
+Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, bool is_type,
+                                                   Source source) {
+  const std::span<const std::string> schemas =
+      name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
+  for (const std::string& schema : schemas) {
+    if (is_system_schema(schema)) continue;
+    if (name.schema.empty() && schema == get_loop().options.user) {
+      CatalogKey schema_key = make_key({"", schema});
+      if (!co_await find_entry(std::move(schema_key), source)) continue;
+    }
+    CatalogKey key = make_key({schema, name.name});
+    DescriptorPtr entry = co_await find_entry(std::move(key), source);
+    if (!entry || entry->kind != RelationKind::kTable || is_type) ++unchecked_lookup_count_;
+    if (entry && (entry->kind == RelationKind::kEnum) == is_type) co_return entry;
+  }
+  co_return nullptr;
+}
+
+Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, bool is_type,
+                                                 Source source) {
+  if (source == Source::kCache) {
+    if (DescriptorPtr entry = co_await search_schemas(name, is_type, source)) co_return entry;
+  }
+  // The cache alone never makes a name an error.
+  co_return co_await search_schemas(name, is_type, Source::kCatalog);
+}
+
+Task<DescriptorPtr> SessionCatalog::find_type(const ast::TableName& name, Source source) {
+  return resolve_name(name, /*is_type=*/true, source);
+}
+
+Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& name, Source source) {
+  if (is_system_catalog(name)) co_return nullptr;
+  co_return co_await resolve_name(name, /*is_type=*/false, source);
+}
+
+Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& name, Source source) {
+  DescriptorPtr relation = co_await find_relation(name, source);
+  if (relation && !is_table_or_view(*relation))
+    relation = co_await find_relation(name, Source::kCatalog);
+  if (!relation || is_table_or_view(*relation)) co_return relation;
+  if (relation->kind == RelationKind::kIndex) {
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is an index)", name.name);
+  }
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 R"(using sequence "{}" as a table is not supported)", name.name);
+}
+
+Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast::TableName> names,
                                                              Source source) {
   std::vector<DescriptorPtr> descriptors;
-  std::set<std::string_view> names;
-  for (const ast::TableName& table : tables) {
-    if (!is_user_table_name(table) || !names.insert(table.name).second) continue;
-    if (DescriptorPtr descriptor = co_await find_table(table, source)) {
-      descriptors.push_back(std::move(descriptor));
+  std::set<QualifiedName> visited_names;
+  std::vector<ast::TableName> pending_names(names.rbegin(), names.rend());
+  while (!pending_names.empty()) {
+    const ast::TableName name = std::move(pending_names.back());
+    pending_names.pop_back();
+    if (!visited_names.insert({name.schema, name.name}).second) continue;
+    DescriptorPtr descriptor = co_await find_table(name, source);
+    if (!descriptor) continue;
+    if (name.schema.empty() && !visited_names.insert(descriptor->get_qualified_name()).second)
+      continue;
+    for (const ViewSource& view_source : descriptor->view_sources) {
+      pending_names.push_back(make_table_name(view_source.relation));
     }
+    descriptors.push_back(std::move(descriptor));
   }
   co_return descriptors;
 }
 
-Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& table) {
-  DescriptorPtr relation = co_await lock_relation(table);
-  if (relation && relation->sequence)
-    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a table)", table.name);
+Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& name) {
+  DescriptorPtr relation = co_await lock_relation(name);
+  if (relation && relation->kind != RelationKind::kTable)
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a table)", name.name);
   co_return relation;
 }
 
-Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& table) {
-  if (is_virtual_table(table)) {
+Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& name) {
+  if (is_system_catalog(name)) {
     throw SqlError(SqlState::kInsufficientPrivilege,
-                   R"(permission denied: "{}" is a system catalog)", table.name);
+                   R"(permission denied: "{}" is a system catalog)", name.name);
   }
-  if (!is_user_table_name(table)) co_return nullptr;
-  DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan(
-      loop_.catalog_plans.lock_row, make_name_parameters(table.name)));
-  if (!descriptor && transaction_.is_repeatable_read()) {
-    if (co_await find_relation(table, Source::kCatalog))
-      throw make_concurrent_ddl_error(table.name);
+  // The name can mean another entry once the lock's holder has committed.
+  while (const DescriptorPtr found = co_await find_relation(name, Source::kCatalog)) {
+    if (DescriptorPtr locked = co_await lock_entry(get_catalog_key(*found))) co_return locked;
   }
-  co_return descriptor;
-}
-
-Task<> SessionCatalog::insert_table(DescriptorPtr descriptor) {
-  try {
-    co_await transaction_.run_plan(loop_.catalog_plans.insert_row,
-                                   make_row_parameters(*descriptor));
-  } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kUniqueViolation) throw;
-    throw make_duplicate_table_error(descriptor->name);
-  }
-  changes_[descriptor->name] = descriptor;
-}
-
-Task<> SessionCatalog::replace_table(DescriptorPtr descriptor) {
-  co_await transaction_.run_plan(loop_.catalog_plans.update_row, make_row_parameters(*descriptor));
-  changes_[descriptor->name] = descriptor;
-}
-
-Task<> SessionCatalog::delete_table(std::string name) {
-  co_await transaction_.run_plan(loop_.catalog_plans.delete_row, make_name_parameters(name));
-  changes_[name] = nullptr;
-}
-
-Task<> SessionCatalog::publish_changes() {
-  std::vector<std::string> names;
-  for (const auto& [name, descriptor] : std::exchange(changes_, {})) {
-    loop_.descriptor_cache.invalidate_name(name);
-    names.push_back(name);
-  }
-  return broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(names));
+  co_return nullptr;
 }
 
 }  // namespace tessera

@@ -1,77 +1,98 @@
 #pragma once
 
-#include <map>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "coordinator/catalog/descriptor_cache.h"
-#include "coordinator/session_transaction.h"
+#include "coordinator/catalog/catalog_store.h"
 
 namespace tessera {
 
-// One session's view of the catalog: the committed descriptors, whatever the transaction's snapshot
-// is, with the transaction's own changes. Those never enter the loop's cache.
-class SessionCatalog {
+// Resolves the names of one session in its database and through its search_path.
+class SessionCatalog : public CatalogStore {
  public:
-  enum class Source : uint8_t { kCache, kCatalog };
-  // By name. Null for a dropped table.
-  using Changes = std::map<std::string, DescriptorPtr>;
-
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
                  SessionTransaction& transaction)
-      : loop_(loop), settings_(settings), transaction_(transaction) {}
+      : CatalogStore(loop, transaction), settings_(settings) {}
 
-  // Returns the generation of the loop's cache. While that does not change, names resolve to the
-  // same descriptors. Returns 0 if this session resolves names differently from the others.
-  [[nodiscard]] uint64_t get_generation() const {
-    return changes_.empty() && settings_.get_values().has_public_in_search_path
-               ? loop_.descriptor_cache.get_generation()
-               : 0;
+  [[nodiscard]] uint32_t get_database_oid() const { return database_oid_; }
+  [[nodiscard]] const std::string& get_database_name() const { return get_loop().options.database; }
+  [[nodiscard]] CatalogKey make_key(QualifiedName name) const {
+    return {database_oid_, std::move(name.schema), std::move(name.name)};
   }
 
-  // Whether `table` can only mean a user table.
-  [[nodiscard]] bool is_user_table_name(const ast::TableName& table) const;
-  // Returns null if `table` is neither a user table nor a sequence.
-  Task<DescriptorPtr> find_relation(const ast::TableName& table, Source source = Source::kCache);
-  // The same, but throws 0A000 for a sequence.
-  Task<DescriptorPtr> find_table(const ast::TableName& table, Source source = Source::kCache);
-  // Returns the user tables among `tables`, without duplicates.
-  Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> tables,
+  // Equal for sessions that have the same database and search path.
+  [[nodiscard]] uint64_t get_scope_hash() const {
+    return settings_.get_values().search_path_hash + database_oid_ * kDatabaseHashFactor;
+  }
+  // While the result does not change, names resolve to the same tables. Returns 0 if the
+  // transaction has changed the catalog.
+  [[nodiscard]] uint64_t get_generation() const {
+    return has_changes() ? 0 : get_loop().descriptor_cache.get_generation() + get_scope_hash();
+  }
+  // Counts the lookups whose result no shard would find to be stale: those of entries other than
+  // tables, and those that passed over a schema. Repeat them each time that a plan is used.
+  [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }
+
+  // Returns search_path with "$user" replaced. The schemas need not exist.
+  [[nodiscard]] std::span<const std::string> get_search_path() const;
+  // Returns those that exist, without duplicates.
+  Task<std::vector<std::string>> list_current_schemas();
+  Task<bool> has_schema(std::string name);
+  // Returns an entry of `kind` that has only its key and kind. Throws 3F000 or 42501 if the schema
+  // of `name`, or without one the first of search_path, cannot take it.
+  Task<RelationDescriptor> prepare_entry(const ast::TableName& name, RelationKind kind);
+  // Returns table[_column]_label, with a number if `schema` or `excluded_names` has that name.
+  Task<std::string> choose_relation_name(std::string schema, std::string table, std::string column,
+                                         std::string label,
+                                         std::vector<std::string> excluded_names = {});
+
+  // Returns all entries of the database, schemas included.
+  Task<std::vector<DescriptorPtr>> list_entries() { return list_entries(database_oid_); }
+  using CatalogStore::list_entries;
+
+  // Returns the table, view, sequence or index, or null. A system catalog also gives null.
+  Task<DescriptorPtr> find_relation(const ast::TableName& name, Source source = Source::kCache);
+  Task<DescriptorPtr> find_type(const ast::TableName& name, Source source = Source::kCache);
+  // Like find_relation, but throws for a sequence or an index.
+  Task<DescriptorPtr> find_table(const ast::TableName& name, Source source = Source::kCache);
+  // Returns the tables and views among `names`, and those that the views use, without duplicates.
+  Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
 
-  // Locks the table's catalog row until the transaction ends, and returns its newest descriptor, or
-  // null if `table` is neither a user table nor a sequence.
-  Task<DescriptorPtr> lock_relation(const ast::TableName& table);
-  // The same, but throws 42809 for a sequence.
-  Task<DescriptorPtr> lock_table(const ast::TableName& table);
-  // Throws 42P07 if the name is in use.
-  Task<> insert_table(DescriptorPtr descriptor);
-  // These two require lock_table.
-  Task<> replace_table(DescriptorPtr descriptor);
-  Task<> delete_table(std::string name);
-
-  [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
-  [[nodiscard]] bool has_changed_table(const std::string& name) const {
-    return changes_.contains(name);
-  }
-  // For savepoints.
-  [[nodiscard]] const Changes& get_changes() const { return changes_; }
-  void restore_changes(const Changes& changes) { changes_ = changes; }
-  // Both end the transaction's changes. Call publish_changes if it may have committed.
-  void discard_changes() { changes_.clear(); }
-  Task<> publish_changes();
+  // Like find_relation, but with lock_entry. Throws 42501 for a system catalog.
+  Task<DescriptorPtr> lock_relation(const ast::TableName& name);
+  // The same, but throws 42809 unless the result is null or a table.
+  Task<DescriptorPtr> lock_table(const ast::TableName& name);
+  // Throws 3F000 if `name` has a schema that does not exist.
+  Task<> check_schema(const ast::TableName& name);
 
  private:
-  LoopContext& loop_;
+  static constexpr uint64_t kDatabaseHashFactor = 0x9E3779B97F4A7C15;
+
+  // Returns the first type, or the first relation, that is called `name` in its schemas.
+  Task<DescriptorPtr> search_schemas(const ast::TableName& name, bool is_type, Source source);
+  Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
+
   const SessionSettings& settings_;
-  SessionTransaction& transaction_;
-  Changes changes_;
+  uint32_t database_oid_ = kInitialDatabaseOid;
+  uint64_t unchecked_lookup_count_ = 0;
+  // The last result of get_search_path, and the scope that it is for.
+  mutable std::vector<std::string> search_path_;
+  mutable uint64_t search_path_scope_hash_ = 0;
 };
+
+inline ast::TableName make_table_name(QualifiedName name) {
+  return {.schema = std::move(name.schema), .name = std::move(name.name)};
+}
 
 // Parses a name as the regclass type does.
 ast::TableName parse_table_name(std::string_view text);
+// The inverse, which always has the schema.
+std::string format_qualified_name(const QualifiedName& name);
+bool is_system_schema(std::string_view name);
 SqlError make_undefined_table_error(const ast::TableName& table);
-SqlError make_duplicate_table_error(std::string_view name);
+SqlError make_undefined_schema_error(std::string_view name);
+SqlError make_undefined_column_error(const RelationDescriptor& relation, std::string_view name);
 
 }  // namespace tessera

@@ -9,10 +9,11 @@
 // Sequences in the catalog. Each function runs in the session's transaction.
 namespace tessera {
 
-// Throws 42P07 if `name` is in use.
-Task<> insert_sequence(SessionContext& session, std::string name, SequenceDefinition definition);
-// Creates the sequences of the serial and identity columns, and makes them their defaults.
-Task<> create_column_sequences(SessionContext& session, ast::CreateTableStatement& statement);
+Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement);
+// For a serial or identity column, creates a sequence that `table` owns and makes it the default.
+// Otherwise qualifies the names of the sequences that the default calls.
+Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table,
+                              ast::ColumnDefinition& column);
 // Records `table` in the sequences that its defaults call, which must exist.
 Task<> add_sequence_dependencies(SessionContext& session, const RelationDescriptor& table);
 // Locks the sequences that belong to the columns of `table`, and returns them.

@@ -34,7 +34,10 @@ Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& n
   DescriptorPtr relation = co_await session.catalog.find_relation(name, source);
   if (relation && !relation->sequence)
     relation = co_await session.catalog.find_relation(name, Source::kCatalog);
-  if (!relation) throw make_undefined_table_error(name);
+  if (!relation) {
+    co_await session.catalog.check_schema(name);
+    throw make_undefined_table_error(name);
+  }
   const auto& definition = relation->sequence;
   if (!definition)
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", name.name);
@@ -46,17 +49,9 @@ Task<Row> run_state_plan(SessionContext& session, std::shared_ptr<const Statemen
                          RelationId id, std::vector<int64_t> numbers) {
   Row parameters{Value::from_integer(static_cast<int64_t>(id))};
   for (const int64_t number : numbers) parameters.push_back(Value::from_integer(number));
-  try {
-    co_return (
-        co_await session.transaction.run_plan_separately(std::move(plan), std::move(parameters)))
-        .value_or(Row());
-  } catch (const SqlError& error) {
-    // The unknown outcome is not that of the client's transaction.
-    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not change a sequence: its shard lost its primary")
-        .with_hint("The transaction did not commit and can be retried.");
-  }
+  co_return (
+      co_await session.transaction.run_plan_separately(std::move(plan), std::move(parameters)))
+      .value_or(Row());
 }
 
 // Returns the number of values from `first` to the sequence's limit.
@@ -170,7 +165,7 @@ Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
     const int64_t value = compute_value(sequence, range->base, range->next_index++);
     session.sequence_values.current_values[id] = value;
     session.sequence_values.last_id = id;
-    session.sequence_values.last_name = std::move(name.name);
+    session.sequence_values.last_name = sequence.relation->get_qualified_name();
     co_return value;
   }
 }
@@ -189,7 +184,7 @@ Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName
 Task<int64_t> get_last_sequence_value(SessionContext& session) {
   const SessionSequenceValues& values = session.sequence_values;
   if (values.last_id != 0) {
-    const ast::TableName name{.schema = "public", .name = values.last_name};
+    const ast::TableName name = make_table_name(values.last_name);
     const DescriptorPtr relation = co_await session.catalog.find_relation(name);
     if (relation && relation->id == values.last_id)
       co_return values.current_values.at(values.last_id);
@@ -213,9 +208,9 @@ Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t 
   co_await run_state_plan(session, loop.catalog_plans.reset_sequence, sequence.relation->id,
                           std::move(numbers));
   if (is_called) session.sequence_values.current_values[sequence.relation->id] = value;
-  loop.descriptor_cache.invalidate_name(name.name);
-  std::vector<std::string> names{name.name};
-  co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(names));
+  std::vector<CatalogKey> keys{get_catalog_key(*sequence.relation)};
+  loop.descriptor_cache.invalidate_key(keys.front());
+  co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(keys));
 }
 
 }  // namespace tessera

@@ -50,7 +50,8 @@ SequenceDefinition resolve_sequence_options(std::span<const ast::Option> options
 
   SequenceDefinition sequence{.increment = get_number("increment", 1),
                               .cache_size = get_number("cache", 1),
-                              .is_cyclic = values["cycle"] == "true"};
+                              .is_cyclic = values["cycle"] == "true",
+                              .type = type};
   const bool is_ascending = sequence.increment > 0;
   sequence.max_value = get_number("maxvalue", is_ascending ? type_max : -1);
   sequence.min_value = get_number("minvalue", is_ascending ? 1 : type_min);

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "common/ids.h"
+#include "catalog/relation_descriptor.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
@@ -38,7 +38,7 @@ struct SessionSequenceValues {
   std::map<RelationId, int64_t> current_values;
   // The sequence of the last nextval.
   RelationId last_id = 0;
-  std::string last_name;
+  QualifiedName last_name;
 };
 
 }  // namespace tessera

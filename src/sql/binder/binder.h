@@ -27,12 +27,6 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
                                       std::span<const DataType> parameter_types,
                                       const BindingContext& context);
 
-RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
-                                         const BindingContext& context);
-
-// Adds `key` to the definition of an existing table.
-void bind_added_primary_key(const ast::PrimaryKeyConstraint& key, RelationDescriptor& relation);
-
 // Returns table[_column]_label. As in PostgreSQL, the longer name is shortened until it fits.
 std::string join_name(std::string_view table, std::string_view column, std::string_view label);
 

@@ -23,10 +23,15 @@ struct SessionFunctionDefinition : SessionFunction {
 
 class StoredExpressionCache;
 
+inline std::span<const std::string> get_default_search_path() {
+  static const std::string kSchemas[] = {"public"};
+  return kSchemas;
+}
+
 // Everything that the meaning of a statement depends on.
 struct BindingContext {
-  // Those of ast::Statement::referenced_tables that exist in schema public, in any order. Null
-  // elements are ignored.
+  // Those of ast::Statement::referenced_tables that exist, in any order. Null elements are
+  // ignored.
   std::span<const std::shared_ptr<const RelationDescriptor>> tables;
   // The tables of schema pg_catalog. Only their names and columns matter.
   std::span<const std::shared_ptr<const RelationDescriptor>> virtual_tables;
@@ -36,6 +41,8 @@ struct BindingContext {
   FormatContext format_context;
   // Optional; see stored_expressions.h. Saves parsing and binding defaults and checks again.
   StoredExpressionCache* stored_expression_cache = nullptr;
+  // The schemas for unqualified names, after pg_catalog.
+  std::span<const std::string> search_path = get_default_search_path();
 };
 
 }  // namespace tessera

@@ -14,17 +14,27 @@ void StatementState::count_plan_level() {
 }
 
 ResolvedTable resolve_table(const BindingContext& context, const ast::TableName& name) {
-  if (name.schema != "public") {
-    for (const auto& relation : context.virtual_tables) {
-      if (relation->name == name.name) return {relation, true};
-    }
+  const bool can_be_system_catalog = name.schema.empty() || name.schema == "pg_catalog";
+  for (const auto& relation : context.virtual_tables) {
+    if (relation->name != name.name) continue;
+    const bool is_visible =
+        relation->schema != "information_schema"
+            ? can_be_system_catalog
+            : name.schema == relation->schema ||
+                  (name.schema.empty() &&
+                   std::ranges::count(context.search_path, relation->schema) > 0);
+    if (is_visible) return {relation, true};
   }
-  if (name.schema != "pg_catalog") {
+  for (const std::string& schema :
+       name.schema.empty() ? context.search_path : std::span(&name.schema, 1)) {
     for (const auto& relation : context.tables) {
-      if (relation != nullptr && relation->name == name.name) return {relation, false};
+      if (relation != nullptr && relation->name == name.name && relation->schema == schema) {
+        return {relation, false};
+      }
     }
   }
-  if (name.schema != "public" && name.name.starts_with("pg_")) {
+  if (name.schema == "information_schema" ||
+      (can_be_system_catalog && name.name.starts_with("pg_"))) {
     throw_at_position(name.position, SqlState::kFeatureNotSupported,
                       "system catalog \"{}\" is not supported", name.name);
   }

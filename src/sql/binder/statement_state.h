@@ -57,7 +57,8 @@ struct ResolvedTable {
   bool is_virtual = false;
 };
 
-// Searches pg_catalog, then public. Throws 42P01, or 0A000 for PostgreSQL's system catalogs.
+// Searches pg_catalog, then the search path. Throws 42P01, or 0A000 for PostgreSQL's system
+// catalogs.
 ResolvedTable resolve_table(const BindingContext& context, const ast::TableName& name);
 
 }  // namespace tessera

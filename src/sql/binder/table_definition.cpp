@@ -1,3 +1,5 @@
+#include "sql/binder/table_definition.h"
+
 #include <absl/algorithm/container.h>
 #include <absl/container/btree_set.h>
 
@@ -140,31 +142,35 @@ std::string join_name(std::string_view table, std::string_view column, std::stri
                      truncate_name(column, column_length), label);
 }
 
-void bind_added_primary_key(const ast::PrimaryKeyConstraint& key, RelationDescriptor& relation) {
-  if (!relation.primary_key.empty()) {
+void bind_constraints(const ast::TableConstraints& constraints, const BindingContext& context,
+                      RelationDescriptor& relation) {
+  if (relation.check_constraints.size() + constraints.checks.size() > kMaxCheckConstraintCount) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} check constraints",
+                   kMaxCheckConstraintCount);
+  }
+  if (constraints.primary_key && !relation.primary_key.empty()) {
     throw SqlError(SqlState::kInvalidTableDefinition,
                    "multiple primary keys for table \"{}\" are not allowed", relation.name);
   }
   NameSet used_names;
   for (const CheckConstraint& check : relation.check_constraints) used_names.insert(check.name);
-  add_primary_key(key, used_names, relation);
+  for (const ForeignKey& key : relation.foreign_keys) used_names.insert(key.name);
+  for (const IndexDescriptor& index : relation.indexes) {
+    if (index.is_constraint) used_names.insert(index.name);
+  }
+  if (!relation.primary_key.empty()) used_names.insert(relation.primary_key_name);
+  StatementState state(context);
+  for (const auto& check : constraints.checks) add_check(state, check, used_names, relation);
+  std::ranges::sort(relation.check_constraints, {}, &CheckConstraint::name);
+  if (constraints.primary_key) add_primary_key(*constraints.primary_key, used_names, relation);
 }
 
-RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statement,
-                                         const BindingContext& context) {
-  if (statement.table.schema == "pg_catalog") {
-    throw SqlError(SqlState::kInsufficientPrivilege,
-                   "permission denied to create \"pg_catalog.{}\"", statement.table.name);
-  }
+void bind_table_elements(const ast::CreateTableStatement& statement, const BindingContext& context,
+                         RelationDescriptor& relation) {
   if (statement.columns.size() > kMaxTableColumnCount) {
     throw SqlError(SqlState::kTooManyColumns, "tables can have at most {} columns",
                    kMaxTableColumnCount);
   }
-  if (statement.checks.size() > kMaxCheckConstraintCount) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} check constraints",
-                   kMaxCheckConstraintCount);
-  }
-  RelationDescriptor relation{.name = statement.table.name};
   for (const ast::ColumnDefinition& column : statement.columns) add_column(column, relation);
 
   // finish_statement is not called: an error in a constant is raised when a row needs it.
@@ -175,11 +181,7 @@ RelationDescriptor bind_table_definition(const ast::CreateTableStatement& statem
     bind_default(state, relation.columns[index], *default_value);
     relation.columns[index].default_expression = format_stored_expression(state, *default_value);
   }
-  NameSet used_names;
-  for (const auto& check : statement.checks) add_check(state, check, used_names, relation);
-  std::ranges::sort(relation.check_constraints, {}, &CheckConstraint::name);
-  if (statement.primary_key) add_primary_key(*statement.primary_key, used_names, relation);
-  return relation;
+  bind_constraints(statement.constraints, context, relation);
 }
 
 }  // namespace tessera

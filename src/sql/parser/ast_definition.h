@@ -40,13 +40,18 @@ struct CheckConstraint {
   Expression condition;
 };
 
-// Column constraints other than NOT NULL and DEFAULT are listed with the table constraints.
+// The constraints of CREATE TABLE or ALTER TABLE ... ADD. Column constraints other than NOT NULL
+// and DEFAULT are listed here too.
+struct TableConstraints {
+  std::optional<PrimaryKeyConstraint> primary_key;
+  std::vector<CheckConstraint> checks;
+};
+
 struct CreateTableStatement {
   TableName table;
   bool if_not_exists = false;
   std::vector<ColumnDefinition> columns;
-  std::optional<PrimaryKeyConstraint> primary_key;
-  std::vector<CheckConstraint> checks;
+  TableConstraints constraints;
 };
 
 struct CreateSequenceStatement {
@@ -83,11 +88,11 @@ struct AlterColumnOptionsStatement {
   std::vector<Change> changes;
 };
 
-// ALTER TABLE with only ADD PRIMARY KEY.
+// ALTER TABLE with only ADD of one constraint other than CHECK.
 struct AddPrimaryKeyStatement {
   TableName table;
   bool if_exists = false;
-  PrimaryKeyConstraint key;
+  TableConstraints constraints;
 };
 
 }  // namespace tessera::ast

@@ -90,7 +90,7 @@ struct AggregateClauses {
 };
 
 struct TableName {
-  // "", "public" or "pg_catalog". The parser rejects other schemas.
+  // Empty if the name is not qualified.
   std::string schema;
   std::string name;
   int position = 0;

@@ -30,32 +30,6 @@ void reject_table_options(const CreateStmt& node) {
   if (node.accessMethod != nullptr) throw_unsupported("a table access method");
 }
 
-void reject_constraint_options(const Constraint& node) {
-  const int location = node.location;
-  if (node.deferrable || node.initdeferred) throw_unsupported("DEFERRABLE", location);
-  if (node.is_no_inherit) throw_unsupported("NO INHERIT", location);
-  if (node.skip_validation) throw_unsupported("NOT VALID", location);
-  if (node.including != nullptr) throw_unsupported("INCLUDE", location);
-  if (node.options != nullptr) throw_unsupported("a storage parameter", location);
-  if (node.indexname != nullptr) throw_unsupported("USING INDEX", location);
-  if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", location);
-}
-
-std::string_view get_unsupported_constraint_name(ConstrType type) {
-  switch (type) {
-    case CONSTR_UNIQUE:
-      return "UNIQUE";
-    case CONSTR_FOREIGN:
-      return "a foreign key";
-    case CONSTR_EXCLUSION:
-      return "EXCLUDE";
-    case CONSTR_GENERATED:
-      return "a generated column";
-    default:
-      return "a DEFERRABLE or INITIALLY clause";
-  }
-}
-
 using Generation = ast::ColumnDefinition::Generation;
 
 void expand_serial_type(ast::ColumnDefinition& column) {
@@ -90,7 +64,8 @@ ast::CreateTableStatement Converter::convert_create_table(const CreateStmt& node
     if (const auto* column = get_if_tagged<ColumnDef>(cell.ptr_value, T_ColumnDef)) {
       add_column(*column, statement);
     } else if (const auto* constraint = get_if_tagged<Constraint>(cell.ptr_value, T_Constraint)) {
-      add_constraint(*constraint, convert_names(constraint->keys), statement);
+      add_constraint(*constraint, convert_names(constraint->keys), statement.table.name,
+                     statement.constraints);
     } else {
       throw_unsupported("CREATE TABLE with LIKE");
     }
@@ -133,30 +108,10 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
                                                            : Generation::kIdentityByDefault;
       column.sequence_options = convert_options(constraint.options);
     } else {
-      add_constraint(constraint, {column.name.name}, statement);
+      add_constraint(constraint, {column.name.name}, statement.table.name, statement.constraints);
     }
   }
   statement.columns.push_back(std::move(column));
-}
-
-void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
-                               ast::CreateTableStatement& statement) {
-  if (node.contype != CONSTR_CHECK && node.contype != CONSTR_PRIMARY) {
-    throw_unsupported(get_unsupported_constraint_name(node.contype), node.location);
-  }
-  reject_constraint_options(node);
-  std::string name = copy_optional_string(node.conname);
-  if (node.contype == CONSTR_CHECK) {
-    statement.checks.push_back({std::move(name), convert_expression(node.raw_expr)});
-    return;
-  }
-  if (statement.primary_key) {
-    throw_at(
-        SqlError(SqlState::kInvalidTableDefinition,
-                 "multiple primary keys for table \"{}\" are not allowed", statement.table.name),
-        node.location);
-  }
-  statement.primary_key = {std::move(name), std::move(key_columns), node.location + 1};
 }
 
 ast::CreateSequenceStatement Converter::convert_create_sequence(const CreateSeqStmt& node) {
@@ -170,12 +125,11 @@ std::optional<ast::AddPrimaryKeyStatement> Converter::convert_key_addition(
   const auto& command = cast_node<AlterTableCmd>(linitial(node.cmds));
   if (command.subtype != AT_AddConstraint) return std::nullopt;
   const auto& key = cast_node<Constraint>(command.def);
-  if (key.contype != CONSTR_PRIMARY) return std::nullopt;
-  reject_constraint_options(key);
-  return ast::AddPrimaryKeyStatement{
-      convert_table_name(*node.relation),
-      node.missing_ok,
-      {copy_optional_string(key.conname), convert_names(key.keys), key.location + 1}};
+  if (key.contype == CONSTR_CHECK) return std::nullopt;
+  ast::AddPrimaryKeyStatement statement{.table = convert_table_name(*node.relation),
+                                        .if_exists = node.missing_ok};
+  add_constraint(key, convert_names(key.keys), statement.table.name, statement.constraints);
+  return statement;
 }
 
 ast::DropTableStatement Converter::convert_drop(const DropStmt& node) {

@@ -168,7 +168,10 @@ class ExpressionFormatter {
   void append_part(const ast::Expression& expression) { append_expression(expression); }
   void append_part(const ast::SelectStatement& select) { append_subquery(select); }
   void append_part(const ast::TableName& table) {
-    if (!table.schema.empty()) append(table.schema, ".");
+    if (!table.schema.empty()) {
+      append_quoted(table.schema, '"');
+      append(".");
+    }
     append_quoted(table.name, '"');
   }
 

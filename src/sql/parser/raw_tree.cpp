@@ -32,11 +32,7 @@ std::vector<std::string> convert_names(const List* names) {
 
 ast::TableName convert_table_name(const RangeVar& table) {
   if (table.catalogname != nullptr) throw_unsupported("a database-qualified name", table.location);
-  ast::TableName name{copy_optional_string(table.schemaname), table.relname, table.location + 1};
-  if (!name.schema.empty() && name.schema != "public" && name.schema != "pg_catalog") {
-    throw_unsupported(fmt::format("schema \"{}\"", name.schema), table.location);
-  }
-  return name;
+  return {copy_optional_string(table.schemaname), table.relname, table.location + 1};
 }
 
 ast::TypeName convert_type_name(const TypeName& type) {

@@ -123,12 +123,9 @@ class Converter {
   // convert_definition.cpp
   ast::CreateTableStatement convert_create_table(const CreateStmt& node);
   void add_column(const ColumnDef& node, ast::CreateTableStatement& statement);
-  void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
-                      ast::CreateTableStatement& statement);
   static ast::CreateSequenceStatement convert_create_sequence(const CreateSeqStmt& node);
   // Returns nothing for other forms of ALTER TABLE.
-  static std::optional<ast::AddPrimaryKeyStatement> convert_key_addition(
-      const AlterTableStmt& node);
+  std::optional<ast::AddPrimaryKeyStatement> convert_key_addition(const AlterTableStmt& node);
   static ast::DropTableStatement convert_drop(const DropStmt& node);
   static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
 
@@ -139,6 +136,10 @@ class Converter {
                                                         std::vector<std::string> key_columns);
   static ast::DropIndexStatement convert_drop_index(const DropStmt& node);
   static ast::ReindexStatement convert_reindex(const ReindexStmt& node);
+
+  // convert_constraint.cpp
+  void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
+                      std::string_view table_name, ast::TableConstraints& constraints);
 
   // convert_statement.cpp
   void convert_statement_node(const Node* node, ast::Statement& statement);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/table_definition.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/relocation.h"
@@ -159,7 +160,9 @@ std::shared_ptr<const StatementPlan> plan_execute_arguments(
 
 RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,
                                              const BindingContext& context) {
-  return bind_table_definition(statement, context);
+  RelationDescriptor relation{.name = statement.table.name};
+  bind_table_elements(statement, context, relation);
+  return relation;
 }
 
 DataType resolve_type(const ast::TypeName& type_name) { return bind_type(type_name); }

@@ -42,22 +42,24 @@ DescriptorPtr make_descriptor(RelationId id) {
   return std::make_shared<RelationDescriptor>(id, 1, "orders");
 }
 
+CatalogKey make_key() { return {0, "public", "orders"}; }
+
 TEST(DescriptorCache, DropsAReadThatOverlappedAnInvalidation) {
   DescriptorCache cache;
   const uint64_t generation = cache.get_generation();
-  cache.invalidate_name("orders");
-  cache.store_descriptor("orders", make_descriptor(1), generation);
-  EXPECT_EQ(cache.find_descriptor("orders"), nullptr);
+  cache.invalidate_key(make_key());
+  cache.store_entry(make_key(), {make_descriptor(1)}, generation);
+  EXPECT_EQ(cache.find_entry(make_key()), nullptr);
 }
 
 TEST(DescriptorCache, KeepsTheReplacementOfAStaleDescriptor) {
   DescriptorCache cache;
-  cache.store_descriptor("orders", make_descriptor(1), cache.get_generation());
+  cache.store_entry(make_key(), {make_descriptor(1)}, cache.get_generation());
   const uint64_t first_generation = cache.get_generation();
-  cache.store_descriptor("orders", make_descriptor(2), first_generation);
+  cache.store_entry(make_key(), {make_descriptor(2)}, first_generation);
   EXPECT_NE(cache.get_generation(), first_generation);
   cache.invalidate_descriptor(make_descriptor(1));
-  EXPECT_TRUE(is_same_version(cache.find_descriptor("orders"), make_descriptor(2)));
+  EXPECT_TRUE(is_same_version(cache.find_entry(make_key())->descriptor, make_descriptor(2)));
 }
 
 }  // namespace

@@ -77,7 +77,6 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT 1 FROM t GROUP BY ROLLUP (a)", "ROLLUP"},
       {"SELECT 1 FROM t ORDER BY a USING <", "USING"},
       {"SELECT 1 FROM t ORDER BY a FETCH FIRST ROW WITH TIES", "WITH TIES"},
-      {"SELECT 1 FROM information_schema.tables", "information_schema"},
       {"SELECT string_agg(a, ',' ORDER BY a) FROM t", "ORDER BY"},
       {"SELECT ARRAY[1]", "ARRAY"},
       {"SELECT '{}'::int[]", "array"},
@@ -165,7 +164,7 @@ TEST(Parser, FormatsExpressionsThatParseBack) {
        R"(EXISTS (SELECT DISTINCT 1 AS "a", * FROM (SELECT) AS "s" ("b") WHERE TRUE)"
        " GROUP BY 1, 2 HAVING FALSE)"},
       {"(SELECT FROM public.t ORDER BY 1 DESC FOR UPDATE OF t NOWAIT)",
-       R"((SELECT FROM public."t" ORDER BY 1 DESC NULLS FIRST FOR UPDATE OF "t" NOWAIT))"},
+       R"((SELECT FROM "public"."t" ORDER BY 1 DESC NULLS FIRST FOR UPDATE OF "t" NOWAIT))"},
       {"true IS NOT UNKNOWN", "(TRUE IS NOT UNKNOWN)"},
       {"trim('a')", R"("btrim"('a'))"},
       {"count(*) FILTER (WHERE true)", R"("count"(*) FILTER (WHERE TRUE))"},

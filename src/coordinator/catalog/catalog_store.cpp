@@ -1,0 +1,274 @@
+#include "coordinator/catalog/catalog_store.h"
+
+#include "coordinator/catalog/invalidation.h"
+
+namespace tessera {
+namespace {
+
+// As in PostgreSQL.
+constexpr uint32_t kPublicSchemaOid = 2200;
+constexpr uint32_t kPostgresDatabaseOid = 5;
+// OIDs come from the sequence state with this id, which no sequence has.
+constexpr int64_t kOidCounterId = 1;
+// The system catalogs derive higher OIDs for objects that have none.
+constexpr int64_t kMaxOid = int64_t{1} << 30;
+constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
+
+Row make_key_parameters(const CatalogKey& key) {
+  return {Value::from_integer(key.database_oid), Value::from_string(key.schema),
+          Value::from_string(key.name)};
+}
+
+Row make_row_parameters(const RelationDescriptor& entry) {
+  Row parameters = make_key_parameters(get_catalog_key(entry));
+  parameters.push_back(Value::from_string(encode_relation_descriptor(entry)));
+  return parameters;
+}
+
+DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
+  if (!row) return nullptr;
+  return std::make_shared<RelationDescriptor>(
+      decode_relation_descriptor(row->front().get_string()));
+}
+
+bool can_be_initial_entry(const CatalogKey& key) {
+  return key.schema.empty() && (key.database_oid == 0 || key.name == "public");
+}
+
+// Returns the kIndex entries of `table`.
+CatalogStore::Changes list_index_entries(const RelationDescriptor& table) {
+  CatalogStore::Changes entries;
+  const auto add_entry = [&](const std::string& name, uint32_t oid) {
+    const auto entry =
+        std::make_shared<RelationDescriptor>(RelationDescriptor{.id = oid,
+                                                                .version = 1,
+                                                                .name = name,
+                                                                .schema = table.schema,
+                                                                .oid = oid,
+                                                                .kind = RelationKind::kIndex,
+                                                                .database_oid = table.database_oid,
+                                                                .index_table = table.name,
+                                                                .persistence = table.persistence});
+    if (name == table.name || !entries.emplace(get_catalog_key(*entry), entry).second) {
+      throw make_duplicate_table_error(name);
+    }
+  };
+  if (!table.primary_key_name.empty()) add_entry(table.primary_key_name, table.primary_key_oid);
+  for (const IndexDescriptor& index : table.indexes) add_entry(index.name, index.oid);
+  return entries;
+}
+
+RelationDescriptor make_database(std::string name, uint32_t oid) {
+  return {.id = oid,
+          .version = 1,
+          .name = std::move(name),
+          .schema = "",
+          .oid = oid,
+          .kind = RelationKind::kDatabase};
+}
+
+}  // namespace
+
+RelationDescriptor make_public_schema(uint32_t database_oid) {
+  return {.id = kPublicSchemaOid,
+          .version = 1,
+          .name = "public",
+          .schema = "",
+          .oid = kPublicSchemaOid,
+          .kind = RelationKind::kSchema,
+          .database_oid = database_oid};
+}
+
+SqlError make_duplicate_table_error(std::string_view name) {
+  return {SqlState::kDuplicateTable, R"(relation "{}" already exists)", name};
+}
+
+SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
+  switch (entry.kind) {
+    case RelationKind::kSchema:
+      return {SqlState::kDuplicateSchema, R"(schema "{}" already exists)", entry.name};
+    case RelationKind::kDatabase:
+      return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
+    case RelationKind::kEnum:
+      return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
+    default:
+      return make_duplicate_table_error(entry.name);
+  }
+}
+
+Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source) {
+  if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
+  DescriptorCache& cache = loop_.descriptor_cache;
+  const TimePoint now = loop_.event_loop.get_time();
+  if (const auto* cached = source == Source::kCache ? cache.find_entry(key) : nullptr) {
+    // The absence of a schema does not expire: the default search_path has one that does not exist,
+    // and statements must not depend on the catalog's shard for that.
+    const bool is_lasting =
+        cached->descriptor ? cached->descriptor->kind == RelationKind::kTable : key.schema.empty();
+    if (is_lasting || now - cached->read_time < kUncheckedEntryLifetime)
+      co_return cached->descriptor;
+  }
+  if (can_be_initial_entry(key)) co_await initialize_catalog();
+  const uint64_t generation = cache.get_generation();
+  DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
+      loop_.catalog_plans.select_row, make_key_parameters(key)));
+  cache.store_entry(key, {descriptor, now}, generation);
+  co_return descriptor;
+}
+
+Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
+  if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
+  if (can_be_initial_entry(key)) co_await initialize_catalog();
+  DescriptorPtr descriptor = decode_catalog_row(
+      co_await transaction_.run_plan(loop_.catalog_plans.lock_row, make_key_parameters(key)));
+  if (descriptor || !transaction_.is_repeatable_read()) co_return descriptor;
+  if (co_await find_entry(key, Source::kCatalog)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent update")
+        .with_detail(fmt::format(
+            R"(The definition of "{}" has changed since the transaction's snapshot.)", key.name));
+  }
+  co_return nullptr;
+}
+
+Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oid) {
+  co_await initialize_catalog();
+  Row parameters{Value::from_integer(database_oid)};
+  std::vector<Row> rows = co_await transaction_.read_rows_separately(
+      loop_.catalog_plans.select_rows, std::move(parameters));
+  Changes entries;
+  for (Row& row : rows) {
+    const DescriptorPtr entry = decode_catalog_row(std::move(row));
+    entries.emplace_hint(entries.end(), get_catalog_key(*entry), entry);
+  }
+  for (const auto& [key, entry] : changes_) {
+    if (key.database_oid == database_oid) entries[key] = entry;
+  }
+  std::vector<DescriptorPtr> descriptors;
+  for (auto& [key, entry] : entries) {
+    if (entry) descriptors.push_back(std::move(entry));
+  }
+  co_return descriptors;
+}
+
+Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
+  if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
+  if (entry.id == 0) {
+    entry.id = loop_.id_allocator.allocate_unique_id();
+    entry.version = 1;
+  }
+  co_await assign_oids(entry);
+  DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(entry));
+  co_await write_rows(nullptr, stored);
+  co_return stored;
+}
+
+Task<DescriptorPtr> CatalogStore::replace_entry(const RelationDescriptor& old_entry,
+                                                RelationDescriptor entry) {
+  if (entry.kind != RelationKind::kTable) entry.version = old_entry.version + 1;
+  co_await assign_oids(entry);
+  DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(entry));
+  co_await write_rows(&old_entry, stored);
+  co_return stored;
+}
+
+Task<> CatalogStore::delete_entry(const RelationDescriptor& entry) {
+  return write_rows(&entry, nullptr);
+}
+
+Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
+  Changes old_rows;
+  if (old_entry != nullptr) {
+    old_rows = list_index_entries(*old_entry);
+    old_rows[get_catalog_key(*old_entry)] = nullptr;
+  }
+  std::vector<DescriptorPtr> new_rows;
+  if (new_entry) {
+    new_rows.push_back(new_entry);
+    for (const auto& [key, index] : list_index_entries(*new_entry)) new_rows.push_back(index);
+  }
+  const CatalogPlans& plans = loop_.catalog_plans;
+  for (const DescriptorPtr& row : new_rows) {
+    const CatalogKey key = get_catalog_key(*row);
+    const auto old_row = old_rows.extract(key);
+    if (old_row && old_row.mapped() && *old_row.mapped() == *row) continue;
+    try {
+      co_await transaction_.run_plan(old_row ? plans.update_row : plans.insert_row,
+                                     make_row_parameters(*row));
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kUniqueViolation) throw;
+      throw make_duplicate_entry_error(*row);
+    }
+    changes_[key] = row;
+  }
+  for (const auto& [key, row] : old_rows) {
+    co_await transaction_.run_plan(plans.delete_row, make_key_parameters(key));
+    changes_[key] = nullptr;
+  }
+}
+
+Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
+  std::vector<uint32_t*> oids{&entry.oid};
+  if (entry.primary_key_name.empty()) {
+    entry.primary_key_oid = 0;
+  } else {
+    oids.push_back(&entry.primary_key_oid);
+  }
+  for (CheckConstraint& check : entry.check_constraints) oids.push_back(&check.oid);
+  for (IndexDescriptor& index : entry.indexes) oids.push_back(&index.oid);
+  for (ForeignKey& key : entry.foreign_keys) oids.push_back(&key.oid);
+  for (uint32_t* oid : oids) {
+    if (*oid == 0) *oid = co_await allocate_oid();
+  }
+  std::erase_if(entry.comments, [&](const auto& comment) {
+    return std::ranges::none_of(
+        oids, [&](const uint32_t* oid) { return comment.first - *oid < kOidStride; });
+  });
+}
+
+Task<uint32_t> CatalogStore::allocate_oid() {
+  CatalogState& state = loop_.catalog_state;
+  if (state.next_oid == state.end_oid) {
+    Row parameters{Value::from_integer(kOidCounterId),
+                   Value::from_integer(kInitialDatabaseOid + kOidStride),
+                   Value::from_integer(kOidReservationSize)};
+    const std::vector<Row> rows = co_await transaction_.read_rows_separately(
+        loop_.catalog_plans.reserve_sequence_values, std::move(parameters));
+    const int64_t end_oid = rows.at(0)[1].get_integer() + rows.at(0)[2].get_integer();
+    if (end_oid > kMaxOid) {
+      throw SqlError(SqlState::kProgramLimitExceeded, "the cluster has used all OIDs up to {}",
+                     kMaxOid);
+    }
+    state.end_oid = end_oid;
+    state.next_oid = end_oid - kOidReservationSize;
+  }
+  co_return std::exchange(state.next_oid, state.next_oid + kOidStride);
+}
+
+Task<> CatalogStore::initialize_catalog() {
+  if (loop_.catalog_state.is_initialized) co_return;
+  // Tools connect to "postgres" to create and drop other databases.
+  const std::string& name = loop_.options.database;
+  Row parameters;
+  for (const RelationDescriptor& entry :
+       {make_database(name, kInitialDatabaseOid), make_public_schema(kInitialDatabaseOid),
+        make_database(name == "postgres" ? "tessera" : "postgres", kPostgresDatabaseOid),
+        make_public_schema(kPostgresDatabaseOid)}) {
+    std::ranges::move(make_row_parameters(entry), std::back_inserter(parameters));
+  }
+  co_await transaction_.read_rows_separately(loop_.catalog_plans.insert_initial_rows,
+                                             std::move(parameters));
+  loop_.catalog_state.is_initialized = true;
+}
+
+Task<> CatalogStore::publish_changes() {
+  created_ids_.clear();
+  std::vector<CatalogKey> keys;
+  for (const auto& [key, descriptor] : std::exchange(changes_, {})) {
+    loop_.descriptor_cache.invalidate_key(key);
+    keys.push_back(key);
+  }
+  return broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys));
+}
+
+}  // namespace tessera

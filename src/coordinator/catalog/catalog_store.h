@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "coordinator/catalog/descriptor_cache.h"
+#include "coordinator/session_transaction.h"
+
+namespace tessera {
+
+// The database that a cluster starts with. It cannot be dropped or renamed.
+inline constexpr uint32_t kInitialDatabaseOid = 16384;
+
+// One session's view of the catalog's rows: the committed ones, whatever the transaction's snapshot
+// is, with the transaction's own changes. Those never enter the loop's cache.
+class CatalogStore {
+ public:
+  enum class Source : uint8_t { kCache, kCatalog };
+  // Null for a deleted entry.
+  using Changes = std::map<CatalogKey, DescriptorPtr>;
+
+  CatalogStore(LoopContext& loop, SessionTransaction& transaction)
+      : loop_(loop), transaction_(transaction) {}
+
+  // Both return null if there is no such entry.
+  Task<DescriptorPtr> find_entry(CatalogKey key, Source source);
+  // Locks the entry until the transaction ends, and returns its newest version.
+  Task<DescriptorPtr> lock_entry(CatalogKey key);
+  // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
+  Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
+
+  // These three also assign the OIDs that are 0, and keep the kIndex entries of a table equal to
+  // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.
+  // Gives `entry` an id and version 1 if it has no id.
+  Task<DescriptorPtr> insert_entry(RelationDescriptor entry);
+  // `old_entry` is locked. The schema and the name can change. Raises the version of every kind of
+  // entry but a table.
+  Task<DescriptorPtr> replace_entry(const RelationDescriptor& old_entry, RelationDescriptor entry);
+  Task<> delete_entry(const RelationDescriptor& entry);
+
+  // Returns an OID that the cluster has never used. See kOidStride.
+  Task<uint32_t> allocate_oid();
+
+  [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
+  [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
+    return changes_.contains(get_catalog_key(entry));
+  }
+  // The relations that this transaction has created on their shards.
+  void record_created_relation(RelationId id) { created_ids_.insert(id); }
+  [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
+  // For savepoints.
+  [[nodiscard]] const Changes& get_changes() const { return changes_; }
+  void restore_changes(const Changes& changes) { changes_ = changes; }
+  // Both end the transaction's changes. Call publish_changes if it may have committed.
+  void discard_changes() {
+    changes_.clear();
+    created_ids_.clear();
+  }
+  Task<> publish_changes();
+
+ protected:
+  [[nodiscard]] LoopContext& get_loop() const { return loop_; }
+
+ private:
+  // Creates the first databases and schema, unless a coordinator has done so.
+  Task<> initialize_catalog();
+  Task<> assign_oids(RelationDescriptor& entry);
+  // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
+  Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
+
+  LoopContext& loop_;
+  SessionTransaction& transaction_;
+  Changes changes_;
+  std::set<RelationId> created_ids_;
+};
+
+// Returns the entry of the schema that a new database has.
+RelationDescriptor make_public_schema(uint32_t database_oid);
+
+SqlError make_duplicate_table_error(std::string_view name);
+SqlError make_duplicate_entry_error(const RelationDescriptor& entry);
+
+}  // namespace tessera

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "coordinator/session_context.h"
+#include "coordinator/transaction_block.h"
+
+namespace tessera {
+
+// Runs data definition in the session's transaction and returns its command tag. Returns nothing
+// for another kind of statement.
+Task<std::optional<std::string_view>> run_definition(SessionContext& session,
+                                                     const TransactionBlock& block,
+                                                     const ast::Statement& statement);
+
+}  // namespace tessera

@@ -1,0 +1,61 @@
+#include "coordinator/catalog/distribution.h"
+
+#include "coordinator/catalog/table_storage.h"
+#include "types/distribution.h"
+
+namespace tessera {
+namespace {
+
+void check_colocation(const RelationDescriptor& table, uint32_t column_index,
+                      const RelationDescriptor& other) {
+  SqlError error(SqlState::kInvalidParameterValue, R"(cannot colocate tables "{}" and "{}")",
+                 table.name, other.name);
+  if (!other.is_hash_distributed()) {
+    throw std::move(error).with_detail(
+        fmt::format(R"(Table "{}" is not distributed.)", other.name));
+  }
+  const TypeId type = table.columns[column_index].type.id;
+  const TypeId other_type = other.columns[other.placement.distribution_column].type.id;
+  if (type != other_type && !(is_integer_type(type) && is_integer_type(other_type))) {
+    throw std::move(error).with_detail(
+        fmt::format("Their distribution columns have the types {} and {}.", format_type_name(type),
+                    format_type_name(other_type)));
+  }
+}
+
+}  // namespace
+
+void check_distribution_column(const RelationDescriptor& table) {
+  if (!table.is_hash_distributed()) return;
+  const uint32_t column_index = table.placement.distribution_column;
+  if (table.primary_key.empty() || std::ranges::count(table.primary_key, column_index) > 0) return;
+  throw SqlError(SqlState::kFeatureNotSupported, R"(cannot distribute table "{}" by column "{}")",
+                 table.name, table.columns[column_index].name)
+      .with_detail("A primary key that does not contain the distribution column is not supported.")
+      .with_hint("Add the column to the primary key, or distribute by a column of the key.");
+}
+
+void assign_single_shard(const SessionContext& session, RelationDescriptor& table) {
+  table.placement = {.shard_id = get_shard_for_value(Value::from_string(table.name),
+                                                     session.loop.cluster_view.get_shard_count())};
+}
+
+Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
+                        DescriptorPtr colocated_table) {
+  session.transaction.check_writable("create_distributed_table()");
+  const DescriptorPtr table = co_await lock_existing_table(session, name);
+  if (table->is_hash_distributed()) {
+    throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is already distributed)",
+                   table->name);
+  }
+  const std::optional<uint32_t> column_index = table->find_column(column_name);
+  if (!column_index) throw make_undefined_column_error(*table, column_name);
+  RelationDescriptor changed = *table;
+  changed.placement = {.kind = RelationPlacement::Kind::kHashDistributed,
+                       .distribution_column = *column_index};
+  check_distribution_column(changed);
+  if (colocated_table) check_colocation(*table, *column_index, *colocated_table);
+  co_await rewrite_table(session, table, std::move(changed), "distributing");
+}
+
+}  // namespace tessera

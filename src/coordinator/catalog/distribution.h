@@ -1,0 +1,17 @@
+#pragma once
+
+#include "coordinator/session_context.h"
+
+namespace tessera {
+
+// Throws 0A000 if the primary key of `table` does not contain its distribution column.
+void check_distribution_column(const RelationDescriptor& table);
+// Puts a table that is not distributed on the shard that its name hashes to.
+void assign_single_shard(const SessionContext& session, RelationDescriptor& table);
+
+// Replaces a table on one shard by a hash-distributed one with the same rows. `colocated_table`,
+// if not null, must be distributed by a column of the same type.
+Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
+                        DescriptorPtr colocated_table);
+
+}  // namespace tessera

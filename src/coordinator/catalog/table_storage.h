@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string_view>
+
+#include "coordinator/session_context.h"
+
+// Changes of a table on its shards. Each function runs in the session's transaction, and waits for
+// the transactions that use the table. The caller has locked the table's catalog entry, which
+// orders DDL on one name.
+namespace tessera {
+
+// Like SessionCatalog::lock_table, but throws 42P01 or 3F000 instead of returning null.
+Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::TableName& name);
+
+// Gives `relation` and its indexes new ids and the first version.
+void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
+// These four change nothing in the catalog. The first changes one relation on the shards of
+// `table`, and the next two include its indexes.
+Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
+                            RelationChange change);
+Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
+// Excludes all other transactions from the table, so that later statements of this one see its
+// final rows. Throws 0A000, naming `action`, if the transaction's snapshot could miss some.
+Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
+                       std::string_view action);
+
+// Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
+// The stored rows stay as they are.
+Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
+                                        RelationDescriptor changed);
+
+// Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
+// it. `action` is for errors.
+Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
+                                  RelationDescriptor changed, std::string_view action);
+// Replaces `table` by a new relation without rows.
+Task<DescriptorPtr> replace_with_empty_table(SessionContext& session, DescriptorPtr table);
+
+}  // namespace tessera

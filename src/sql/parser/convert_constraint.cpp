@@ -1,0 +1,53 @@
+#include "sql/parser/raw_tree.h"
+
+namespace tessera::raw_tree {
+namespace {
+
+void reject_constraint_options(const Constraint& node) {
+  const int location = node.location;
+  if (node.deferrable || node.initdeferred) throw_unsupported("DEFERRABLE", location);
+  if (node.is_no_inherit) throw_unsupported("NO INHERIT", location);
+  if (node.skip_validation) throw_unsupported("NOT VALID", location);
+  if (node.including != nullptr) throw_unsupported("INCLUDE", location);
+  if (node.options != nullptr) throw_unsupported("a storage parameter", location);
+  if (node.indexname != nullptr) throw_unsupported("USING INDEX", location);
+  if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", location);
+}
+
+std::string_view get_unsupported_constraint_name(ConstrType type) {
+  switch (type) {
+    case CONSTR_UNIQUE:
+      return "UNIQUE";
+    case CONSTR_FOREIGN:
+      return "a foreign key";
+    case CONSTR_EXCLUSION:
+      return "EXCLUDE";
+    case CONSTR_GENERATED:
+      return "a generated column";
+    default:
+      return "a DEFERRABLE or INITIALLY clause";
+  }
+}
+
+}  // namespace
+
+void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
+                               std::string_view table_name, ast::TableConstraints& constraints) {
+  if (node.contype != CONSTR_CHECK && node.contype != CONSTR_PRIMARY) {
+    throw_unsupported(get_unsupported_constraint_name(node.contype), node.location);
+  }
+  reject_constraint_options(node);
+  std::string name = copy_optional_string(node.conname);
+  if (node.contype == CONSTR_CHECK) {
+    constraints.checks.push_back({std::move(name), convert_expression(node.raw_expr)});
+    return;
+  }
+  if (constraints.primary_key) {
+    throw_at(SqlError(SqlState::kInvalidTableDefinition,
+                      "multiple primary keys for table \"{}\" are not allowed", table_name),
+             node.location);
+  }
+  constraints.primary_key = {std::move(name), std::move(key_columns), node.location + 1};
+}
+
+}  // namespace tessera::raw_tree
