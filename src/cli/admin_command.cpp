@@ -10,8 +10,9 @@
 #include <optional>
 
 #include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/cluster_probe.h"
 #include "cli/cluster/node_process.h"
-#include "cli/cluster/port_allocator.h"
+#include "cli/controller_probe.h"
 #include "cli/local_files.h"
 #include "metadata/admin_client.h"
 #include "metadata/cluster_client.h"
@@ -30,6 +31,7 @@ struct AdminArguments {
   int64_t shard_id = 0;
   std::string node_name;
   bool is_dry_run = false;
+  uint32_t timeout_seconds = 3600;
 };
 
 // Redraws one line of stderr on a terminal, and otherwise appends a line every few seconds.
@@ -87,17 +89,21 @@ Task<> call_controllers(ProcessRuntime& runtime, Task<AdminResponse> call, Admin
   runtime.request_stop();
 }
 
-AdminResponse send_request(AdminArguments arguments, AdminRequest::Kind kind) {
+AdminArguments resolve_controllers(AdminArguments arguments) {
+  // Calls to a controller that is down are expected to fail.
+  spdlog::set_level(spdlog::level::off);
   if (!arguments.data_directory.empty()) {
     const ClusterLayout layout = load_layout(arguments.data_directory);
     arguments.cluster_name = layout.cluster_name;
-    for (const LocalNode& node : layout.find_nodes(kControllerRole)) {
-      arguments.controller_addresses.push_back(format_loopback_address(node.internal_port));
-    }
+    arguments.controller_addresses = list_controller_addresses(layout);
   }
   if (arguments.controller_addresses.empty()) {
     throw std::runtime_error("--data-dir or --controllers is required");
   }
+  return arguments;
+}
+
+AdminResponse send_request(const AdminArguments& arguments, AdminRequest::Kind kind) {
   AdminRequest request;
   request.set_kind(kind);
   request.set_shard_id(arguments.shard_id);
@@ -149,8 +155,6 @@ void forget_local_node(const AdminArguments& arguments) {
 }
 
 void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
-  // Calls to a controller that is down are expected to fail.
-  spdlog::set_level(spdlog::level::off);
   if (arguments.is_dry_run) kind = AdminRequest::PLAN_REBALANCE;
   const AdminResponse response = send_request(arguments, kind);
   const uint32_t move_count = response.operation().move_count();
@@ -180,14 +184,23 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
   }
 }
 
+void run_wait_command(const AdminArguments& arguments) {
+  const std::string condition =
+      wait_for_replicas(arguments.controller_addresses, arguments.cluster_name,
+                        std::chrono::seconds(arguments.timeout_seconds));
+  if (!condition.empty()) {
+    throw std::runtime_error(fmt::format("after {} s, {}", arguments.timeout_seconds, condition));
+  }
+  fmt::print("Every replica has caught up.\n");
+}
+
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
   CLI::App* admin = app.add_subcommand("admin", "Move shards, and drain or remove nodes");
   admin->require_subcommand(1);
   const auto arguments = std::make_shared<AdminArguments>();
-  const auto add_command = [&](const std::string& name, const std::string& help,
-                               AdminRequest::Kind kind) {
+  const auto add_subcommand = [&](const std::string& name, const std::string& help) {
     CLI::App* command = admin->add_subcommand(name, help);
     CLI::Option* directory = command->add_option("--data-dir", arguments->data_directory,
                                                  "Directory of a cluster on this machine");
@@ -200,10 +213,15 @@ void add_admin_command(CLI::App& app) {
         ->excludes(directory);
     command->add_option("--cluster-name", arguments->cluster_name, "Goes with --controllers")
         ->excludes(directory);
+    return command;
+  };
+  const auto add_command = [&](const std::string& name, const std::string& help,
+                               AdminRequest::Kind kind) {
+    CLI::App* command = add_subcommand(name, help);
     if (kind == AdminRequest::MOVE_SHARD || kind == AdminRequest::CANCEL_MOVE) {
       command->add_option("shard", arguments->shard_id, "Id of the shard")->required();
     }
-    command->callback([arguments, kind] { run_command(*arguments, kind); });
+    command->callback([arguments, kind] { run_command(resolve_controllers(*arguments), kind); });
     return command;
   };
   for (CLI::App* command :
@@ -219,6 +237,10 @@ void add_admin_command(CLI::App& app) {
   add_command("cancel", "Cancel the move of a shard", AdminRequest::CANCEL_MOVE);
   add_command("cancel-all", "Cancel the moves of all `move` and `rebalance` commands",
               AdminRequest::CANCEL_ALL_MOVES);
+  add_subcommand("wait", "Wait until every replica has caught up, so that a worker can be stopped")
+      ->callback([arguments] { run_wait_command(resolve_controllers(*arguments)); })
+      ->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait")
+      ->capture_default_str();
 }
 
 }  // namespace tessera

@@ -1,5 +1,9 @@
 #include "cli/controller_probe.h"
 
+#include <fmt/format.h>
+
+#include <thread>
+
 #include "rpc/rpc_node.h"
 #include "runtime/process_runtime.h"
 
@@ -7,6 +11,7 @@ namespace tessera {
 namespace {
 
 constexpr auto kStatusTimeout = 1000ms;
+constexpr auto kPollInterval = 50ms;
 
 Task<> query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
                          const std::vector<std::string>& addresses,
@@ -34,6 +39,29 @@ std::optional<proto::ClusterStatusResponse> fetch_controller_status(
       query_controllers(*runtime, rpc_server->get_node(0), controller_addresses, status));
   runtime->run_loops();
   return status;
+}
+
+std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status) {
+  if (!status.has_value()) return "no controller is the leader";
+  if (status->shard_count() == 0) return "the shards have not been placed";
+  if (status->serving_shard_count() == status->shard_count()) return "";
+  return fmt::format("{} of {} shards accept writes", status->serving_shard_count(),
+                     status->shard_count());
+}
+
+std::string wait_for_replicas(const std::vector<std::string>& controller_addresses,
+                              const std::string& cluster_name, std::chrono::seconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const auto status = fetch_controller_status(controller_addresses, cluster_name);
+    std::string condition = describe_unavailability(status);
+    if (condition.empty() && status && !status->lagging_workers().empty()) {
+      condition = fmt::format("these workers are down or have not caught up: {}",
+                              fmt::join(status->lagging_workers(), ", "));
+    }
+    if (condition.empty() || std::chrono::steady_clock::now() >= deadline) return condition;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 }  // namespace tessera

@@ -39,6 +39,11 @@ inline std::span<const NodeId> get_replicas(const proto::ClusterShardRecord& sha
   return {shard.replicas().data(), static_cast<size_t>(shard.replicas_size())};
 }
 
+// Returns the replicas without those that an unfinished move has added.
+inline std::span<const NodeId> get_old_replicas(const proto::ClusterShardRecord& shard) {
+  return get_replicas(shard).first(shard.replicas_size() - shard.added_replica_count());
+}
+
 enum class RegistrationStatus : uint8_t {
   // The state records this process.
   kRegistered,

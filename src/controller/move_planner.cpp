@@ -62,10 +62,8 @@ class MovePlanner {
   void roll_back_unrecorded_moves() {
     for (const proto::ClusterShardRecord& shard : state_.shards) {
       if (shard.added_replica_count() == 0 || state_.active_moves.contains(shard.id())) continue;
-      const std::span<const NodeId> replicas = get_replicas(shard);
-      ShardMove move =
-          create_move(shard.id(), ShardMove::RECOVERY,
-                      replicas.first(replicas.size() - shard.added_replica_count()), replicas, 0);
+      ShardMove move = create_move(shard.id(), ShardMove::RECOVERY, get_old_replicas(shard),
+                                   get_replicas(shard), 0);
       move.set_phase(ShardMove::ROLLING_BACK);
       move.set_start_time(change_.wall_time);
       move.set_error("the metadata store has lost the move's record");

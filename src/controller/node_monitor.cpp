@@ -1,6 +1,7 @@
 #include "controller/node_monitor.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace tessera {
@@ -188,6 +189,14 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   for (const auto& [id, node] : state.nodes) {
     if (is_ready(node)) response.add_ready_nodes(node.name());
   }
+  std::set<NodeId> lagging_ids;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    for (const NodeId id : get_old_replicas(shard)) {
+      const proto::ClusterNodeRecord& node = state.nodes.at(id);
+      if (!is_ready(node) || !is_caught_up(node, shard.id(), 0s)) lagging_ids.insert(id);
+    }
+  }
+  for (const NodeId id : lagging_ids) response.add_lagging_workers(state.nodes.at(id).name());
   response.set_serving_shard_count(
       std::ranges::count_if(state.shards, [&](const proto::ClusterShardRecord& shard) {
         const proto::ClusterNodeRecord& primary = state.nodes.at(shard.primary());

@@ -169,7 +169,7 @@ class StatePlanner {
     const bool is_copying =
         move != next_.active_moves.end() && move->second.phase() == proto::ShardMove::COPYING;
     const std::span<const NodeId> replicas = get_replicas(shard);
-    const auto old_replicas = replicas.first(replicas.size() - shard.added_replica_count());
+    const auto old_replicas = get_old_replicas(shard);
     const auto is_responsive = [&](NodeId id) {
       return monitor_.is_responsive(next_.nodes.at(id));
     };

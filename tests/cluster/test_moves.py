@@ -108,6 +108,21 @@ def test_move_under_writes_and_back(cluster: LocalCluster) -> None:
     assert len(run_admin(cluster, "moves").stdout.splitlines()) == 4
 
 
+def test_a_restart_ends_when_another_worker_can_be_lost(cluster: LocalCluster) -> None:
+    connection = create_table(cluster)
+    cluster.kill_nodes("worker-1")
+    refusal = run_admin(cluster, "wait", "--timeout=3", check=False)
+    assert refusal.returncode == 1 and "have not caught up: worker-1\n" in refusal.stderr
+    connection.execute("UPDATE counters SET value = 1")
+    cluster.start_nodes()
+    run_admin(cluster, "wait")
+    cluster.kill_nodes("worker-2")
+    wait_until(lambda: query_row(
+        connection, "SELECT count(*) FROM tessera_shards WHERE primary_worker = 'worker-2'"
+    ) == (0,))
+    assert_intact_table(cluster, ROW_COUNT)
+
+
 def test_grow_drain_and_remove_under_writes(cluster: LocalCluster) -> None:
     connection = create_table(cluster)
     with run_writer(cluster):

@@ -123,6 +123,8 @@ class FaultInjector:
             self.cluster.heal_network()
         self.cluster.signal_nodes(signal.SIGCONT)
         self.cluster.start_nodes()
+        if isinstance(self.cluster, NamespaceCluster) and self.stopped_nodes:
+            self.cluster.wait_for_replicas()
         self.stopped_nodes.clear()
 
     def choose_targets(self, target: str) -> tuple[list[str], str]:

@@ -178,6 +178,15 @@ class NamespaceCluster(LocalCluster):
             capture_output=True, text=True, check=True, timeout=4 * RECOVERY_TIMEOUT_SECONDS,
         )
 
+    def wait_for_replicas(self) -> None:
+        """The documented last step of a restart, which `cluster start` does by itself."""
+        subprocess.run(
+            [*self.router.command_prefix, TESSERA_BINARY, "admin", "wait",
+             f"--timeout={RECOVERY_TIMEOUT_SECONDS:.0f}",
+             "--controllers=" + self.join_addresses("controller", f"{{address}}:{RPC_PORT}")],
+            stdout=subprocess.DEVNULL, check=True,
+        )
+
     def get_nodes(self, role: str | None = None) -> list[Node]:
         pids = {
             name: process.pid for name, process in self.processes.items() if process.poll() is None

@@ -133,7 +133,7 @@ class FaultRunner:
         )
 
     def wait_for_failback(self) -> None:
-        """A restarted worker counts as failed until it has caught up, which its failback shows."""
+        """Requires that the primaries return to the workers that had them at the start."""
         def has_initial_placement() -> bool:
             first, last = self.placements[0], self.placements[-1]
             is_current = last.start_time > self.healed_time + LEASE_EXPIRY_SECONDS
@@ -150,8 +150,6 @@ class FaultRunner:
 
     def run_fault(self, fault_name: str, faults_file: IO[str]) -> bool:
         """Returns whether the cluster has recovered, which the next fault requires."""
-        if "worker" in fault_name and "+" not in fault_name and BRIEF_SUFFIX not in fault_name:
-            self.wait_for_failback()
         time.sleep(self.random.uniform(0, MAX_HEALTHY_SECONDS))
         self.check_for_crashes()
         injection_time = time.monotonic()
@@ -182,6 +180,8 @@ class FaultRunner:
                 for fault_name in fault_names:
                     if not self.run_fault(fault_name, faults_file):
                         break
+                else:
+                    self.wait_for_failback()
             finally:
                 self.injector.shard_mover.stop_moves()
         self.check_for_crashes()

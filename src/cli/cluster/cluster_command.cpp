@@ -15,6 +15,7 @@
 #include "cli/cluster/cluster_probe.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/port_allocator.h"
+#include "cli/controller_probe.h"
 #include "cli/local_files.h"
 #include "cli/node_commands.h"
 #include "controller/controller.h"
@@ -94,7 +95,8 @@ void print_table_status(const ClusterLayout& layout) {
     fmt::print(kRowFormat, node.name, node.role, pid.has_value() ? "running" : "stopped",
                pid.has_value() ? std::to_string(*pid) : "-", get_client_port(node), node.http_port);
   }
-  if (const auto status = fetch_cluster_status(layout)) {
+  if (const auto status =
+          fetch_controller_status(list_controller_addresses(layout), layout.cluster_name)) {
     fmt::print("\n{} of {} shards accept writes.\n", status->serving_shard_count(),
                layout.shard_count);
   } else {

@@ -16,6 +16,7 @@
 #include "cli/cluster/node_arguments.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/port_allocator.h"
+#include "cli/controller_probe.h"
 
 namespace tessera {
 namespace {
@@ -26,6 +27,8 @@ constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::chrono::seconds kProgressInterval{5};
 // A killed process can release its ports slightly later than its pid file.
 constexpr std::chrono::milliseconds kPortReleaseTimeout{500};
+// Covers the catch-up after a restart, but not the copy of a large worker.
+constexpr std::chrono::seconds kCatchUpTimeout{10};
 constexpr size_t kLogExcerptLineCount = 5;
 
 void check_ports(const LocalNode& node) {
@@ -139,18 +142,16 @@ class ClusterLauncher {
     for (const LocalNode& node : layout_.nodes) {
       if (!is_node_healthy(node)) return node.name + " does not pass its health check";
     }
-    const std::optional<proto::ClusterStatusResponse> status = fetch_cluster_status(layout_);
-    if (!status.has_value()) return "no controller is the leader";
-    if (status->shard_count() == 0) return "the shards have not been placed";
+    const std::optional<proto::ClusterStatusResponse> status =
+        fetch_controller_status(list_controller_addresses(layout_), layout_.cluster_name);
+    if (!status || status->shard_count() == 0) return describe_unavailability(status);
     for (const LocalNode& node : layout_.nodes) {
       if ((node.role == kWorkerRole || node.role == kCoordinatorRole) &&
           std::ranges::count(status->ready_nodes(), node.name) == 0) {
         return node.name + " does not have the current shard map";
       }
     }
-    if (status->serving_shard_count() == status->shard_count()) return "";
-    return fmt::format("{} of {} shards accept writes", status->serving_shard_count(),
-                       status->shard_count());
+    return describe_unavailability(status);
   }
 
   const ClusterLayout& layout_;
@@ -175,6 +176,11 @@ size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout) {
   } catch (const std::exception&) {
     stop_nodes(layout, launcher.get_started_nodes());
     throw;
+  }
+  const std::string condition =
+      wait_for_replicas(list_controller_addresses(layout), layout.cluster_name, kCatchUpTimeout);
+  if (!condition.empty()) {
+    fmt::print(stderr, "Run `tessera admin wait` before you stop a worker: {}\n", condition);
   }
   return launcher.get_started_nodes().size();
 }

@@ -2,9 +2,7 @@
 
 #include <stdexcept>
 
-#include "cli/cluster/node_process.h"
 #include "cli/cluster/port_allocator.h"
-#include "cli/controller_probe.h"
 #include "metadata/http_client.h"
 
 namespace tessera {
@@ -23,13 +21,12 @@ bool is_node_healthy(const LocalNode& node) {
   }
 }
 
-std::optional<proto::ClusterStatusResponse> fetch_cluster_status(const ClusterLayout& layout) {
+std::vector<std::string> list_controller_addresses(const ClusterLayout& layout) {
   std::vector<std::string> addresses;
   for (const LocalNode& controller : layout.find_nodes(kControllerRole)) {
-    if (!find_running_pid(layout, controller)) continue;
     addresses.push_back(format_loopback_address(controller.internal_port));
   }
-  return fetch_controller_status(addresses, layout.cluster_name);
+  return addresses;
 }
 
 }  // namespace tessera
