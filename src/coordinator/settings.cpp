@@ -50,14 +50,6 @@ std::vector<std::string> split_command_line(std::string_view text) {
 
 }  // namespace
 
-std::string quote_identifier(const std::string& name) {
-  const bool is_plain =
-      !name.empty() && !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, [](char byte) {
-        return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '_';
-      });
-  return is_plain ? name : '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
-
 SessionSettings::SessionSettings(
     std::shared_ptr<const SettingValues> defaults,
     std::span<const std::pair<std::string, std::string>> startup_parameters)

@@ -11,12 +11,10 @@
 
 #include "coordinator/setting_definitions.h"
 #include "pgwire/session.h"
+#include "sql/functions/quoting.h"
 #include "sql/parser/ast.h"
 
 namespace tessera {
-
-// Adds double quotes unless `name` has only lowercase letters, digits and underscores.
-std::string quote_identifier(const std::string& name);
 
 // The run-time parameters of one session. Changes are transactional: end_transaction keeps or
 // discards them. Names are case-insensitive, and invalid names and values throw SqlError.
