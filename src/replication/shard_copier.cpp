@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "replication/protocol_constants.h"
 #include "replication/replication_loop.h"
 #include "replication/shard_replica.h"
@@ -12,7 +15,10 @@ namespace tessera {
 namespace {
 
 constexpr Duration kMinFlushInterval = 500ms;
-constexpr Duration kMaxFlushDelay = 5s;
+constexpr Duration kMaxFlushDelay = 8s;
+// Compacting a flush can rewrite all of the loop's data. Flushes that many copies and deletions
+// share are spaced so that this happens at this rate at most (journal/rebalancing.md).
+constexpr double kRewrittenBytesPerSecond = 10e6;
 constexpr size_t kMaxConcurrentImports = 4;
 constexpr size_t kStatePartSize = size_t{1} << 20;
 // An export keeps table files on the disk.
@@ -49,14 +55,17 @@ Task<> ShardCopier::flush_store(bool can_wait) {
   const TimePoint deadline = loop_.get_time() + (can_wait ? kMaxFlushDelay : 0s);
   // A flush that is already running can have missed the caller's writes.
   const uint64_t required_count = started_flush_count_ + 1;
+  ++flush_waiter_count_;
   while (finished_flush_count_ < required_count) {
     if (started_flush_count_ > finished_flush_count_) {
       co_await flush_finished_.wait_for_notification(loop_.get_event_loop());
       continue;
     }
     const TimePoint now = loop_.get_time();
+    const Duration interval = std::clamp(rewrite_interval_, kMinFlushInterval,
+                                         flush_waiter_count_ * kMinFlushInterval);
     if (now < deadline &&
-        (now < flush_end_time_ + kMinFlushInterval || loop_.get_store().has_compaction_backlog())) {
+        (now < flush_end_time_ + interval || loop_.get_store().has_compaction_backlog())) {
       co_await flush_finished_.wait_for_notification(loop_.get_event_loop(),
                                                      now + kReplicationTickInterval);
       continue;
@@ -66,7 +75,20 @@ Task<> ShardCopier::flush_store(bool can_wait) {
     ++finished_flush_count_;
     flush_end_time_ = loop_.get_time();
     flush_finished_.notify_all();
+    if (can_wait) co_await measure_rewrite_interval();
   }
+  --flush_waiter_count_;
+}
+
+Task<> ShardCopier::measure_rewrite_interval() {
+  std::vector<ShardId> shard_ids;
+  for (ShardId shard_id = 0; shard_id < loop_.get_view().get_shard_count(); ++shard_id) {
+    if (loop_.find_replica(shard_id) != nullptr) shard_ids.push_back(shard_id);
+  }
+  const std::vector<uint64_t> sizes =
+      co_await loop_.get_store().estimate_shard_sizes(std::move(shard_ids));
+  rewrite_interval_ = std::chrono::duration_cast<Duration>(
+      std::accumulate(sizes.begin(), sizes.end(), 0.0) / kRewrittenBytesPerSecond * 1s);
 }
 
 Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(

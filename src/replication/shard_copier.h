@@ -65,6 +65,7 @@ class ShardCopier {
     WaitQueue request_arrived;
   };
 
+  Task<> measure_rewrite_interval();
   // Returns nothing after a failure that repeating `request` does not overcome.
   Task<std::optional<proto::ShardCopyResponse>> fetch_part(PeerLink& source, ShardReplica& replica,
                                                            const proto::ShardCopyRequest& request);
@@ -83,6 +84,8 @@ class ShardCopier {
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
   TimePoint flush_end_time_ = TimePoint::min();
+  int flush_waiter_count_ = 0;
+  Duration rewrite_interval_{};
   WaitQueue flush_finished_;
   // By copy id. Each belongs to its serve_export task.
   std::map<uint64_t, Export*> exports_;
