@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -107,11 +107,11 @@ def move_to_new_replica(connection: psycopg.Connection[Any], shard_id: int,
 class HotShardBenchmark:
     """Loads one large shard, and moves it while pgbench writes to it."""
 
-    def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace, shard_mb: int):
-        self.cluster = cluster
+    def __init__(self, endpoints: list[str], arguments: argparse.Namespace, shard_mb: int):
         self.arguments = arguments
-        self.endpoints = get_endpoints(cluster)
-        self.connection = psycopg.connect(self.endpoints[1], autocommit=True)
+        self.endpoints = endpoints
+        self.connection = psycopg.connect(self.endpoints[-1], autocommit=True)
+        self.connection.execute("DROP TABLE IF EXISTS ledger")
         self.row_count = shard_mb * 10**6 // ROW_SIZE
         self.connection.execute(
             "CREATE TABLE ledger (tenant bigint, id bigint, value bigint, payload text,"
@@ -140,7 +140,8 @@ class HotShardBenchmark:
         return self.connection.execute(query).fetchall()[0]
 
     def run_moves(self, workers: list[str], move_count: int, weights: dict[str, int]) -> None:
-        directory = self.cluster.directory
+        log_directory = tempfile.TemporaryDirectory()
+        directory = Path(log_directory.name)
         command = [
             "pgbench", "--no-vacuum", "--protocol=prepared", "--jobs=4", "--time=86400", "--log",
             f"--log-prefix={directory}/writes", f"--client={self.arguments.clients}",
@@ -157,27 +158,21 @@ class HotShardBenchmark:
                 for _ in range(move_count):
                     moves.append(move_to_new_replica(self.connection, self.shard_id, workers))
                     time.sleep(1)
-                    print(f"moved to {moves[-1].target}; workers' disks:"
-                          f" {self.describe_disk_usage()}", flush=True)
+                    print(f"moved to {moves[-1].target}", flush=True)
             finally:
                 # pgbench then finishes its open transactions, as at the end of --time.
                 load.send_signal(signal.SIGALRM)
         assert load.returncode == 0, "a client of pgbench got an error"
-        self.check_rows(self.report_log(moves, list(weights)))
+        self.check_rows(self.report_log(directory, moves, list(weights)))
 
-    def describe_disk_usage(self) -> str:
-        directories = [Path(node["data_dir"], "rocksdb")
-                       for node in self.cluster.get_nodes("worker")]
-        output = subprocess.run(["du", "-sm", *directories], capture_output=True, text=True).stdout
-        return ", ".join(line.split()[0] for line in output.splitlines()) + " MiB"
-
-    def report_log(self, moves: list[Move], script_names: list[str]) -> dict[str, int]:
+    def report_log(self, directory: Path, moves: list[Move],
+                   script_names: list[str]) -> dict[str, int]:
         """Prints the pauses, and returns the number of commits of each script."""
         commit_counts = dict.fromkeys(SCRIPTS, 0)
         error_count = 0
         # The end time and the latency, without the wait for a free client, in seconds.
         commits = []
-        for path in self.cluster.directory.glob("writes.*"):
+        for path in directory.glob("writes.*"):
             for line in path.open():
                 _, _, latency, script, seconds, microseconds, lag = line.split()
                 if not latency.isdigit():
@@ -258,27 +253,34 @@ def run_slow_worker(cluster: LocalCluster, mib_per_second: int) -> Iterator[None
             relay.close()
 
 
-def list_workers(cluster: LocalCluster) -> list[str]:
-    return [node["name"] for node in cluster.get_nodes("worker")]
+def list_workers(endpoint: str) -> list[str]:
+    with psycopg.connect(endpoint) as connection:
+        return [name for (name,) in connection.execute(
+            "SELECT name FROM tessera_nodes WHERE role = 'worker' ORDER BY name")]
 
 
-def measure_hot_shard(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    benchmark = HotShardBenchmark(cluster, arguments, arguments.shard_mb or 4400)
-    benchmark.run_moves(list_workers(cluster), arguments.moves, {"insert": 50, "update": 50})
+def get_write_weights(transfer_percent: int) -> dict[str, int]:
+    weight = (100 - transfer_percent) // 2
+    return {"insert": weight, "update": weight, "transfer": transfer_percent}
+
+
+def measure_hot_shard(endpoints: list[str], arguments: argparse.Namespace) -> None:
+    benchmark = HotShardBenchmark(endpoints, arguments, arguments.shard_mb or 4400)
+    benchmark.run_moves(arguments.targets or list_workers(endpoints[0]), arguments.moves,
+                        get_write_weights(arguments.transfer_percent))
 
 
 def measure_slow_target(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    benchmark = HotShardBenchmark(cluster, arguments, arguments.shard_mb or 50)
+    benchmark = HotShardBenchmark(get_endpoints(cluster), arguments, arguments.shard_mb or 50)
     with run_slow_worker(cluster, arguments.slow_mib):
-        benchmark.run_moves([SLOW_WORKER], 1, {"insert": 40, "update": 40, "transfer": 20})
+        benchmark.run_moves([SLOW_WORKER], 1, get_write_weights(20))
 
 
-def measure_main_job(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    endpoints = get_endpoints(cluster)
-    workers = list_workers(cluster)
+def measure_main_job(endpoints: list[str], arguments: argparse.Namespace) -> None:
+    workers = list_workers(endpoints[0])
     size = arguments.buyers
-    run_tessera("bench", "load", "-d", endpoints[0], f"--buyers={size}", f"--listings={size}",
-                f"--sellers={size // 10}")
+    run_tessera("bench", "load", "--drop", "-d", endpoints[0], f"--buyers={size}",
+                f"--listings={size}", f"--sellers={size // 10}")
 
     def move_shards(is_finished: threading.Event) -> int:
         move_count = 0
@@ -295,7 +297,8 @@ def measure_main_job(cluster: LocalCluster, arguments: argparse.Namespace) -> No
             try:
                 report = json.loads(run_tessera(
                     "bench", "run", "--json", "--progress=0", f"--duration={arguments.seconds}",
-                    f"--clients={arguments.clients}", "-d", endpoints[0], "-d", endpoints[1],
+                    f"--clients={arguments.clients}", *arguments.bench_flags.split(),
+                    *(f"--connection={endpoint}" for endpoint in endpoints),
                 ).stdout)
             finally:
                 is_finished.set()
@@ -322,17 +325,19 @@ def print_warnings(cluster: LocalCluster) -> None:
 
 
 def main() -> None:
-    scenarios: dict[str, Callable[[LocalCluster, argparse.Namespace], None]] = {
-        "hot-shard": measure_hot_shard,
-        "slow-target": measure_slow_target,
-        "main-job": measure_main_job,
-    }
+    endpoint_scenarios = {"hot-shard": measure_hot_shard, "main-job": measure_main_job}
+    scenarios = [*endpoint_scenarios, "slow-target"]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenarios", nargs="+", choices=scenarios, default=list(scenarios))
+    parser.add_argument("--scenarios", nargs="+", choices=scenarios, default=scenarios)
+    parser.add_argument("-d", "--connection", action="append",
+                        help="a coordinator of a running cluster; default: start a local cluster")
+    parser.add_argument("--targets", nargs="+", help="workers that hot-shard may move to (all)")
+    parser.add_argument("--bench-flags", default="", help="further flags of main-job's load")
     for flag, default, description in (
         ("--shard-mb", 0, "size of the moved shard; 0: 4400, or 50 for slow-target"),
         ("--moves", 10, "moves of hot-shard"),
         ("--rate", 8000, "writes per second on the moved shard"),
+        ("--transfer-percent", 0, "two-shard transactions among the writes of hot-shard"),
         ("--slow-mib", 3, "MiB per second that the slow target receives"),
         ("--clients", 64, "connections of the load"),
         ("--shards", 2048, "shard count"),
@@ -345,13 +350,19 @@ def main() -> None:
     arguments = parser.parse_args()
     for scenario in arguments.scenarios:
         print(f"{scenario}, at a load average of {os.getloadavg()[0]:.0f}", flush=True)
+        if arguments.connection and scenario in endpoint_scenarios:
+            endpoint_scenarios[scenario](arguments.connection, arguments)
+            continue
         with tempfile.TemporaryDirectory() as directory:
             cluster = LocalCluster(
                 Path(directory), shards=arguments.shards, threads=arguments.threads, cache_mib=1024
             )
             try:
                 cluster.start_nodes()
-                scenarios[scenario](cluster, arguments)
+                if scenario in endpoint_scenarios:
+                    endpoint_scenarios[scenario](get_endpoints(cluster), arguments)
+                else:
+                    measure_slow_target(cluster, arguments)
             finally:
                 cluster.kill_nodes()
                 print_warnings(cluster)

@@ -20,6 +20,10 @@ namespace {
 // These limits keep a change of every record below kMaxMetadataWriteSize.
 constexpr size_t kMaxNodeCount = 2000;
 constexpr size_t kMaxNodeRecordSize = 400;
+// A large delta takes a while to reach a thousand nodes, whose heartbeats meanwhile report the old
+// version. Answering each of those with another copy would fill the network.
+constexpr int kLargeDeltaRecordCount = 256;
+constexpr Duration kLargeDeltaTimeout = 2s;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state,
@@ -102,8 +106,10 @@ class Controller::Service {
           rpc_node_.send_response(
               caller, is_leader() ? monitor_.build_status(state_) : proto::ClusterStatusResponse());
         });
-    rpc_node_.add_disconnect_handler(
-        [this](ConnectionId connection_id) { monitor_.record_disconnect(connection_id); });
+    rpc_node_.add_disconnect_handler([this](ConnectionId connection_id) {
+      monitor_.record_disconnect(connection_id);
+      large_delta_times_.erase(connection_id);
+    });
     loop_.spawn_task(run_terms());
     loop_.spawn_task(run_monitor());
   }
@@ -182,15 +188,27 @@ class Controller::Service {
   void publish_state(ClusterState state) {
     const uint64_t previous_version = std::exchange(state_, std::move(state)).version;
     const proto::ClusterMapDelta delta = build_map_delta(state_, previous_version);
+    std::optional<proto::ClusterMapDelta> whole_map;
     for (const auto& [id, node] : state_.nodes) {
       const ConnectionId connection_id = monitor_.get_connection(node);
       if (connection_id == 0 || node.is_removed()) continue;
-      if (node.incarnation() == state_.version) {
-        rpc_node_.send_to_connection(connection_id, build_map_delta(state_, 0));
-      } else {
-        rpc_node_.send_to_connection(connection_id, delta);
-      }
+      const bool is_new = node.incarnation() == state_.version;
+      if (is_new && !whole_map) whole_map = build_map_delta(state_, 0);
+      const proto::ClusterMapDelta& message = is_new ? *whole_map : delta;
+      record_delta(message, connection_id);
+      rpc_node_.send_to_connection(connection_id, message);
     }
+  }
+
+  void record_delta(const proto::ClusterMapDelta& delta, ConnectionId connection_id) {
+    if (delta.nodes_size() + delta.shards_size() < kLargeDeltaRecordCount) return;
+    large_delta_times_[connection_id] = loop_.get_time();
+  }
+
+  [[nodiscard]] bool has_large_delta_in_flight(ConnectionId connection_id) const {
+    const auto entry = large_delta_times_.find(connection_id);
+    return entry != large_delta_times_.end() &&
+           loop_.get_time() < entry->second + kLargeDeltaTimeout;
   }
 
   Task<> run_monitor() {
@@ -237,8 +255,10 @@ class Controller::Service {
         response.set_usable_id_block(node.id_block());
     }
     if (registration == RegistrationStatus::kRegistered &&
-        heartbeat.map_version() < state_.version) {
-      *response.mutable_delta() = build_map_delta(state_, heartbeat.map_version());
+        heartbeat.map_version() < state_.version && !has_large_delta_in_flight(connection_id)) {
+      proto::ClusterMapDelta delta = build_map_delta(state_, heartbeat.map_version());
+      record_delta(delta, connection_id);
+      *response.mutable_delta() = std::move(delta);
     }
     return response;
   }
@@ -255,6 +275,7 @@ class Controller::Service {
   MetadataRecords stored_values_;
   bool has_state_ = false;
   NodeMonitor monitor_;
+  std::map<ConnectionId, TimePoint> large_delta_times_;
   Timestamp horizon_ = 0;
   bool is_change_requested_ = false;
   WaitQueue change_requested_;

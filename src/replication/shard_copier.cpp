@@ -62,8 +62,8 @@ Task<> ShardCopier::flush_store(bool can_wait) {
       continue;
     }
     const TimePoint now = loop_.get_time();
-    const Duration interval = std::clamp(rewrite_interval_, kMinFlushInterval,
-                                         flush_waiter_count_ * kMinFlushInterval);
+    const Duration interval =
+        std::clamp(rewrite_interval_, kMinFlushInterval, flush_waiter_count_ * kMinFlushInterval);
     if (now < deadline &&
         (now < flush_end_time_ + interval || loop_.get_store().has_compaction_backlog())) {
       co_await flush_finished_.wait_for_notification(loop_.get_event_loop(),

@@ -1,5 +1,7 @@
 #include "replication/shard_takeover.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "replication/replication_loop.h"
@@ -16,6 +18,7 @@ std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
 
 ShardTakeover::ShardTakeover(ReplicationLoop& loop, ShardReplica& replica)
     : loop_(loop), replica_(replica) {
+  spdlog::debug("taking over shard {} in epoch {}", replica.get_shard_id(), replica.get_epoch());
   earlier_leases_.add_report(replica.create_vote().lease(), loop.get_time());
 }
 

@@ -4,11 +4,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <set>
 
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
@@ -95,11 +95,6 @@ class ClientGroup {
   int running_count_ = 0;
   bool is_stopped_ = false;
 };
-
-uint64_t read_variable(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 // Locks are taken in the order of ids, so no deadlock can occur.
 void start_mixed_clients(CutoverCluster& cluster, ClientGroup& clients) {

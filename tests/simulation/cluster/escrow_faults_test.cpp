@@ -5,21 +5,15 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-
 #include "simulation/cluster/escrow_workload.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/move_workload.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
 
 constexpr uint64_t kDefaultSeedCount = 40;
-
-uint64_t read_variable(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 // Clock skew makes commit timestamps arrive far out of order.
 ClusterShape draw_shape(std::mt19937_64& random) {

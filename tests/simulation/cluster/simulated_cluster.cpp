@@ -80,13 +80,13 @@ void SimulatedCluster::add_controller() {
 void SimulatedCluster::add_worker() {
   const std::string name = fmt::format("worker{}", workers.size());
   // Small logs make checkpoints and shard copies frequent.
-  const WorkerOptions options{
-      .node = make_node_options(name),
-      .replication = {.segment_size = size_t{64} << 10,
-                      .checkpoint_interval_bytes = size_t{16}
-                                                   << (10 + simulator.generate_random() % 6),
-                      .retained_entry_bytes = shape.retained_entry_bytes},
-      .decision_retention = shape.decision_retention};
+  WorkerOptions options{.node = make_node_options(name),
+                        .replication = {.segment_size = size_t{64} << 10,
+                                        .checkpoint_interval_bytes =
+                                            size_t{16} << (10 + simulator.generate_random() % 6),
+                                        .retained_entry_bytes = shape.retained_entry_bytes},
+                        .decision_retention = shape.decision_retention};
+  options.node.zone = std::to_string(workers.size() % shape.zone_count);
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
   node.process.start_role([&node, options](SimulatedProcess& process) {

@@ -1,0 +1,46 @@
+"""Follows the procedure for several machines, with loopback addresses in place of machines."""
+
+import os
+import random
+import signal
+import subprocess
+from pathlib import Path
+
+import psycopg
+
+from local_cluster import REPOSITORY_ROOT, TESSERA_BINARY, run_tessera
+
+
+def start_nodes(directory: Path, address: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [REPOSITORY_ROOT / "scripts/start-nodes", directory / "hosts", address, directory],
+        env={**os.environ, "PATH": f"{TESSERA_BINARY.parent}:{os.environ['PATH']}"},
+        capture_output=True, text=True,
+    )
+
+
+def test_hosts_file_yields_a_cluster_across_zones(tmp_path: Path) -> None:
+    network = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}"
+    lines = ["\ufeff# Saved on Windows", "", f"etcd {network}.1",
+             f"Controller\t{network}.1 --shards 8", f"coordinator {network}.1 --threads 1"]
+    lines += [f"worker {network}.{index} --zone {zone} --threads 1 --cache-mib 64"
+              for index, zone in enumerate("aabc", start=1)]
+    (tmp_path / "hosts").write_text("\r\n".join(lines))
+    (tmp_path / "password").touch(mode=0o600)
+    (tmp_path / "password").write_text("secret\n")
+    try:
+        for index in range(1, 5):
+            assert f"Started worker-{network}.{index}" in start_nodes(
+                tmp_path, f"{network}.{index}").stdout
+        run_tessera("admin", "wait", "--timeout=60", f"--controllers={network}.1:7400")
+        repetition = start_nodes(tmp_path, f"{network}.1")
+        assert (repetition.returncode, repetition.stdout) == (0, "")
+        assert "lists no node" in start_nodes(tmp_path, f"{network}.9").stderr
+        with psycopg.connect(host=f"{network}.1", port=5433, user="tessera", password="secret",
+                             dbname="tessera") as connection:
+            placements = connection.execute("SELECT replica_workers::text FROM tessera_shards")
+            assert [f"{network}.3" in text and f"{network}.4" in text
+                    for (text,) in placements] == [True] * 8
+    finally:
+        for path in tmp_path.glob("*.pid"):
+            os.kill(int(path.read_text()), signal.SIGKILL)
