@@ -4,6 +4,7 @@
 
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
@@ -194,6 +195,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     auto& stored_column = *stored.add_columns();
     stored_column.set_name(column.name);
     stored_column.set_type_oid(get_type_oid(column.type.id));
+    stored_column.set_type_definition(encode_type_definition(column.type.id));
     stored_column.set_type_modifier(column.type.typmod);
     stored_column.set_is_not_null(column.is_not_null);
     stored_column.set_default_expression(column.default_expression);
@@ -255,20 +257,18 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
                                 .oid = stored.oid(),
                                 .view_query = stored.view_query()};
   for (const auto& column : stored.columns()) {
-    const std::optional<TypeId> type_id = find_type_by_oid(column.type_oid());
-    if (!type_id) {
-      throw make_corruption_error(fmt::format("unknown type OID {}", column.type_oid()));
-    }
-    descriptor.columns.push_back({.name = column.name(),
-                                  .type = {*type_id, column.type_modifier()},
-                                  .is_not_null = column.is_not_null(),
-                                  .default_expression = column.default_expression(),
-                                  .is_escrow = column.is_escrow(),
-                                  .identity = static_cast<ColumnIdentity>(column.identity()),
-                                  .is_dropped = column.is_dropped(),
-                                  .missing_value = column.missing_value(),
-                                  .is_generated = column.is_generated(),
-                                  .comment = column.comment()});
+    descriptor.columns.push_back(
+        {.name = column.name(),
+         .type = {decode_type_definition(column.type_oid(), column.type_definition()),
+                  column.type_modifier()},
+         .is_not_null = column.is_not_null(),
+         .default_expression = column.default_expression(),
+         .is_escrow = column.is_escrow(),
+         .identity = static_cast<ColumnIdentity>(column.identity()),
+         .is_dropped = column.is_dropped(),
+         .missing_value = column.missing_value(),
+         .is_generated = column.is_generated(),
+         .comment = column.comment()});
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));

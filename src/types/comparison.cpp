@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "common/check.h"
+#include "types/array.h"
 #include "types/interval.h"
 #include "types/key_codec.h"
 #include "types/numeric.h"
@@ -49,6 +50,8 @@ int detail::compare_non_integer_values(const Value& left, const Value& right) {
     case ValueKind::kInterval:
       return compare_numbers(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
+    case ValueKind::kArray:
+      return compare_arrays(left, right);
     default:
       return left.get_bool() - right.get_bool();
   }
@@ -75,6 +78,8 @@ uint64_t hash_value(const Value& value) {
       }
       break;
     case ValueKind::kFloat:
+    case ValueKind::kArray:
+    case ValueKind::kJsonb:
     case ValueKind::kInterval:
       break;
   }

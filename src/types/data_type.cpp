@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "common/check.h"
 #include "common/sql_error.h"
+#include "types/defined_types.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -14,46 +16,133 @@ using enum TypeId;
 using Category = TypeCategory;
 using Kind = ValueKind;
 
-constexpr TypeInfo kTypes[] = {
-    {kInt8, "int8", "bigint", 8, Category::kNumeric, false, Kind::kInteger},
-    {kInt4, "int4", "integer", 4, Category::kNumeric, false, Kind::kInteger},
-    {kText, "text", "text", -1, Category::kString, true, Kind::kString},
-    {kBool, "bool", "boolean", 1, Category::kBoolean, true, Kind::kBool},
-    {kInt2, "int2", "smallint", 2, Category::kNumeric, false, Kind::kInteger},
-    {kNumeric, "numeric", "numeric", -1, Category::kNumeric, false, Kind::kNumeric},
-    {kFloat4, "float4", "real", 4, Category::kNumeric, false, Kind::kFloat},
-    {kFloat8, "float8", "double precision", 8, Category::kNumeric, true, Kind::kFloat},
-    {kVarchar, "varchar", "character varying", -1, Category::kString, false, Kind::kString},
-    {kBpchar, "bpchar", "character", -1, Category::kString, false, Kind::kPaddedString},
-    {kBytea, "bytea", "bytea", -1, Category::kUser, false, Kind::kString},
-    {kUuid, "uuid", "uuid", 16, Category::kUser, false, Kind::kString},
-    {kDate, "date", "date", 4, Category::kDatetime, false, Kind::kInteger},
-    {kTimestamp, "timestamp", "timestamp without time zone", 8, Category::kDatetime, false,
-     Kind::kInteger},
-    {kTimestamptz, "timestamptz", "timestamp with time zone", 8, Category::kDatetime, true,
-     Kind::kInteger},
-    {kInterval, "interval", "interval", 16, Category::kTimespan, true, Kind::kInterval},
-    {kName, "name", "name", 64, Category::kString, false, Kind::kString},
-    {kOid, "oid", "oid", 4, Category::kNumeric, true, Kind::kInteger},
-    {kXid8, "xid8", "xid8", 8, Category::kUser, false, Kind::kInteger},
-    {kUnknown, "unknown", "unknown", -2, Category::kUnknown, false, Kind::kString},
-    {kVoid, "void", "void", 4, Category::kPseudo, false, Kind::kString},
-    {kAny, "any", "\"any\"", 4, Category::kPseudo, false, Kind::kString},
+constexpr TypeInfo make_type(TypeId id, uint32_t array_oid, std::string_view name,
+                             std::string_view display_name, int16_t length, Category category,
+                             Kind kind, bool is_preferred = false) {
+  return {id,
+          name,
+          display_name,
+          length,
+          category,
+          is_preferred,
+          kind,
+          TypeId{array_oid},
+          id == kInt2Vector  ? kInt2
+          : id == kOidVector ? kOid
+                             : kNone};
+}
+
+constexpr TypeInfo make_alias_type(TypeId id, uint32_t array_oid, std::string_view name) {
+  return make_type(id, array_oid, name, name, 4, Category::kNumeric, Kind::kString);
+}
+
+constexpr TypeInfo make_pseudo_type(TypeId id, std::string_view name, int16_t length) {
+  return make_type(id, 0, name, name, length, Category::kPseudo, Kind::kString);
+}
+
+// Each one with an array OID also defines its array type.
+constexpr TypeInfo kBaseTypes[] = {
+    make_type(kInt8, 1016, "int8", "bigint", 8, Category::kNumeric, Kind::kInteger),
+    make_type(kInt4, 1007, "int4", "integer", 4, Category::kNumeric, Kind::kInteger),
+    make_type(kText, 1009, "text", "text", -1, Category::kString, Kind::kString, true),
+    make_type(kBool, 1000, "bool", "boolean", 1, Category::kBoolean, Kind::kBool, true),
+    make_type(kInt2, 1005, "int2", "smallint", 2, Category::kNumeric, Kind::kInteger),
+    make_type(kNumeric, 1231, "numeric", "numeric", -1, Category::kNumeric, Kind::kNumeric),
+    make_type(kFloat4, 1021, "float4", "real", 4, Category::kNumeric, Kind::kFloat),
+    make_type(kFloat8, 1022, "float8", "double precision", 8, Category::kNumeric, Kind::kFloat,
+              true),
+    make_type(kVarchar, 1015, "varchar", "character varying", -1, Category::kString, Kind::kString),
+    make_type(kBpchar, 1014, "bpchar", "character", -1, Category::kString, Kind::kPaddedString),
+    make_type(kBytea, 1001, "bytea", "bytea", -1, Category::kUser, Kind::kString),
+    make_type(kUuid, 2951, "uuid", "uuid", 16, Category::kUser, Kind::kString),
+    make_type(kDate, 1182, "date", "date", 4, Category::kDatetime, Kind::kInteger),
+    make_type(kTimestamp, 1115, "timestamp", "timestamp without time zone", 8, Category::kDatetime,
+              Kind::kInteger),
+    make_type(kTimestamptz, 1185, "timestamptz", "timestamp with time zone", 8, Category::kDatetime,
+              Kind::kInteger, true),
+    make_type(kInterval, 1187, "interval", "interval", 16, Category::kTimespan, Kind::kInterval,
+              true),
+    make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
+    make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
+    make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
+    make_type(kXid, 1011, "xid", "xid", 4, Category::kUser, Kind::kInteger),
+    make_type(kChar, 1002, "char", "\"char\"", 1, Category::kInternal, Kind::kString),
+    make_type(kPgNodeTree, 0, "pg_node_tree", "pg_node_tree", -1, Category::kInternal,
+              Kind::kString),
+    make_type(kAclitem, 1034, "aclitem", "aclitem", 12, Category::kUser, Kind::kString),
+    make_type(kInt2Vector, 1006, "int2vector", "int2vector", -1, Category::kArray, Kind::kArray),
+    make_type(kOidVector, 1013, "oidvector", "oidvector", -1, Category::kArray, Kind::kArray),
+    make_alias_type(kRegproc, 1008, "regproc"),
+    make_alias_type(kRegprocedure, 2207, "regprocedure"),
+    make_alias_type(kRegoper, 2208, "regoper"),
+    make_alias_type(kRegoperator, 2209, "regoperator"),
+    make_alias_type(kRegclass, 2210, "regclass"),
+    make_alias_type(kRegtype, 2211, "regtype"),
+    make_alias_type(kRegconfig, 3735, "regconfig"),
+    make_alias_type(kRegdictionary, 3770, "regdictionary"),
+    make_alias_type(kRegnamespace, 4090, "regnamespace"),
+    make_alias_type(kRegrole, 4097, "regrole"),
+    make_alias_type(kRegcollation, 4192, "regcollation"),
+    make_type(kUnknown, 0, "unknown", "unknown", -2, Category::kUnknown, Kind::kString),
+    make_type(kRecord, 2287, "record", "record", -1, Category::kPseudo, Kind::kArray),
+    make_type(kAny, 0, "any", "\"any\"", 4, Category::kPseudo, Kind::kString),
+    make_pseudo_type(kVoid, "void", 4),
+    make_pseudo_type(kAnyArray, "anyarray", -1),
+    make_pseudo_type(kAnyElement, "anyelement", 4),
+    make_pseudo_type(kAnyNonArray, "anynonarray", 4),
+    make_pseudo_type(kAnyEnum, "anyenum", 4),
+    make_pseudo_type(kAnyCompatible, "anycompatible", 4),
+    make_pseudo_type(kAnyCompatibleArray, "anycompatiblearray", -1),
 };
 
-constexpr std::string_view kUnsupportedTypeNames[] = {
-    "aclitem",      "bit",           "box",      "char",         "cid",         "cidr",
-    "circle",       "daterange",     "inet",     "int2vector",   "int4range",   "int8range",
-    "json",         "jsonb",         "jsonpath", "line",         "lseg",        "macaddr",
-    "macaddr8",     "money",         "numrange", "oidvector",    "path",        "pg_lsn",
-    "pg_snapshot",  "point",         "polygon",  "record",       "regclass",    "regconfig",
-    "regnamespace", "regoper",       "regproc",  "regprocedure", "regrole",     "regtype",
-    "serial",       "serial2",       "serial4",  "serial8",      "smallserial", "bigserial",
-    "tid",          "time",          "timetz",   "tsquery",      "tsrange",     "tstzrange",
-    "tsvector",     "txid_snapshot", "varbit",   "xid",          "xml"};
+struct BuiltinTypes {
+  BuiltinTypes() : types(std::begin(kBaseTypes), std::end(kBaseTypes)) {
+    for (const TypeInfo& element : kBaseTypes) {
+      if (element.array_type == kNone) continue;
+      const std::string& name = names.emplace_back(fmt::format("_{}", element.name));
+      types.push_back(
+          {.id = element.array_type,
+           .name = name,
+           .display_name = names.emplace_back(fmt::format("{}[]", element.display_name)),
+           .category = element.id == kRecord ? Category::kPseudo : Category::kArray,
+           .value_kind = Kind::kArray,
+           .element_type = element.id});
+    }
+    for (size_t index = 0; index < types.size(); ++index)
+      numbers_by_oid.at(types[index].oid) = index + 1;
+  }
+
+  [[nodiscard]] const TypeInfo* find_type(uint32_t oid) const {
+    return oid < numbers_by_oid.size() && numbers_by_oid[oid] != 0 ? &types[numbers_by_oid[oid] - 1]
+                                                                   : nullptr;
+  }
+
+  std::vector<TypeInfo> types;
+  std::deque<std::string> names;
+  // An index in `types` plus one, or 0.
+  std::array<uint8_t, static_cast<size_t>(kAnyCompatibleArray) + 1> numbers_by_oid{};
+};
+
+const BuiltinTypes& get_builtin_types() {
+  static const BuiltinTypes builtin_types;
+  return builtin_types;
+}
+
+// Each name is surrounded by spaces.
+constexpr std::string_view kUnsupportedTypeNames =
+    " bit box cid cidr circle daterange inet int4range int8range json jsonb jsonpath line lseg "
+    "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
+    "serial8 smallserial bigserial tid time timetz tsquery tsrange tstzrange tsvector "
+    "txid_snapshot "
+    "varbit xml ";
 
 constexpr int kMaxCharacterLength = 10'485'760;
 constexpr int kMaxNumericPrecision = 1000;
+
+// Whether `type` is a pseudo-type without values.
+bool is_signature_type(const TypeInfo& type) {
+  return type.category == Category::kPseudo && type.id != kVoid;
+}
 
 int32_t make_length_typmod(TypeId id, int32_t length) {
   const std::string_view name = id == kVarchar ? "varchar" : "char";
@@ -98,6 +187,8 @@ int32_t make_typmod(const TypeInfo& type, std::span<const int32_t> modifiers) {
     case kNumeric:
       if (count > 2) break;
       return make_checked_numeric_typmod(modifiers[0], count == 2 ? modifiers[1] : 0);
+    case kTime:
+    case kTimetz:
     case kTimestamp:
     case kTimestamptz:
       if (count == 1) return limit_seconds_precision(modifiers[0]);
@@ -136,32 +227,73 @@ std::string format_interval_type_name(int32_t typmod) {
 
 }  // namespace
 
-std::span<const TypeInfo> get_all_types() { return kTypes; }
+void throw_value_too_large() {
+  throw SqlError(SqlState::kProgramLimitExceeded, "requested length too large")
+      .with_detail(fmt::format("A value can have at most {} bytes.", kMaxValueByteCount));
+}
+
+std::span<const TypeInfo> get_all_types() { return get_builtin_types().types; }
 
 const TypeInfo& get_type_info(TypeId id) {
-  const auto* type = std::ranges::find(kTypes, id, &TypeInfo::id);
-  TESSERA_CHECK(type != std::end(kTypes), "unknown type OID {}", get_type_oid(id));
+  if (is_defined_type(id)) return detail::get_defined_type_info(id);
+  const TypeInfo* type = get_builtin_types().find_type(static_cast<uint32_t>(id));
+  TESSERA_CHECK(type != nullptr, "unknown type OID {}", static_cast<uint32_t>(id));
   return *type;
 }
 
+TypeId get_array_type(TypeId id) {
+  const TypeInfo& type = get_type_info(id);
+  if (type.array_type != kNone) return type.array_type;
+  throw SqlError(SqlState::kUndefinedObject, "could not find array type for data type {}",
+                 type.display_name);
+}
+
+bool is_oid_alias_type(TypeId id) {
+  const TypeInfo& type = get_type_info(id);
+  return type.category == Category::kNumeric && type.name.starts_with("reg");
+}
+
+bool is_comparable_type(TypeId id) {
+  if (is_array_type(id)) return is_comparable_type(get_element_type(id));
+  if (!is_record_type(id)) return id != kJson && id != kVoid;
+  return std::ranges::all_of(get_record_fields(id), [](const RecordField& field) {
+    return is_comparable_type(field.type.id);
+  });
+}
+
+void require_comparable_type(TypeId id) {
+  if (is_comparable_type(id)) return;
+  throw SqlError(SqlState::kUndefinedFunction,
+                 "could not identify an ordering operator for type {}", format_type_name(id));
+}
+
 std::optional<TypeId> find_type_by_oid(uint32_t oid) {
-  const auto* type = std::ranges::find(kTypes, static_cast<TypeId>(oid), &TypeInfo::id);
-  return type == std::end(kTypes) ? std::nullopt : std::optional(type->id);
+  const TypeInfo* type = get_builtin_types().find_type(oid);
+  return type == nullptr || (is_signature_type(*type) && type->id != kAny)
+             ? std::nullopt
+             : std::optional(type->id);
 }
 
 std::optional<TypeId> find_type_by_name(std::string_view name) {
-  const auto* type = std::ranges::find(kTypes, name, &TypeInfo::name);
-  return type == std::end(kTypes) || type->id == kAny ? std::nullopt : std::optional(type->id);
+  const std::span<const TypeInfo> types = get_all_types();
+  const auto type = std::ranges::find(types, name, &TypeInfo::name);
+  return type == types.end() || is_signature_type(*type) ? std::nullopt : std::optional(type->id);
 }
 
-bool is_column_type(TypeId id) { return id != kUnknown && id != kVoid && id != kAny; }
+bool is_column_type(TypeId id) {
+  if (is_array_type(id)) return is_column_type(get_element_type(id));
+  return id != kUnknown && get_type_info(id).category != Category::kPseudo && !is_record_type(id);
+}
 
 DataType resolve_type_name(std::string_view name, std::span<const int32_t> modifiers) {
   if (const std::optional<TypeId> id = find_type_by_name(name)) {
-    return {*id, modifiers.empty() ? kNoTypmod : make_typmod(get_type_info(*id), modifiers)};
+    if (modifiers.empty()) return *id;
+    return {*id, make_typmod(get_type_info(is_array_type(*id) ? get_element_type(*id) : *id),
+                             modifiers)};
   }
-  const bool is_array = name.starts_with('_') && find_type_by_name(name.substr(1));
-  if (is_array || std::ranges::count(kUnsupportedTypeNames, name) != 0) {
+  if (std::ranges::count(get_all_types(), name, &TypeInfo::name) != 0 ||
+      kUnsupportedTypeNames.find(fmt::format(" {} ", name.substr(name.starts_with('_')))) !=
+          std::string_view::npos) {
     throw SqlError(SqlState::kFeatureNotSupported, "type \"{}\" is not supported", name);
   }
   throw SqlError(SqlState::kUndefinedObject, "type \"{}\" does not exist", name);
@@ -170,6 +302,8 @@ DataType resolve_type_name(std::string_view name, std::span<const int32_t> modif
 std::string format_type_name(DataType type) {
   const std::string_view name = get_type_info(type.id).display_name;
   if (type.typmod < 0) return std::string(name);
+  if (is_array_type(type.id))
+    return format_type_name({get_element_type(type.id), type.typmod}) + "[]";
   switch (type.id) {
     case kVarchar:
     case kBpchar:
@@ -177,9 +311,12 @@ std::string format_type_name(DataType type) {
     case kNumeric:
       return fmt::format("numeric({},{})", get_typmod_precision(type.typmod),
                          get_typmod_scale(type.typmod));
+    case kTime:
+    case kTimetz:
     case kTimestamp:
     case kTimestamptz:
-      return fmt::format("timestamp({}){}", type.typmod, name.substr(name.find(' ')));
+      return fmt::format("{}({}){}", name.substr(0, name.find(' ')), type.typmod,
+                         name.substr(name.find(' ')));
     case kInterval:
       return format_interval_type_name(type.typmod);
     default:

@@ -7,53 +7,111 @@
 #include <string>
 #include <string_view>
 
+#include "types/int128.h"
 #include "types/value.h"
 
 namespace tessera {
 
-// The numbers are PostgreSQL's type OIDs. They are sent to clients and stored on disk.
+// The numbers are PostgreSQL's type OIDs. They are sent to clients and stored on disk. Not every
+// array type has an enumerator: see get_array_type. Enums and records are in defined_types.h.
 enum class TypeId : uint32_t {
+  kNone = 0,
   kBool = 16,
   kBytea = 17,
+  // "char", a string of at most one byte.
+  kChar = 18,
   kName = 19,
   kInt8 = 20,
   kInt2 = 21,
+  kInt2Vector = 22,
   kInt4 = 23,
+  kRegproc = 24,
   kText = 25,
   kOid = 26,
+  kXid = 28,
+  kOidVector = 30,
+  kJson = 114,
+  kPgNodeTree = 194,
+  kCidr = 650,
   kFloat4 = 700,
   kFloat8 = 701,
   // The type of a string literal, NULL or a parameter before type resolution.
   kUnknown = 705,
+  kInet = 869,
+  kCharArray = 1002,
+  kNameArray = 1003,
+  kInt2Array = 1005,
+  kInt4Array = 1007,
+  kTextArray = 1009,
+  kInt8Array = 1016,
+  kFloat4Array = 1021,
+  kFloat8Array = 1022,
+  kOidArray = 1028,
+  kAclitem = 1033,
+  kAclitemArray = 1034,
   kBpchar = 1042,
   kVarchar = 1043,
   kDate = 1082,
+  kTime = 1083,
   kTimestamp = 1114,
   kTimestamptz = 1184,
   kInterval = 1186,
+  kTimetz = 1266,
   kNumeric = 1700,
-  // Only in function signatures: accepts an argument of any type.
-  kAny = 2276,
+  kRegprocedure = 2202,
+  kRegoper = 2203,
+  kRegoperator = 2204,
+  kRegclass = 2205,
+  kRegtype = 2206,
   kVoid = 2278,
   kUuid = 2950,
+  kRegconfig = 3734,
+  kRegdictionary = 3769,
+  kJsonb = 3802,
+  kRegnamespace = 4089,
+  kRegrole = 4096,
+  kRegcollation = 4191,
   kXid8 = 5069,
+
+  // Only in function signatures. kAny accepts an argument of any type, and kRecord any record.
+  kRecord = 2249,
+  kAny = 2276,
+  kAnyArray = 2277,
+  kAnyElement = 2283,
+  kRecordArray = 2287,
+  kAnyNonArray = 2776,
+  kAnyEnum = 3500,
+  kAnyCompatible = 5077,
+  kAnyCompatibleArray = 5078,
 };
+
+// The TypeIds from this number on are those of defined_types.h.
+inline constexpr uint32_t kFirstDefinedTypeId = 1U << 31;
 
 // pg_type.typcategory.
 enum class TypeCategory : char {
+  kArray = 'A',
   kBoolean = 'B',
+  kComposite = 'C',
   kDatetime = 'D',
+  kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
   kUnknown = 'X',
+  kInternal = 'Z',
 };
 
 inline constexpr int32_t kNoTypmod = -1;
 // Functions refuse to produce a larger string, with 54000.
 inline constexpr size_t kMaxValueByteCount = size_t{256} << 20;
+[[noreturn]] void throw_value_too_large();
+inline void check_value_size(Int128 byte_count) {
+  if (byte_count > kMaxValueByteCount) throw_value_too_large();
+}
 
 // A type and its modifier, such as the length of varchar(n), in PostgreSQL's encoding.
 struct DataType {
@@ -68,27 +126,57 @@ struct DataType {
 };
 
 struct TypeInfo {
-  TypeId id;
+  TypeId id = TypeId::kNone;
   // pg_type.typname, such as "int4".
   std::string_view name;
   // The name in error messages, such as "integer".
   std::string_view display_name;
   // pg_type.typlen, for RowDescription. Negative if the length is variable.
-  int16_t length;
-  TypeCategory category;
-  bool is_preferred;
-  ValueKind value_kind;
+  int16_t length = -1;
+  TypeCategory category = TypeCategory::kPseudo;
+  bool is_preferred = false;
+  ValueKind value_kind = ValueKind::kString;
+  // pg_type.typarray and typelem, or kNone.
+  TypeId array_type = TypeId::kNone;
+  TypeId element_type = TypeId::kNone;
+  uint32_t oid = static_cast<uint32_t>(id);
 };
 
-constexpr uint32_t get_type_oid(TypeId id) { return static_cast<uint32_t>(id); }
+constexpr bool is_defined_type(TypeId id) {
+  return static_cast<uint32_t>(id) >= kFirstDefinedTypeId;
+}
+// int2vector and oidvector are arrays with another text format and the lower bound 0.
+constexpr bool is_vector_type(TypeId id) {
+  return id == TypeId::kInt2Vector || id == TypeId::kOidVector;
+}
 constexpr bool is_integer_type(TypeId id) {
   return id == TypeId::kInt2 || id == TypeId::kInt4 || id == TypeId::kInt8;
 }
 
+// Returns the built-in types, including arrays and pseudo-types.
 std::span<const TypeInfo> get_all_types();
-// `id` must be an enumerator: convert external OIDs with find_type_by_oid.
+// Convert external OIDs with find_type_by_oid.
 const TypeInfo& get_type_info(TypeId id);
 inline ValueKind get_value_kind(TypeId id) { return get_type_info(id).value_kind; }
+inline uint32_t get_type_oid(TypeId id) {
+  return is_defined_type(id) ? get_type_info(id).oid : static_cast<uint32_t>(id);
+}
+// Returns kNone unless `id` is an array type.
+inline TypeId get_element_type(TypeId id) { return get_type_info(id).element_type; }
+inline bool is_array_type(TypeId id) { return get_element_type(id) != TypeId::kNone; }
+// Throws 42704 if there is no array of `id`.
+TypeId get_array_type(TypeId id);
+inline bool is_enum_type(TypeId id) { return get_type_info(id).category == TypeCategory::kEnum; }
+inline bool is_record_type(TypeId id) {
+  return get_type_info(id).category == TypeCategory::kComposite;
+}
+// Whether `id` is regclass or a similar type, whose values are in types/oid_alias.h.
+bool is_oid_alias_type(TypeId id);
+// Whether values can be sorted, grouped and used as keys. Those of json cannot.
+bool is_comparable_type(TypeId id);
+// Throws 42883 unless they can.
+void require_comparable_type(TypeId id);
+// Finds only built-in types.
 std::optional<TypeId> find_type_by_oid(uint32_t oid);
 // Looks up pg_type.typname, to which the grammar has already converted SQL spellings.
 std::optional<TypeId> find_type_by_name(std::string_view name);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "types/array.h"
 #include "types/byte_order.h"
 #include "types/interval.h"
 #include "types/numeric.h"
@@ -73,6 +74,18 @@ void append_numeric(const Value& value, std::string& key) {
   if (sign < 0) invert_bytes(key, start_index);
 }
 
+// Each element has a tag, and a smaller one precedes the shape.
+void append_array(const Value& value, std::string& key) {
+  const ArrayView array(value);
+  for (const Value& element : array) append_key_value(element, key += kValueTag);
+  key += '\0';
+  append_integer(std::ssize(array.get_shape()), key);
+  for (const auto member : {&ArrayDimension::length, &ArrayDimension::lower_bound}) {
+    for (const ArrayDimension& dimension : array.get_shape())
+      append_integer(dimension.*member, key);
+  }
+}
+
 }  // namespace
 
 void append_key_value(const Value& value, std::string& key, bool is_descending) {
@@ -91,6 +104,10 @@ void append_key_value(const Value& value, std::string& key, bool is_descending) 
     case ValueKind::kNumeric:
       append_numeric(value, key);
       break;
+    case ValueKind::kArray:
+      append_array(value, key);
+      break;
+    case ValueKind::kJsonb:
     case ValueKind::kString:
       append_string(value.get_string(), key);
       break;

@@ -19,11 +19,13 @@ enum Tag : uint8_t {
   kTrueTag = 2,
   kFloatTag = 3,
   kIntervalTag = 4,
-  // These three have a varint size.
+  // These five have a varint size.
   kStringTag = 5,
   kPaddedStringTag = 6,
   // The payload is the form, a 2-byte scale, and an integer's bytes or the magnitude.
   kNumericTag = 7,
+  kArrayTag = 8,
+  kJsonbTag = 9,
   // Plus the size, 1 to 8, of a little-endian two's complement integer.
   kIntegerTag = 0x10,
   // Plus the integer, 0 to 63.
@@ -96,7 +98,7 @@ inline std::string_view read_payload(uint8_t tag, std::string_view& input) {
   if (tag > kIntegerTag && tag <= kIntegerTag + 8) return read_bytes(input, tag - kIntegerTag);
   if (tag == kFloatTag) return read_bytes(input, sizeof(double));
   if (tag == kIntervalTag) return read_bytes(input, sizeof(Interval));
-  if (tag <= kNumericTag) return read_bytes(input, read_varint(input));
+  if (tag <= kJsonbTag) return read_bytes(input, read_varint(input));
   throw_corruption("unknown value tag");
 }
 
@@ -151,6 +153,10 @@ inline Value read_value(std::string_view& input) {
       return Value::from_interval(decode_object<Interval>(payload));
     case kPaddedStringTag:
       return Value::from_padded_string(payload);
+    case kArrayTag:
+      return Value::from_parts(ValueKind::kArray, payload);
+    case kJsonbTag:
+      return Value::from_parts(ValueKind::kJsonb, payload);
     case kNumericTag:
       return decode_numeric(payload);
     default:
@@ -205,12 +211,20 @@ void encode_value(const Value& value, std::string& output) {
       return append_fixed_bytes(kShortStringTag + static_cast<int>(bytes.size()), bytes.data(),
                                 bytes.size(), output);
     }
+    case ValueKind::kArray:
+      return append_sized_bytes(kArrayTag, value.get_string(), output);
+    case ValueKind::kJsonb:
+      return append_sized_bytes(kJsonbTag, value.get_string(), output);
     case ValueKind::kPaddedString:
       return append_sized_bytes(kPaddedStringTag, value.get_string(), output);
   }
 }
 
 Value decode_value(std::string_view& input) { return read_value(input); }
+
+void skip_values(std::string_view& input, size_t value_count) {
+  for (; value_count > 0; --value_count) read_payload(read_byte(input), input);
+}
 
 void encode_row(std::span<const Value> row, std::string& output) {
   output += static_cast<char>(kRowFormatVersion);

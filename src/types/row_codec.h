@@ -17,6 +17,8 @@ namespace tessera {
 void encode_value(const Value& value, std::string& output);
 // Decodes the value at the start of `input` and removes it from `input`.
 Value decode_value(std::string_view& input);
+// Removes `value_count` values from the start of `input`.
+void skip_values(std::string_view& input, size_t value_count);
 
 // Appends one row. Rows are self-delimiting, so they can be concatenated.
 void encode_row(std::span<const Value> row, std::string& output);

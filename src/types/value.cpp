@@ -8,9 +8,23 @@ namespace tessera {
 bool Value::operator==(const Value& other) const {
   if (header_ != other.header_) return false;
   if (is_null()) return true;
-  if (is_on_heap()) return get_string() == other.get_string();
+  if (is_on_heap()) return get_block() == other.get_block() || get_string() == other.get_string();
   // The constructors zero the unused bytes of the payload.
   return payload_.first == other.payload_.first && payload_.second == other.payload_.second;
+}
+
+Value Value::from_parts(ValueKind kind, std::string_view prefix, std::string_view suffix) {
+  const size_t size = prefix.size() + suffix.size();
+  if (prefix.empty() || suffix.empty()) {
+    return from_bytes(make_header(kind), prefix.empty() ? suffix : prefix);
+  }
+  Value value = from_bytes(make_header(kind), size > sizeof(Payload) ? "" : prefix);
+  if (size > sizeof(Payload)) {
+    value.allocate_block(prefix, size);
+    value.header_ += prefix.size() << kSizeShift;
+  }
+  value.append_string(suffix);
+  return value;
 }
 
 void Value::append_string(std::string_view bytes) {

@@ -26,6 +26,10 @@ enum class ValueKind : uint8_t {
   // char(n): a string whose trailing spaces are insignificant.
   kPaddedString = 6,
   kInterval = 7,
+  // Arrays and records; see types/array.h.
+  kArray = 8,
+  // See types/jsonb.h.
+  kJsonb = 9,
 };
 
 struct Interval {
@@ -86,6 +90,8 @@ class Value {
   static Value from_padded_string(std::string_view bytes) {
     return from_bytes(make_header(ValueKind::kPaddedString), bytes);
   }
+  // Concatenates `prefix` and `suffix` to the bytes of a kString, kArray or kJsonb value.
+  static Value from_parts(ValueKind kind, std::string_view prefix, std::string_view suffix = {});
   static Value from_interval(Interval interval) {
     Value value(make_header(ValueKind::kInterval), 0);
     value.payload_ = std::bit_cast<Payload>(interval);

@@ -4,12 +4,16 @@
 
 #include <utility>
 
+#include "types/array.h"
+#include "types/array_io.h"
 #include "types/byte_order.h"
 #include "types/bytea.h"
 #include "types/datetime.h"
+#include "types/defined_types.h"
 #include "types/float_io.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/oid_alias.h"
 #include "types/text_scanning.h"
 #include "types/typmod.h"
 #include "types/utf8.h"
@@ -56,6 +60,56 @@ Value make_name(std::string_view text) {
   return Value::from_string(text.substr(0, size));
 }
 
+// A byte above 127 is written as an octal escape.
+Value parse_character(std::string_view text) {
+  if (text.size() == 4 && text[0] == '\\' && text[1] <= '3' &&
+      text.find_first_not_of("01234567", 1) == std::string_view::npos) {
+    const std::string byte = decode_escapes(text);
+    return Value::from_string(byte[0] == 0 ? "" : byte);
+  }
+  return Value::from_string(text.substr(0, 1));
+}
+
+void append_character(std::string_view byte, std::string& output) {
+  if (byte.empty() || absl::ascii_isascii(byte[0])) {
+    output += byte;
+  } else {
+    output += fmt::format("\\{:o}", static_cast<uint8_t>(byte[0]));
+  }
+}
+
+[[noreturn]] void throw_record_input() {
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "input of anonymous composite types is not implemented");
+}
+
+// For the types that parse_valid_text does not name.
+Value parse_text_by_category(std::string_view text, DataType type, const FormatContext& context) {
+  if (is_array_type(type.id)) return parse_array_text(text, type, context);
+  if (is_enum_type(type.id)) return Value::from_integer(parse_enum_label(text, type.id));
+  if (is_record_type(type.id)) throw_record_input();
+  if (!is_oid_alias_type(type.id)) return Value::from_string(text);
+  if (text == "-") return make_oid_alias(0);
+  if (text.empty() || !std::ranges::all_of(text, absl::ascii_isdigit))
+    return make_oid_alias(0, text);
+  return make_oid_alias(parse_integer(text, kOid, 0, UINT32_MAX));
+}
+
+void append_text_by_category(const Value& value, TypeId type_id, const FormatContext& context,
+                             std::string& output) {
+  if (is_array_type(type_id)) return append_array_text(value, type_id, context, output);
+  if (is_record_type(type_id)) return append_record_text(value, type_id, context, output);
+  if (is_enum_type(type_id)) {
+    output += get_enum_label(value.get_integer(), type_id);
+  } else if (is_oid_alias_type(type_id)) {
+    const uint32_t oid = get_alias_oid(value);
+    const std::string_view name = get_alias_name(value);
+    output += !name.empty() ? std::string(name) : oid == 0 ? "-" : std::to_string(oid);
+  } else {
+    output += value.get_string();
+  }
+}
+
 Value parse_valid_text(std::string_view text, DataType type, const FormatContext& context) {
   switch (type.id) {
     case kBool:
@@ -66,6 +120,9 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return Value::from_integer(parse_integer(text, kInt4, INT32_MIN, INT32_MAX));
     case kInt8:
       return Value::from_integer(parse_integer(text, kInt8, INT64_MIN, INT64_MAX));
+    case kChar:
+      return parse_character(text);
+    case kXid:
     case kOid:
       return Value::from_integer(
           static_cast<uint32_t>(parse_integer(text, kOid, INT32_MIN, UINT32_MAX)));
@@ -95,11 +152,10 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return Value::from_string("");
     case kText:
     case kVarchar:
-    case kUnknown:
-    case kAny:
-      break;
+      return Value::from_string(text);
+    default:
+      return parse_text_by_category(text, type, context);
   }
-  return Value::from_string(text);
 }
 
 void check_binary_size(std::string_view bytes, size_t expected_size) {
@@ -125,6 +181,10 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
       return Value::from_integer(parse_binary_integer<int16_t>(bytes));
     case kInt4:
       return Value::from_integer(parse_binary_integer<int32_t>(bytes));
+    case kChar:
+      check_binary_size(bytes, 1);
+      return Value::from_string(bytes[0] == 0 ? "" : bytes);
+    case kXid:
     case kOid:
       return Value::from_integer(parse_binary_integer<uint32_t>(bytes));
     case kInt8:
@@ -157,6 +217,8 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
                                    parse_binary_integer<int32_t>(bytes.substr(8, 4)),
                                    parse_binary_integer<int32_t>(bytes.substr(12))});
     default:
+      if (is_array_type(type_id)) return parse_array_binary(bytes, type_id);
+      if (is_oid_alias_type(type_id)) return make_oid_alias(parse_binary_integer<uint32_t>(bytes));
       return parse_text_value(bytes, type_id, {});
   }
 }
@@ -197,6 +259,7 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kInt4:
     case kInt8:
     case kOid:
+    case kXid:
     case kXid8: {
       const fmt::format_int digits(value.get_integer());
       output.append(digits.data(), digits.size());
@@ -221,10 +284,12 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kVarchar:
     case kBpchar:
     case kName:
-    case kUnknown:
-    case kVoid:
-    case kAny:
       output += value.get_string();
+      return;
+    case kChar:
+      return append_character(value.get_string(), output);
+    default:
+      return append_text_by_category(value, type_id, context, output);
   }
 }
 
@@ -232,6 +297,7 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
   switch (value.get_kind()) {
     case ValueKind::kBool:
     case ValueKind::kInteger:
+      if (is_defined_type(type_id)) return append_text_value(value, type_id, {}, output);
       return append_big_endian(value.get_integer(), get_type_info(type_id).length, output);
     case ValueKind::kFloat:
       if (type_id == kFloat8) {
@@ -245,9 +311,15 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
       append_big_endian(value.get_interval().microseconds, 8, output);
       append_big_endian(value.get_interval().days, 4, output);
       return append_big_endian(value.get_interval().months, 4, output);
+    case ValueKind::kArray:
+      return is_array_type(type_id) ? append_array_binary(value, type_id, output)
+                                    : append_record_binary(value, type_id, output);
+    case ValueKind::kJsonb:
     case ValueKind::kNull:
     case ValueKind::kString:
     case ValueKind::kPaddedString:
+      if (is_oid_alias_type(type_id)) return append_big_endian(get_alias_oid(value), 4, output);
+      if (type_id == kChar && value.get_string().empty()) output += '\0';
       output += value.get_string();
   }
 }
@@ -275,7 +347,10 @@ Value apply_typmod(Value value, DataType type, bool is_explicit_cast) {
     case kInterval:
       return Value::from_interval(apply_interval_typmod(value.get_interval(), type.typmod));
     default:
-      return value;
+      if (!is_array_type(type.id)) return value;
+      return transform_array(value, [&](const Value& element) {
+        return apply_typmod(element, {get_element_type(type.id), type.typmod}, is_explicit_cast);
+      });
   }
 }
 

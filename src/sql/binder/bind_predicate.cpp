@@ -1,5 +1,6 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/functions/internal_functions.h"
 
 // Operators and predicates. Those that accept row constructors are expanded field by field.
 namespace tessera {
@@ -11,11 +12,6 @@ void validate_row_sizes(size_t left_size, size_t right_size) {
   if (left_size != right_size) {
     throw SqlError(SqlState::kSyntaxError, "unequal number of entries in row expressions");
   }
-}
-
-[[noreturn]] void throw_row_with_scalar() {
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "comparing a row constructor with anything but another is not supported");
 }
 
 bool is_null_literal(const Expression& expression) {
@@ -35,12 +31,17 @@ ExpressionBinder::Operand ExpressionBinder::bind_operand(const ast::Expression& 
   if (expression.arguments.empty()) {
     throw SqlError(SqlState::kFeatureNotSupported, "a row of zero length is not supported");
   }
-  return {.fields = bind_expressions(expression.arguments), .is_row = true};
+  return {.fields = bind_row_fields(expression), .is_row = true};
+}
+
+ExpressionBinder::Operand ExpressionBinder::convert_to_scalar(const Operand& operand) {
+  return operand.is_row ? Operand{{builder_.build_record(operand.fields)}} : operand;
 }
 
 ExpressionPtr ExpressionBinder::bind_operator(const ast::Expression& expression) {
   const auto& arguments = expression.arguments;
-  if (arguments.size() == 1 || arguments[0].kind != Syntax::kRow) {
+  if (arguments.size() == 1 || arguments[0].kind != Syntax::kRow ||
+      arguments[1].kind != Syntax::kRow) {
     return builder_.build_operator(expression.text, bind_expressions(arguments));
   }
   const Operand left = bind_operand(arguments[0]);
@@ -49,7 +50,8 @@ ExpressionPtr ExpressionBinder::bind_operator(const ast::Expression& expression)
 
 ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const Operand& left,
                                                  const Operand& right) {
-  if (left.is_row != right.is_row) throw_row_with_scalar();
+  if (left.is_row != right.is_row)
+    return compare_operands(symbol, convert_to_scalar(left), convert_to_scalar(right));
   validate_row_sizes(left.fields.size(), right.fields.size());
   const auto compare_fields = [&](std::string_view field_symbol, size_t index) {
     builder_.count_repeated_operand(*left.fields[index]);
@@ -82,7 +84,12 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
 
 // A row IS NULL if all fields are NULL, and IS NOT NULL if none is.
 ExpressionPtr ExpressionBinder::bind_null_test(const ast::Expression& expression) {
-  ExpressionList tests = bind_operand(expression.arguments[0]).fields;
+  auto [tests, is_row] = bind_operand(expression.arguments[0]);
+  if (!is_row && is_record_type(tests[0]->type.id)) {
+    return builder_.build_internal_call(
+        kTestRecordFields, TypeId::kBool,
+        {tests[0], make_constant(Value::from_bool(!expression.is_negated), TypeId::kBool)});
+  }
   for (ExpressionPtr& test : tests) test = make_null_test(expression.is_negated, std::move(test));
   return make_connective(ExpressionKind::kAnd, std::move(tests));
 }
@@ -100,9 +107,12 @@ ExpressionPtr ExpressionBinder::bind_boolean_test(const ast::Expression& express
 }
 
 ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expression) {
-  const Operand left = bind_operand(expression.arguments[0]);
-  const Operand right = bind_operand(expression.arguments[1]);
-  if (left.is_row != right.is_row) throw_row_with_scalar();
+  Operand left = bind_operand(expression.arguments[0]);
+  Operand right = bind_operand(expression.arguments[1]);
+  if (left.is_row != right.is_row) {
+    left = convert_to_scalar(left);
+    right = convert_to_scalar(right);
+  }
   validate_row_sizes(left.fields.size(), right.fields.size());
   // This form needs no equality operator.
   if (!left.is_row && is_null_literal(*right.fields[0])) {

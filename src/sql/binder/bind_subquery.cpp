@@ -2,6 +2,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/parser/parser.h"
+#include "types/array.h"
 
 namespace tessera {
 namespace {
@@ -12,9 +13,10 @@ using Syntax = ast::ExpressionKind;
 class SubqueryBuilder {
  public:
   SubqueryBuilder(StatementState& state, const Scope& outer_scope,
-                  const ast::SelectStatement& syntax)
+                  const ast::Expression& expression)
       : state_(state),
-        syntax_(syntax),
+        syntax_(*expression.subquery),
+        is_array_(expression.kind == Syntax::kArraySubquery),
         volatile_call_count_(state.volatile_call_count),
         cte_reference_count_(state.cte_references.size()),
         correlation_{.variable_count = state.variable_count, .is_expression = true},
@@ -39,8 +41,8 @@ class SubqueryBuilder {
     const bool is_volatile = state_.volatile_call_count != volatile_call_count_;
     if (!is_volatile && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
       const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
-      const auto [entry, is_new] =
-          state_.subquery_indexes.try_emplace({kind, type, format_identity()}, new_index);
+      const auto [entry, is_new] = state_.subquery_indexes.try_emplace(
+          {kind, type, format_identity() + (is_array_ ? "[]" : "")}, new_index);
       if (!is_new) return entry->second;
     }
     if (correlation_.is_correlated) state_.count_plan_level();
@@ -60,13 +62,15 @@ class SubqueryBuilder {
       text += fmt::format(" {}", index);
     }
     for (const auto& binding : correlation_.bindings) {
-      text += "," + format_type_name(binding.value->type);
+      text += "," + format_type_name(binding.value->type) +
+              encode_type_definition(binding.value->type.id);
     }
     return text;
   }
 
   StatementState& state_;
   const ast::SelectStatement& syntax_;
+  bool is_array_;
   size_t volatile_call_count_;
   size_t cte_reference_count_;
   Correlation correlation_;
@@ -90,13 +94,24 @@ BoundSource materialize_select(StatementState& state, BoundSelect select) {
   return scan;
 }
 
+// Returns SELECT array_agg(column) FROM `select`.
+BoundSelect aggregate_into_array(BoundSelect select) {
+  ExpressionList arguments = {make_column(0, select.columns[0].type)};
+  const ResolvedFunction function = resolve_function("array_agg", list_types(arguments));
+  BoundSelect result = project_source(std::make_unique<BoundSelect>(std::move(select)),
+                                      {make_column(0, function.result_type)});
+  result.grouping = {
+      .aggregates = {{.function = function.aggregate, .arguments = std::move(arguments)}}};
+  return result;
+}
+
 }  // namespace
 
 ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression) {
   if (!rules_.allows_subqueries) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
   }
-  SubqueryBuilder subquery(state_, scope_, *expression.subquery);
+  SubqueryBuilder subquery(state_, scope_, expression);
   if (expression.kind == Syntax::kExistsSubquery) {
     // The select list is never evaluated.
     const ExpressionBuilder::ConditionalRegion region(builder_);
@@ -104,9 +119,17 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   }
 
   BoundSelect select = subquery.bind_query();
-  if (expression.kind == Syntax::kScalarSubquery) {
+  if (expression.kind == Syntax::kScalarSubquery || expression.kind == Syntax::kArraySubquery) {
     if (select.columns.size() != 1) {
       throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
+    }
+    if (expression.kind == Syntax::kArraySubquery) {
+      select = aggregate_into_array(std::move(select));
+      const DataType type = select.columns[0].type;
+      return make_expression(
+          ExpressionKind::kCoalesce, type,
+          {subquery.add_reference(Subquery::Kind::kScalar, std::move(select), type),
+           make_constant(make_array({}), type)});
     }
     const DataType type = select.columns[0].type;
     state_.subquery_column_names[expression.subquery.get()] = select.columns[0].name;

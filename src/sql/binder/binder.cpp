@@ -59,8 +59,16 @@ BoundStatement bind_command(StatementState& state, const ast::Statement& stateme
 BoundStatement bind_statement(const ast::Statement& statement, const BindingContext& context,
                               std::span<const DataType> declared_parameter_types,
                               bool allows_undeclared_parameters) {
-  StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
-  return finish_statement(state, bind_command(state, statement, nullptr));
+  const auto bind_with_markers = [&](bool adds_presence_markers) {
+    StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
+    state.adds_presence_markers = adds_presence_markers;
+    return finish_statement(state, bind_command(state, statement, nullptr));
+  };
+  try {
+    return bind_with_markers(false);
+  } catch (const MissingPresenceMarker&) {
+    return bind_with_markers(true);
+  }
 }
 
 BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
@@ -92,8 +100,11 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
 }
 
 DataType bind_type(const ast::TypeName& type_name) {
-  return run_at_position(type_name.position,
-                         [&] { return resolve_type_name(type_name.name, type_name.modifiers); });
+  return run_at_position(type_name.position, [&] {
+    DataType type = resolve_type_name(type_name.name, type_name.modifiers);
+    if (type_name.is_array) type.id = get_array_type(type.id);
+    return type;
+  });
 }
 
 }  // namespace tessera

@@ -36,8 +36,8 @@ ExpressionUses list_output_uses(BoundSelect& select) {
   for (WindowNode& window : select.windows) {
     absl::c_copy(list_uses(window), std::back_inserter(uses));
   }
-  for (GenerateSeriesNode& call : select.set_returning_calls) {
-    uses.insert(uses.end(), {&call.start, &call.stop, &call.step});
+  for (FunctionScanNode& call : select.set_returning_calls) {
+    absl::c_copy(list_uses(call.arguments), std::back_inserter(uses));
   }
   return uses;
 }
@@ -50,7 +50,7 @@ uint32_t count_source_columns(const BoundSource& source) {
   return std::visit(
       Overloaded{
           [](const ValuesNode& values) { return values.rows[0].size(); },
-          [](const GenerateSeriesNode&) { return size_t{1}; },
+          [](const FunctionScanNode&) { return size_t{1}; },
           [](const VirtualTableNode& table) { return table.relation->columns.size(); },
           [](const BoundTable& table) { return table.relation->columns.size() + 2; },
           [](const std::unique_ptr<BoundSelect>& select) { return select->columns.size(); },

@@ -24,7 +24,7 @@ struct BoundTable {
 
 // The rows of a FROM clause. Without one, it is a ValuesNode with one empty row.
 using BoundSource =
-    std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode, BoundTable,
+    std::variant<ValuesNode, FunctionScanNode, VirtualTableNode, CopySourceNode, BoundTable,
                  std::unique_ptr<BoundSelect>, std::unique_ptr<BoundJoin>,
                  std::unique_ptr<BoundSetOperation>, CteScanNode, WorkTableNode>;
 
@@ -73,7 +73,7 @@ struct BoundSelect {
   // columns.
   ExpressionPtr having;
   std::vector<WindowNode> windows;
-  std::vector<GenerateSeriesNode> set_returning_calls;
+  std::vector<FunctionScanNode> set_returning_calls;
   // One for each of `columns`, followed by the sort keys that are not among those.
   ExpressionList outputs;
   std::vector<ResultColumn> columns;

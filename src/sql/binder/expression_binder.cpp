@@ -58,6 +58,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kParameter:
       return builder_.build_parameter(expression.integer, expression.position);
     case Syntax::kColumn:
+    case Syntax::kStar:
       return bind_column(expression);
     case Syntax::kOperator:
       return bind_operator(expression);
@@ -104,6 +105,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kScalarSubquery:
     case Syntax::kExistsSubquery:
     case Syntax::kInSubquery:
+    case Syntax::kArraySubquery:
     case Syntax::kQuantifiedSubquery:
       return bind_subquery(expression);
     case Syntax::kDefault:
@@ -111,11 +113,20 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kNamedArgument:
       throw SqlError(SqlState::kFeatureNotSupported,
                      "named arguments are not supported for this function");
-    case Syntax::kStar:
     case Syntax::kRow:
+      return builder_.build_record(bind_row_fields(expression));
+    case Syntax::kField:
+      return bind_field(expression);
+    case Syntax::kArray:
+      return bind_array(expression, std::nullopt);
+    case Syntax::kSubscript:
+      return bind_subscript(expression);
+    case Syntax::kArrayComparison:
+      return bind_array_comparison(expression);
+    case Syntax::kSubscriptAssignment:
       break;
   }
-  throw SqlError(SqlState::kFeatureNotSupported, "a row value is not supported in this context");
+  throw SqlError(SqlState::kFeatureNotSupported, "assignment to an element is not supported here");
 }
 
 ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
@@ -123,11 +134,17 @@ ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use column reference in {}",
                    rules_.name);
   }
-  return scope_.resolve_column(reference);
+  if (reference.kind == Syntax::kStar) return bind_whole_row(reference.qualifier);
+  ExpressionPtr value = scope_.resolve_column(reference);
+  return value != nullptr ? value : bind_whole_row(reference.text);
 }
 
 ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
   const DataType target = bind_type(*cast.type);
+  if (cast.arguments[0].kind == Syntax::kArray && is_array_type(target.id) &&
+      !is_vector_type(target.id)) {
+    return bind_array(cast.arguments[0], target);
+  }
   return builder_.coerce(bind_expression(cast.arguments[0]), target, CastContext::kExplicit);
 }
 
@@ -181,6 +198,7 @@ ExpressionPtr ExpressionBinder::bind_unified_list(const ast::Expression& express
                                                   ExpressionKind kind, std::string_view construct) {
   ExpressionList operands = bind_expressions(expression.arguments);
   const DataType type = builder_.unify_types(operands, construct);
+  if (kind != ExpressionKind::kCoalesce) require_comparable_type(type.id);
   return make_expression(kind, type, std::move(operands));
 }
 

@@ -19,7 +19,7 @@ struct ClauseRules {
   // Receives the calls that kAggregate nodes refer to. Null if aggregates are not allowed.
   std::vector<AggregateCall>* aggregates = nullptr;
   // Receives the calls that kSetReturningCall nodes refer to. Null if they are not allowed.
-  std::vector<GenerateSeriesNode>* set_returning_calls = nullptr;
+  std::vector<FunctionScanNode>* set_returning_calls = nullptr;
   // Null if window functions are not allowed.
   WindowBinder* windows = nullptr;
   bool allows_columns = true;
@@ -41,7 +41,9 @@ class ExpressionBinder {
   ExpressionList bind_expressions(std::span<const ast::Expression> expressions);
   // Binds the boolean argument of `construct`.
   ExpressionPtr bind_condition(const ast::Expression& expression, std::string_view construct);
-  GenerateSeriesNode bind_series(const ast::Expression& call);
+  // Returns `container` after the kSubscriptAssignment `assignment`.
+  ExpressionPtr bind_subscript_assignment(const ast::Expression& assignment,
+                                          ExpressionPtr container);
 
  private:
   // A side of a comparison: the fields of a row constructor, or one scalar.
@@ -68,6 +70,7 @@ class ExpressionBinder {
 
   // bind_predicate.cpp
   Operand bind_operand(const ast::Expression& expression);
+  Operand convert_to_scalar(const Operand& operand);
   ExpressionPtr bind_operator(const ast::Expression& expression);
   ExpressionPtr compare_operands(std::string_view symbol, const Operand& left,
                                  const Operand& right);
@@ -82,12 +85,33 @@ class ExpressionBinder {
 
   // bind_function.cpp
   ExpressionPtr bind_function(const ast::Expression& call);
-  ExpressionPtr bind_aggregate(const ast::Expression& call);
-  AggregateCall bind_aggregate_call(const ast::Expression& call);
-  ExpressionPtr bind_window_call(const ast::Expression& call);
   ExpressionPtr bind_session_function(const ast::Expression& call);
-  ExpressionPtr bind_series_column(const ast::Expression& call);
   ExpressionPtr bind_value_function(const ast::Expression& function);
+
+  // bind_aggregate.cpp
+  ExpressionPtr bind_aggregate(const ast::Expression& call);
+  ExpressionPtr bind_window_call(const ast::Expression& call);
+  // `add_call` returns a reference to the result, of the given type, of an aggregate.
+  ExpressionPtr bind_aggregate_call(
+      const ast::Expression& call,
+      absl::FunctionRef<ExpressionPtr(AggregateCall, TypeId)> add_call);
+
+  // bind_set_function.cpp
+  ExpressionPtr bind_series(const ast::Expression& call);
+  ExpressionPtr add_set_returning_call(FunctionScanNode call, TypeId result_type);
+
+  // bind_array.cpp
+  // `target` is the type that the constructor is cast to.
+  ExpressionPtr bind_array(const ast::Expression& array, std::optional<DataType> target);
+  ExpressionPtr bind_subscript(const ast::Expression& subscript);
+  ExpressionList bind_subscripts(const ast::Expression& subscript, TypeId container_type);
+  ExpressionList bind_jsonb_subscripts(const ast::Expression& subscript);
+  ExpressionPtr bind_array_comparison(const ast::Expression& comparison);
+
+  // bind_record.cpp
+  ExpressionList bind_row_fields(const ast::Expression& row);
+  ExpressionPtr bind_whole_row(std::string_view relation_name);
+  ExpressionPtr bind_field(const ast::Expression& selection);
 
   StatementState& state_;
   ExpressionBuilder& builder_;
@@ -97,8 +121,9 @@ class ExpressionBinder {
   int clause_conditional_depth_;
 };
 
-inline bool is_series_call(const ast::Expression& expression) {
-  return expression.kind == ast::ExpressionKind::kFunction && expression.text == "generate_series";
+// Whether `expression` is (record).*
+inline bool is_field_expansion(const ast::Expression& expression) {
+  return expression.kind == ast::ExpressionKind::kField && expression.text.empty();
 }
 
 // Returns the bound WHERE clause, or null without one.

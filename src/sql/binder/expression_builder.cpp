@@ -1,6 +1,8 @@
 #include "sql/binder/expression_builder.h"
 
 #include "sql/binder/errors.h"
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
 
 namespace tessera {
 namespace {
@@ -70,11 +72,12 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   }
   if (leaf->value.is_null()) return make_constant({}, target);
   // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
-  const DataType type = target.id == TypeId::kInterval ? target : DataType(target.id);
+  const TypeId scalar_type = is_array_type(target.id) ? get_element_type(target.id) : target.id;
+  const DataType type = scalar_type == TypeId::kInterval ? target : DataType(target.id);
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
-  if (get_type_info(type.id).category == TypeCategory::kDatetime) {
+  if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
     datetime_literals_[position] = format_value(value, type.id, function_context_);
   }
   return make_constant(std::move(value), type);
@@ -151,7 +154,50 @@ void ExpressionBuilder::coerce_arguments(ExpressionList& arguments, std::span<co
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
   coerce_arguments(arguments, function.argument_types);
-  return fold_constants(make_call(*function.scalar, std::move(arguments)));
+  const TypeId type =
+      function.scalar->returns_set ? get_array_type(function.result_type) : function.result_type;
+  return fold_constants(make_call(*function.scalar, std::move(arguments), type));
+}
+
+ExpressionPtr ExpressionBuilder::build_internal_call(std::string_view name, DataType type,
+                                                     ExpressionList arguments) {
+  return fold_constants(
+      make_call(get_function_overloads(name).front(), std::move(arguments), type));
+}
+
+ExpressionPtr ExpressionBuilder::build_record(ExpressionList values,
+                                              std::span<const std::string_view> names) {
+  std::vector<RecordField> fields;
+  for (ExpressionPtr& value : values) {
+    value = resolve_unknown(std::move(value));
+    const size_t index = fields.size();
+    fields.push_back(
+        {names.empty() ? fmt::format("f{}", index + 1) : std::string(names[index]), value->type});
+  }
+  return build_internal_call(kMakeRecord, intern_record_type(std::move(fields)), std::move(values));
+}
+
+ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
+  if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
+      !record->contains_kind(ExpressionKind::kSetReturningCall)) {
+    return record->children[index];
+  }
+  return build_internal_call(
+      kGetArrayElement, get_record_fields(record->type.id)[index].type,
+      {record, make_constant(Value::from_integer(static_cast<int64_t>(index) + 1), TypeId::kInt4)});
+}
+
+ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
+  if (!is_record_type(record->type.id)) {
+    throw SqlError(SqlState::kWrongObjectType, "type {} is not composite",
+                   get_display_name(record->type));
+  }
+  ExpressionList fields(get_record_fields(record->type.id).size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    count_repeated_operand(*record);
+    fields[index] = build_field(record, index);
+  }
+  return fields;
 }
 
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {

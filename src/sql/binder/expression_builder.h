@@ -68,6 +68,14 @@ class ExpressionBuilder {
   ExpressionPtr build_call(const ResolvedFunction& function, ExpressionList arguments);
   ExpressionPtr build_operator(std::string_view symbol, ExpressionList operands);
 
+  // `name` is from internal_functions.h.
+  ExpressionPtr build_internal_call(std::string_view name, DataType type, ExpressionList arguments);
+  // Without `names`, the fields are called f1, f2 and so on.
+  ExpressionPtr build_record(ExpressionList values, std::span<const std::string_view> names = {});
+  ExpressionPtr build_field(const ExpressionPtr& record, size_t index);
+  // Returns all fields. Throws 42809 if `record` has another type.
+  ExpressionList expand_record(const ExpressionPtr& record);
+
   // Ends the statement. Throws if a parameter has no type or a constant could not be computed.
   std::vector<DataType> finish_statement();
 

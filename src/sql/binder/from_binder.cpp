@@ -45,13 +45,13 @@ Scope::Column take_column(std::vector<Scope::Column>& columns, std::string_view 
   return column;
 }
 
-// WITH ORDINALITY is row_number() OVER ().
-BoundSource add_ordinality(BoundSource source, DataType type) {
-  auto select = std::make_unique<BoundSelect>(project_source(
-      std::move(source),
-      {make_column(0, type), make_expression(ExpressionKind::kWindowCall, TypeId::kInt8)}));
-  select->windows.push_back({.calls = {{.function = WindowFunction::kRowNumber}}});
-  return select;
+// Returns `source` with one more column, which is always TRUE.
+BoundSource add_presence_marker(BoundSource source, const std::vector<Scope::Column>& columns) {
+  ExpressionList outputs;
+  for (const Scope::Column& column : columns)
+    outputs.push_back(make_column(outputs.size(), column.type));
+  outputs.push_back(make_constant(Value::from_bool(true), TypeId::kBool));
+  return std::make_unique<BoundSelect>(project_source(std::move(source), std::move(outputs)));
 }
 
 }  // namespace
@@ -123,6 +123,11 @@ BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
     bound.source = std::move(select);
     has_subquery_ = true;
   }
+  if (state_.adds_presence_markers && !std::holds_alternative<BoundTable>(bound.source)) {
+    bound.source =
+        add_presence_marker(std::move(bound.source), scope_.list_columns(start, scope_.get_mark()));
+    scope_.add_presence_marker();
+  }
   bound.column_count = scope_.get_column_count() - bound.first_column;
   bound.lateral_bindings = std::move(correlation.bindings);
   for (const auto& binding : bound.lateral_bindings) lateral_uses_.push_back(binding.value);
@@ -155,6 +160,9 @@ BoundFromItem FromClause::bind_join(const ast::Join& join) {
   } else if (join.is_natural || !join.using_columns.empty()) {
     bound.condition = merge_columns(join, start, middle);
   }
+  if (join.kind == Kind::kRight || join.kind == Kind::kFull) scope_.mark_nullable(start, middle);
+  if (join.kind == Kind::kLeft || join.kind == Kind::kFull)
+    scope_.mark_nullable(middle, scope_.get_mark());
   return item;
 }
 
@@ -245,30 +253,6 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
   if (is_virtual) return VirtualTableNode{std::move(relation)};
   scope_.add_row_identity();
   return BoundTable{std::move(relation)};
-}
-
-BoundSource FromClause::bind_function(const ast::Expression& call, const ast::FromItem& item,
-                                      const Scope& lateral_scope) {
-  ExpressionBinder binder(state_, lateral_scope, {.name = "functions in FROM"});
-  BoundSource source;
-  DataType type;
-  if (is_series_call(call)) {
-    type = source.emplace<GenerateSeriesNode>(binder.bind_series(call)).start->type.id;
-  } else {
-    const ExpressionPtr value = state_.builder.resolve_unknown(binder.bind_expression(call));
-    type = value->type;
-    source = ValuesNode{.rows = {{value}}};
-  }
-  // The alias names both the table and its first column.
-  std::vector<ResultColumn> columns = {
-      {item.alias.empty() ? derive_column_name(state_, call) : item.alias, type}};
-  if (item.has_ordinality) {
-    columns.push_back({"ordinality", TypeId::kInt8});
-    source = add_ordinality(std::move(source), type);
-  }
-  const std::span<const ResultColumn> stored_columns = store_columns(std::move(columns));
-  scope_.add_derived_table(stored_columns[0].name, stored_columns, item.column_aliases);
-  return source;
 }
 
 void validate_values_sizes(std::span<const std::vector<ast::Expression>> rows) {

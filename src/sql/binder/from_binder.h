@@ -34,6 +34,7 @@ class FromClause {
   BoundFromItem bind_items(std::span<const ast::FromItem> items);
   BoundFromItem bind_item(const ast::FromItem& item);
   BoundSource bind_table(const ast::TableName& name, const ast::FromItem& item);
+  // Implemented in from_function.cpp.
   BoundSource bind_function(const ast::Expression& call, const ast::FromItem& item,
                             const Scope& lateral_scope);
   BoundFromItem bind_join(const ast::Join& join);

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <map>
 #include <numeric>
 
 #include "sql/binder/binder.h"
@@ -205,27 +206,42 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   std::vector<Assignment> assignments;
   assignments.reserve(syntax.size());
   for (const ast::Assignment& assignment : syntax) {
+    if (assignment.value.kind == ast::ExpressionKind::kSubscriptAssignment) continue;
     assignments.push_back({.value = bind_assigned_value(binder, assignment.value)});
   }
   std::vector<bool> is_assigned(relation.columns.size());
-  for (size_t index = 0; index < syntax.size(); ++index) {
-    auto& [column_index, value] = assignments[index];
-    column_index = resolve_target_column(relation, syntax[index].column);
+  // The columns whose elements are assigned, with their new values.
+  std::map<uint32_t, ExpressionPtr> containers;
+  auto next_assignment = assignments.begin();
+  for (const ast::Assignment& assignment : syntax) {
+    const uint32_t column_index = resolve_target_column(relation, assignment.column);
     const ColumnDescriptor& column = relation.columns[column_index];
-    if (is_assigned[column_index]) {
+    const bool has_subscripts = assignment.value.kind == ast::ExpressionKind::kSubscriptAssignment;
+    if (is_assigned[column_index] && !(has_subscripts && containers.contains(column_index))) {
       throw SqlError(SqlState::kSyntaxError, "multiple assignments to same column \"{}\"",
                      column.name);
     }
     is_assigned[column_index] = true;
+    if (has_subscripts) {
+      ExpressionPtr& container =
+          containers.try_emplace(column_index, make_column(column_index, column.type))
+              .first->second;
+      container = binder.bind_subscript_assignment(assignment.value, container);
+      continue;
+    }
+    next_assignment->column_index = column_index;
+    ExpressionPtr& value = next_assignment++->value;
     if (value != nullptr && column.identity == ColumnIdentity::kAlways) {
       throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
                      column.name);
     }
-    value = run_at_position(syntax[index].value.position, [&] {
+    value = run_at_position(assignment.value.position, [&] {
       return value == nullptr ? get_default(relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);
     });
   }
+  for (auto& [column_index, value] : containers)
+    assignments.push_back({column_index, std::move(value)});
   return assignments;
 }
 

@@ -50,6 +50,16 @@ void Scope::add_derived_table(std::string_view alias, std::span<const ResultColu
   finish_relation({alias}, column_offset, column_aliases);
 }
 
+void Scope::add_row_identity() {
+  relations_.back().presence_marker = make_column(column_count_, TypeId::kInt4);
+  column_count_ += 2;
+}
+
+void Scope::mark_nullable(Mark start, Mark end) {
+  for (size_t index = start.relation_offset; index < end.relation_offset; ++index)
+    relations_[index].is_nullable = true;
+}
+
 void Scope::merge_columns(Mark start, std::vector<Column> columns) {
   columns_.erase(std::remove_if(columns_.begin() + start.column_offset, columns_.end(),
                                 [](const Column& column) { return column.relation_name.empty(); }),
@@ -154,10 +164,33 @@ ExpressionPtr Scope::find_value(const ast::Expression& reference) const {
 ExpressionPtr Scope::resolve_column(const ast::Expression& reference) const {
   if (ExpressionPtr value = find_value(reference)) return value;
   for (const Scope* scope = this; scope != nullptr; scope = scope->parent_) {
-    if (scope->find_relation(reference.text) == nullptr) continue;
-    throw SqlError(SqlState::kFeatureNotSupported, "a whole-row reference is not supported");
+    if (scope->find_relation(reference.text) != nullptr) return nullptr;
   }
   throw SqlError(SqlState::kUndefinedColumn, "column \"{}\" does not exist", reference.text);
+}
+
+Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
+  const Relation* relation = find_relation(relation_name);
+  if (relation == nullptr) {
+    if (parent_ == nullptr) throw_missing_relation(relation_name);
+    WholeRow row = parent_->resolve_whole_row(relation_name);
+    if (correlation_ == nullptr) return row;
+    for (Column& column : row.columns)
+      column.merged_value = correlation_->capture_value(column.make_value());
+    if (row.presence_marker) row.presence_marker = correlation_->capture_value(row.presence_marker);
+    return row;
+  }
+  WholeRow row{expand_star({.qualifier = std::string(relation_name)}), relation->is_scalar};
+  if (!relation->is_nullable || relation->is_scalar) return row;
+  row.presence_marker = relation->presence_marker;
+  for (const Column& column : row.columns) {
+    if (relation->table != nullptr &&
+        relation->table->columns[column.index - relation->first_column].is_not_null) {
+      row.presence_marker = column.make_value();
+    }
+  }
+  if (row.presence_marker == nullptr) throw MissingPresenceMarker();
+  return row;
 }
 
 std::vector<Scope::Column> Scope::expand_star(const ast::Expression& star) const {

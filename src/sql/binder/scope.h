@@ -51,6 +51,16 @@ struct CommonTableName {
   bool has_recursive_reference = false;
 };
 
+// A whole-row reference is NULL, and not a record of NULLs, in the rows that an outer join adds.
+// Only a column that is otherwise never NULL tells them apart. If a FROM item has none, this is
+// thrown, and the statement is bound again with such a column in every item that is not a table.
+struct MissingPresenceMarker : SqlError {
+  MissingPresenceMarker()
+      : SqlError(
+            SqlState::kFeatureNotSupported,
+            "this whole-row reference to the nullable side of an outer join is not supported") {}
+};
+
 // The names that one query level can use: the columns of its FROM items, numbered consecutively,
 // and WITH queries. All names are borrowed and must outlive the scope.
 class Scope {
@@ -78,6 +88,18 @@ class Scope {
     // Null unless it is a table.
     const RelationDescriptor* table = nullptr;
     uint32_t first_column = 0;
+    // It is a function that returns no record.
+    bool is_scalar = false;
+    // It is on the nullable side of an outer join.
+    bool is_nullable = false;
+    // A column that only an outer join makes NULL, or null.
+    ExpressionPtr presence_marker = nullptr;
+  };
+  struct WholeRow {
+    std::vector<Column> columns;
+    bool is_scalar = false;
+    // Null unless the relation is nullable.
+    ExpressionPtr presence_marker = nullptr;
   };
   // A position between two FROM items.
   struct Mark {
@@ -97,7 +119,13 @@ class Scope {
   void add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                          std::span<const std::string> column_aliases = {});
   // Numbers the shard and key columns of the last table, which have no names.
-  void add_row_identity() { column_count_ += 2; }
+  void add_row_identity();
+  // Numbers a nameless last column of the last relation as its `presence_marker`.
+  void add_presence_marker() {
+    relations_.back().presence_marker = make_column(column_count_++, TypeId::kBool);
+  }
+  void mark_nullable(Mark start, Mark end);
+  Relation& get_last_relation() { return relations_.back(); }
   // Replaces the unqualified names since `start` with `columns`.
   void merge_columns(Mark start, std::vector<Column> columns);
   // Replaces all names since `start` with one relation.
@@ -121,8 +149,10 @@ class Scope {
 
   // Looks up a kColumn in this level only. Throws 42702 if several columns match.
   [[nodiscard]] const Column* find_column(const ast::Expression& reference) const;
-  // Also searches the enclosing queries. Throws if there is no such column.
+  // Also searches the enclosing queries. Returns null for the name of a relation, and throws
+  // for any other name that is not a column.
   [[nodiscard]] ExpressionPtr resolve_column(const ast::Expression& reference) const;
+  [[nodiscard]] WholeRow resolve_whole_row(std::string_view relation_name) const;
   // Returns the columns that a kStar stands for.
   [[nodiscard]] std::vector<Column> expand_star(const ast::Expression& star) const;
   // Searches all levels. Throws 42P19 for a recursive reference from within a subquery.

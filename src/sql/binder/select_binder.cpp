@@ -116,10 +116,7 @@ class SelectBinder {
   // Gives a key of ORDER BY, GROUP BY or DISTINCT a type that can be compared.
   void prepare_key(ExpressionPtr& key) {
     key = state_.builder.resolve_unknown(std::move(key));
-    if (key->type.id == TypeId::kVoid) {
-      throw SqlError(SqlState::kUndefinedFunction,
-                     "could not identify an ordering operator for type void");
-    }
+    require_comparable_type(key->type.id);
   }
 
   // Returns the index of the output for a key of `clause`, which is added if necessary.

@@ -12,6 +12,7 @@ std::string_view find_inherited_name(const StatementState& state,
                                      const ast::Expression& expression) {
   switch (expression.kind) {
     case Syntax::kColumn:
+    case Syntax::kField:
     case Syntax::kFunction:
     case Syntax::kValueFunction:
       return expression.text;
@@ -23,6 +24,15 @@ std::string_view find_inherited_name(const StatementState& state,
       return state.subquery_column_names.at(expression.subquery.get());
     case Syntax::kExistsSubquery:
       return "exists";
+    case Syntax::kSubscript:
+      return find_inherited_name(state, expression.arguments[0]);
+    case Syntax::kArray:
+    case Syntax::kArraySubquery:
+      return "array";
+    case Syntax::kStar:
+      return expression.qualifier;
+    case Syntax::kRow:
+      return "row";
     case Syntax::kCoalesce:
       return "coalesce";
     case Syntax::kNullIf:
@@ -45,6 +55,8 @@ ResultColumn describe_column(const Scope::Column& column, std::string_view name)
 std::string derive_column_name(const StatementState& state, const ast::Expression& expression) {
   const std::string_view name = find_inherited_name(state, expression);
   if (!name.empty()) return std::string(name);
+  if (expression.kind == Syntax::kSubscript)
+    return derive_column_name(state, expression.arguments[0]);
   if (expression.kind == Syntax::kCast) return expression.type->name;
   const bool is_case =
       expression.kind == Syntax::kSearchedCase || expression.kind == Syntax::kSimpleCase;
@@ -64,6 +76,11 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
         list.outputs.push_back(column.make_value());
         list.columns.push_back(describe_column(column, column.name));
       }
+    } else if (is_field_expansion(expression)) {
+      const ExpressionPtr record = binder.bind_expression(expression.arguments[0]);
+      std::ranges::move(state.builder.expand_record(record), std::back_inserter(list.outputs));
+      for (const auto& [name, type] : get_record_fields(record->type.id))
+        list.columns.push_back({name, type});
     } else {
       const ExpressionPtr& output = list.outputs.emplace_back(binder.bind_expression(expression));
       const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;

@@ -46,6 +46,8 @@ struct StatementState {
   // The WITH queries that are being bound.
   int cte_depth = 0;
   size_t plan_level_count = 0;
+  // See MissingPresenceMarker.
+  bool adds_presence_markers = false;
 
   // Counts a construct that makes the plan deeper without nesting in the text. Throws 54001 beyond
   // a limit for the statement.

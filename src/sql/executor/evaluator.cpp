@@ -26,15 +26,6 @@ struct CallLog {
   size_t next_index = 0;
 };
 
-// `operand` IN `sorted_values`, in which a NULL is last.
-Value search_sorted_values(const Value& operand, const Row& sorted_values) {
-  if (sorted_values.empty()) return Value::from_bool(false);
-  if (operand.is_null()) return {};
-  const bool is_found =
-      std::binary_search(sorted_values.begin(), sorted_values.end(), operand, is_value_less);
-  return !is_found && sorted_values.back().is_null() ? Value() : Value::from_bool(is_found);
-}
-
 // The functions for single kinds are not inlined, which keeps the recursion's frames small.
 class Evaluator {
  public:
@@ -84,6 +75,8 @@ class Evaluator {
       case ExpressionKind::kInList:
       case ExpressionKind::kInSubquery:
         return evaluate_membership(node);
+      case ExpressionKind::kArrayComparison:
+        return evaluate_array_comparison(node);
       case ExpressionKind::kGreatest:
       case ExpressionKind::kLeast:
         return evaluate_extremum(node);
@@ -134,6 +127,7 @@ class Evaluator {
     const ScalarFunction& function = *node.function;
     Arguments arguments;
     if (evaluate_arguments(node, arguments) && function.is_strict) return {};
+    if (function.reads_types) return call_with_types(node, arguments);
     if (call_log_ == nullptr || function.volatility != Volatility::kVolatile) {
       return function.implementation(arguments, context_.functions);
     }
@@ -141,6 +135,45 @@ class Evaluator {
       call_log_->results.push_back(function.implementation(arguments, context_.functions));
     }
     return call_log_->results[call_log_->next_index++];
+  }
+
+  [[gnu::noinline]] Value call_with_types(const Expression& node, const Arguments& arguments) {
+    absl::InlinedVector<TypeId, 16> types;
+    for (const ExpressionPtr& child : node.children) types.push_back(child->type.id);
+    context_.functions.argument_types = types;
+    context_.functions.result_type = node.type.id;
+    return node.function->implementation(arguments, context_.functions);
+  }
+
+  [[gnu::noinline]] Value evaluate_array_comparison(const Expression& node) {
+    Value operand_storage;
+    const Value& operand = evaluate_operand(*node.children[0], operand_storage);
+    if (!can_sort_array(node)) {
+      Value array_storage;
+      return compare_with_elements(
+          node, operand, evaluate_operand(*node.children[1], array_storage), context_.functions);
+    }
+    const Value is_member = search_sorted_values(operand, load_sorted_elements(*node.children[1]));
+    return is_member.is_null() ? Value()
+                               : Value::from_bool(is_member.get_bool() == (node.index == 0));
+  }
+
+  const Row& load_sorted_elements(const Expression& array) {
+    Arguments inputs;
+    visit_expression(array, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kParameter || node.kind == ExpressionKind::kVariable) {
+        inputs.push_back(evaluate_node(node));
+      }
+    });
+    std::vector<SortedArray>& entries = context_.sorted_arrays;
+    const auto entry = std::ranges::find(entries, &array, &SortedArray::node);
+    if (entry != entries.end() && std::ranges::equal(entry->inputs, inputs)) return entry->elements;
+    const size_t index = entry - entries.begin();
+    if (index == entries.size()) entries.emplace_back();
+    // The evaluation can add entries.
+    Row elements = sort_array_elements(evaluate_node(array));
+    entries[index] = {&array, Row(inputs.begin(), inputs.end()), std::move(elements)};
+    return entries[index].elements;
   }
 
   [[gnu::noinline]] Value evaluate_session_call(const Expression& node) {

@@ -6,6 +6,7 @@
 
 #include "common/sql_error.h"
 #include "runtime/task.h"
+#include "sql/executor/array_comparison.h"
 #include "sql/executor/expression.h"
 #include "sql/executor/session_services.h"
 #include "types/comparison.h"
@@ -48,6 +49,7 @@ struct EvaluationContext {
   // Coordinators only. A fragment receives its variables as parameters.
   Row variables;
   SubplanRunner* subplan_runner = nullptr;
+  std::vector<SortedArray> sorted_arrays = {};
 };
 
 // `expression` has no session calls. Throws SqlError.

@@ -42,7 +42,8 @@ std::string format_constant(const Expression& node) {
 }
 
 std::string format_call(const std::string& name, const Texts& operands) {
-  if (absl::ascii_isalpha(name[0])) return fmt::format("{}({})", name, join_texts(operands));
+  if (absl::ascii_isalpha(name[0]) || name[0] == '_')
+    return fmt::format("{}({})", name, join_texts(operands));
   if (operands.size() == 1) return fmt::format("({} {})", name, operands[0]);
   return fmt::format("({} {} {})", operands[0], name, operands[1]);
 }
@@ -96,6 +97,9 @@ std::string format_case(const Texts& operands) {
       return format_call("LEAST", operands);
     case ExpressionKind::kInList:
       return fmt::format("({} IN ({}))", operands[0], join_texts(std::span(operands).subspan(1)));
+    case ExpressionKind::kArrayComparison:
+      return fmt::format("({} {} {} ({}))", operands[0], node.function->name,
+                         node.index == 0 ? "ANY" : "ALL", operands[1]);
     case ExpressionKind::kLet:
       return fmt::format("(LET value = {} IN {})", operands[0], operands[1]);
     case ExpressionKind::kLetValue:
@@ -169,10 +173,10 @@ class NodeDescriber {
     if (node.rows.size() == 1) add_expressions("Output", node.rows[0]);
     return fmt::format("Values (rows={})", node.rows.size());
   }
-  std::string operator()(const GenerateSeriesNode& node) {
-    columns_ = {"generate_series"};
-    add_expressions("Arguments", {node.start, node.stop, node.step});
-    return "Function Scan on generate_series";
+  std::string operator()(const FunctionScanNode& node) {
+    columns_ = {node.name};
+    add_expressions("Arguments", node.arguments);
+    return "Function Scan on " + node.name;
   }
   std::string operator()(const VirtualTableNode& node) {
     columns_ = list_column_names(*node.relation);
@@ -293,7 +297,8 @@ class NodeDescriber {
       shards = "1 of";
     } else if (is_equality(restriction)) {
       const size_t value_count = restriction->equal_values.size();
-      shards = value_count == 0
+      shards = restriction->equal_array && value_count == 0 ? "selected by an array from"
+               : value_count == 0
                    ? "selected by a subquery from"
                    : fmt::format("at most {} of", std::min<size_t>(value_count, shard_count_));
     }
@@ -353,9 +358,9 @@ class NodeDescriber {
     return "Window";
   }
   std::string operator()(const ProjectSetNode& node) {
-    for (const GenerateSeriesNode& call : node.calls) {
-      add_expressions("Arguments", {call.start, call.stop, call.step});
-      columns_.emplace_back("generate_series");
+    for (const FunctionScanNode& call : node.calls) {
+      add_expressions("Arguments", call.arguments);
+      columns_.push_back(call.name);
     }
     return "Project Set";
   }

@@ -19,6 +19,7 @@ Volatility get_node_volatility(const Expression& node) {
     case ExpressionKind::kInSubquery:
       return Volatility::kStable;
     case ExpressionKind::kCall:
+    case ExpressionKind::kArrayComparison:
       return node.function->volatility;
     case ExpressionKind::kCast:
       return node.cast.volatility;
@@ -91,8 +92,12 @@ ExpressionPtr make_parameter(uint32_t index, DataType type) {
 }
 
 ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments) {
+  return make_call(function, std::move(arguments), function.result_type);
+}
+
+ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments, DataType type) {
   return make_expression({.kind = ExpressionKind::kCall,
-                          .type = function.result_type,
+                          .type = type,
                           .children = std::move(arguments),
                           .function = &function});
 }

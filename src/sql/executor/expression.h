@@ -78,6 +78,8 @@ enum class ExpressionKind : uint8_t {
   // planner replaces them with kColumns.
   kWindowCall = 25,
   kSetReturningCall = 26,
+  // children[0] `function` ANY (the array children[1]), or ALL if `index` is 1.
+  kArrayComparison = 27,
 };
 
 struct Expression;
@@ -138,6 +140,8 @@ ExpressionPtr make_constant(Value value, DataType type);
 ExpressionPtr make_column(uint32_t index, DataType type);
 ExpressionPtr make_parameter(uint32_t index, DataType type);
 ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments);
+// For a polymorphic or internal function.
+ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments, DataType type);
 ExpressionPtr make_session_call(const SessionFunction& function, ExpressionList arguments);
 // Always returns a kCast node, also for an identity cast, which costs almost nothing to evaluate.
 ExpressionPtr make_cast(const Cast& cast, ExpressionPtr operand);

@@ -27,14 +27,14 @@ Enum decode_enum(uint32_t number, Enum last_enumerator, std::string_view field_n
   return static_cast<Enum>(number);
 }
 
-TypeId decode_type_id(uint32_t oid) {
-  const std::optional<TypeId> id = find_type_by_oid(oid);
-  check_field(id.has_value(), "type");
-  return *id;
+DataType decode_type(const Message::Type& message) {
+  return {decode_type_definition(message.oid(), message.definition()), message.modifier() - 1};
 }
 
-DataType decode_type(const Message::Type& message) {
-  return {decode_type_id(message.oid()), message.modifier() - 1};
+ExpressionKind decode_expression_kind(uint32_t number) {
+  if (number == static_cast<uint32_t>(ExpressionKind::kArrayComparison))
+    return ExpressionKind::kArrayComparison;
+  return decode_enum(number, ExpressionKind::kInSubquery, "expression kind");
 }
 
 template <typename Function>
@@ -104,11 +104,10 @@ class FragmentDecoder {
   }
 
   [[nodiscard]] ExpressionPtr decode_expression(const Message::Expression& message) const {
-    Expression node{
-        .kind = decode_enum(message.kind(), ExpressionKind::kInSubquery, "expression kind"),
-        .type = decode_type(message.type()),
-        .index = message.index(),
-        .children = get_expressions(message.children())};
+    Expression node{.kind = decode_expression_kind(message.kind()),
+                    .type = decode_type(message.type()),
+                    .index = message.index(),
+                    .children = get_expressions(message.children())};
     switch (node.kind) {
       case ExpressionKind::kConstant: {
         std::string_view bytes = message.value();
@@ -123,6 +122,7 @@ class FragmentDecoder {
         check_field(node.index < program_.subquery_count(), "subquery index");
         break;
       case ExpressionKind::kCall:
+      case ExpressionKind::kArrayComparison:
         node.function = require_function(find_function_by_signature(message.function_signature()),
                                          message.function_signature());
         break;
@@ -187,6 +187,7 @@ class FragmentDecoder {
     for (const Message::Restriction& message : scan.restrictions()) {
       ColumnRestriction restriction{.column_index = message.column_index(),
                                     .equal_values = get_expressions(message.equal_values()),
+                                    .equal_array = find_expression(message.equal_array()),
                                     .lower_bound = find_expression(message.lower_bound()),
                                     .upper_bound = find_expression(message.upper_bound()),
                                     .is_lower_inclusive = !message.is_lower_exclusive(),
@@ -194,7 +195,7 @@ class FragmentDecoder {
       if (message.has_subquery_index()) {
         check_field(message.subquery_index() < program_.subquery_count(), "subquery index");
         restriction.subquery_index = message.subquery_index();
-        restriction.subquery_type = decode_type_id(message.subquery_type_oid());
+        restriction.subquery_type = decode_type(message.subquery_type()).id;
       }
       node.restrictions.push_back(std::move(restriction));
     }

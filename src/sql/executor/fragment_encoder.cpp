@@ -18,6 +18,7 @@ using IdList = google::protobuf::RepeatedField<uint32_t>;
 void encode_type(DataType type, Message::Type& message) {
   message.set_oid(get_type_oid(type.id));
   message.set_modifier(type.typmod + 1);
+  if (is_defined_type(type.id)) message.set_definition(encode_type_definition(type.id));
 }
 
 // Maps a statement's indexes to consecutive ones, in the order of first use.
@@ -92,6 +93,8 @@ class FragmentEncoder {
         message.set_index(subqueries_.map_index(node.index));
         break;
       case ExpressionKind::kCall:
+      case ExpressionKind::kArrayComparison:
+        message.set_index(node.index);
         message.set_function_signature(node.function->signature);
         break;
       case ExpressionKind::kCast:
@@ -127,8 +130,9 @@ class FragmentEncoder {
       encode_expressions(restriction.equal_values, *message.mutable_equal_values());
       if (restriction.subquery_index) {
         message.set_subquery_index(subqueries_.map_index(*restriction.subquery_index));
-        message.set_subquery_type_oid(get_type_oid(restriction.subquery_type));
+        encode_type(restriction.subquery_type, *message.mutable_subquery_type());
       }
+      message.set_equal_array(encode_expression(restriction.equal_array));
       message.set_lower_bound(encode_expression(restriction.lower_bound));
       message.set_upper_bound(encode_expression(restriction.upper_bound));
       message.set_is_lower_exclusive(!restriction.is_lower_inclusive);

@@ -17,8 +17,8 @@ class OperatorFactory {
   OperatorPtr operator()(const ValuesNode& values) {
     return create_values_operator(values, context_);
   }
-  OperatorPtr operator()(const GenerateSeriesNode& series) {
-    return create_series_operator(series, context_);
+  OperatorPtr operator()(const FunctionScanNode& series) {
+    return create_function_scan_operator(series, context_);
   }
   OperatorPtr operator()(const VirtualTableNode& table) {
     return create_source_operator(context_.services->open_virtual_table(*table.relation),

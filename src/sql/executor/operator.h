@@ -42,9 +42,7 @@ OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context);
 
 // source_operators.cpp
 OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& context);
-// The arguments of `node` use the columns of `row`, which must outlive the first batch.
-OperatorPtr create_series_operator(const GenerateSeriesNode& node, ExecutionContext& context,
-                                   std::span<const Value> row = {});
+OperatorPtr create_function_scan_operator(const FunctionScanNode& node, ExecutionContext& context);
 OperatorPtr create_project_set_operator(const ProjectSetNode& node, OperatorPtr input,
                                         ExecutionContext& context);
 OperatorPtr create_source_operator(std::unique_ptr<RowSource> source, size_t column_count,

@@ -175,7 +175,7 @@ uint32_t count_output_columns(const PlanNode& node) {
   return std::visit(
       Overloaded{
           [](const ValuesNode& values) { return values.rows.empty() ? 0 : values.rows[0].size(); },
-          [](const GenerateSeriesNode&) { return size_t{1}; },
+          [](const FunctionScanNode&) { return size_t{1}; },
           [](const VirtualTableNode& table) { return table.relation->columns.size(); },
           [](const CopySourceNode& source) { return size_t{source.column_count}; },
           [](const ScanNode& scan) { return scan.relation->columns.size() + 2; },

@@ -35,7 +35,7 @@
 //     FOR UPDATE                 Gather > Project > Lock > Scan
 //     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > Sort > Gather > Project > Scan
 //   INSERT ... VALUES            RoutedInsert > Values
-//   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. GenerateSeries)
+//   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. FunctionScan)
 //   COPY FROM                    RoutedInsert > Project > CopySource
 //   UPDATE                       Gather > Update > Scan
 //   DELETE                       Gather > Delete > Scan
@@ -57,12 +57,13 @@ struct ValuesNode {
   std::vector<ExpressionList> rows;
 };
 
-// One column. The expressions have no kColumn. `start` and `stop` have the column's type.
-struct GenerateSeriesNode {
-  ExpressionPtr start;
-  ExpressionPtr stop;
-  // Never null: an integer, a numeric or an interval.
-  ExpressionPtr step;
+// The results of a set-returning function, in one column. The arguments have no kColumn.
+struct FunctionScanNode {
+  [[nodiscard]] bool is_series() const { return arguments.size() > 1; }
+
+  std::string name;
+  // For generate_series: the start, the stop and the step. Otherwise: the array of the results.
+  ExpressionList arguments;
   // The operator +(column type, step type). Null for the integer types.
   const ScalarFunction* add_function = nullptr;
 };
@@ -70,7 +71,7 @@ struct GenerateSeriesNode {
 // Set-returning functions in a select list, whose arguments use the input row. Outputs that row
 // with one more column for each, until all have ended; those that end earlier give NULL.
 struct ProjectSetNode {
-  std::vector<GenerateSeriesNode> calls;
+  std::vector<FunctionScanNode> calls;
 };
 
 // The rows of SessionServices::open_virtual_table. Coordinator only.
@@ -89,6 +90,8 @@ struct ColumnRestriction {
   uint32_t column_index = 0;
   // If not empty, the column equals one of these (= or IN).
   ExpressionList equal_values;
+  // Otherwise, if set, it equals an element of this array, whose elements convert exactly.
+  ExpressionPtr equal_array;
   // Otherwise, if set, it equals a row of this kIn subquery, whose column has `subquery_type`.
   std::optional<uint32_t> subquery_index;
   TypeId subquery_type = TypeId::kUnknown;
@@ -300,7 +303,7 @@ struct KeyedGatherNode {
 };
 
 using PlanOperation =
-    std::variant<ValuesNode, GenerateSeriesNode, VirtualTableNode, CopySourceNode, ScanNode,
+    std::variant<ValuesNode, FunctionScanNode, VirtualTableNode, CopySourceNode, ScanNode,
                  FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
                  LockNode, UpdateNode, DeleteNode, InsertNode, RelocateNode, GatherNode,
                  RoutedInsertNode, RoutedLockNode, KeyedGatherNode, JoinNode, LateralJoinNode,

@@ -80,12 +80,12 @@ void for_each_expression(PlanOperation& operation,
                  [&](ValuesNode& node) {
                    for (ExpressionList& row : node.rows) visit_all(row);
                  },
-                 [&](GenerateSeriesNode& node) { visit_all(node.start, node.stop, node.step); },
+                 [&](FunctionScanNode& node) { visit_all(node.arguments); },
                  [&](ScanNode& node) {
                    visit_all(node.filter, node.recheck_guard);
                    for (ColumnRestriction& restriction : node.restrictions) {
-                     visit_all(restriction.equal_values, restriction.lower_bound,
-                               restriction.upper_bound);
+                     visit_all(restriction.equal_values, restriction.equal_array,
+                               restriction.lower_bound, restriction.upper_bound);
                    }
                  },
                  [&](FilterNode& node) { visit_all(node.condition); },
@@ -123,8 +123,8 @@ void for_each_expression(PlanOperation& operation,
                    visit_all(node.condition);
                  },
                  [&](ProjectSetNode& node) {
-                   for (GenerateSeriesNode& call : node.calls) {
-                     visit_all(call.start, call.stop, call.step);
+                   for (FunctionScanNode& call : node.calls) {
+                     visit_all(call.arguments);
                    }
                  },
                  [&](WindowNode& node) {

@@ -32,7 +32,12 @@ ValueList evaluate_equal_values(const ColumnRestriction& restriction, TypeId col
   for (const ExpressionPtr& expression : restriction.equal_values) {
     add_value(evaluate_expression(*expression, {}, context), expression->type.id);
   }
-  if (restriction.equal_values.empty() && restriction.subquery_index) {
+  if (const ExpressionPtr& array = restriction.equal_array;
+      array && restriction.equal_values.empty()) {
+    for (const Value& value : sort_array_elements(evaluate_expression(*array, {}, context))) {
+      add_value(value, get_element_type(array->type.id));
+    }
+  } else if (restriction.equal_values.empty() && restriction.subquery_index) {
     for (const Value& value : context.subqueries[*restriction.subquery_index].get_values()) {
       add_value(value, restriction.subquery_type);
     }
@@ -45,16 +50,17 @@ ValueList evaluate_equal_values(const ColumnRestriction& restriction, TypeId col
 }
 
 bool uses_subquery(const ColumnRestriction& restriction) {
-  return restriction.subquery_index ||
-         std::ranges::any_of(restriction.equal_values, [](const ExpressionPtr& expression) {
-           return expression->contains_kind(ExpressionKind::kSubquery) ||
-                  expression->contains_kind(ExpressionKind::kVariable) ||
-                  expression->contains_kind(ExpressionKind::kInSubquery);
-         });
+  const auto has_subquery = [](const ExpressionPtr& expression) {
+    return expression && (expression->contains_kind(ExpressionKind::kSubquery) ||
+                          expression->contains_kind(ExpressionKind::kVariable) ||
+                          expression->contains_kind(ExpressionKind::kInSubquery));
+  };
+  return restriction.subquery_index || has_subquery(restriction.equal_array) ||
+         std::ranges::any_of(restriction.equal_values, has_subquery);
 }
 
 bool is_key_set(const ColumnRestriction& restriction) {
-  return restriction.equal_values.empty() && restriction.subquery_index;
+  return restriction.equal_values.empty() && !restriction.equal_array && restriction.subquery_index;
 }
 
 // Whether `restriction`, which can be nullptr, lists the column's values in this execution.
@@ -79,7 +85,8 @@ bool is_never_true(const ExpressionPtr& condition, ExecutionContext& context) {
 
 bool is_equality(const ColumnRestriction* restriction) {
   return restriction != nullptr &&
-         (!restriction->equal_values.empty() || restriction->subquery_index.has_value());
+         (!restriction->equal_values.empty() || restriction->equal_array ||
+          restriction->subquery_index.has_value());
 }
 
 const ColumnRestriction* find_restriction(const ScanNode& scan, uint32_t column_index) {

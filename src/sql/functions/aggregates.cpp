@@ -219,10 +219,8 @@ template <typename Family>
 void add_aggregate(RegistryBuilder& builder, std::string_view name,
                    std::vector<TypeId> argument_types, TypeId result_type,
                    std::vector<TypeId> state_types, Value (*finalize)(Values) = get_first_value) {
-  AggregateFunction& aggregate = builder.aggregates.emplace_back();
-  aggregate.name = name;
-  aggregate.argument_types = std::move(argument_types);
-  aggregate.result_type = result_type;
+  AggregateFunction& aggregate =
+      builder.add_aggregate(name, std::move(argument_types), result_type);
   aggregate.initial_state = Family::make_state();
   aggregate.state_types = std::move(state_types);
   aggregate.accumulate = [](State state, Values input) {
@@ -284,8 +282,9 @@ void register_aggregates(RegistryBuilder& builder) {
   add_aggregate<Count>(builder, "count", {}, kInt8, {kInt8});
   add_aggregate<Count>(builder, "count", {kAny}, kInt8, {kInt8});
   add_sums_and_averages(builder);
-  for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate,
-                            kTimestamp, kTimestamptz, kInterval, kOid, kXid8}) {
+  for (const TypeId type :
+       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTimestamp,
+        kTimestamptz, kInterval, kOid, kXid8, kAnyArray, kAnyEnum}) {
     add_reduction<select_extreme<std::less<>>>(builder, "min", type);
     add_reduction<select_extreme<std::greater<>>>(builder, "max", type);
   }
@@ -302,6 +301,7 @@ void register_aggregates(RegistryBuilder& builder) {
   for (const TypeId type : {kFloat4, kFloat8}) add_variances<FloatMoments>(builder, type, kFloat8);
   for (const TypeId type : {kText, kBytea}) {
     add_aggregate<StringConcatenation>(builder, "string_agg", {type, type}, type, {type, type});
+    builder.aggregates.back().depends_on_order = true;
   }
 }
 

@@ -4,7 +4,9 @@
 
 #include "sql/functions/datetime_conversions.h"
 #include "sql/functions/range_checks.h"
+#include "types/array.h"
 #include "types/numeric.h"
+#include "types/oid_alias.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -104,7 +106,9 @@ Value convert_datetime_value(const Value& value, const Cast& cast, const FormatC
 Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
   return {context, convert_through_text,
           source == kTimestamptz || is_float_type(source) ||
-              get_type_info(target).category == TypeCategory::kDatetime};
+              get_type_info(target).category == TypeCategory::kDatetime ||
+              is_defined_type(source) || is_defined_type(target) || is_array_type(source) ||
+              is_array_type(target)};
 }
 
 Conversion make_string_conversion(TypeId source, TypeId target) {
@@ -117,6 +121,86 @@ Conversion make_number_conversion(TypeId source, TypeId target, CastContext cont
   if (source == kNumeric) return {context, convert_numeric};
   if (is_float_type(source)) return {context, target == kFloat8 ? nullptr : convert_float};
   return {context, is_integer_type(target) && context == kImplicit ? nullptr : convert_integer};
+}
+
+Value convert_array(const Value& value, const Cast& cast, const FormatContext& context) {
+  const std::optional<Cast> element_cast =
+      find_cast(get_element_type(cast.source.id), get_element_type(cast.target.id), cast.context);
+  return transform_array(value, [&](const Value& element) {
+    return apply_cast(element_cast.value(), element, context);
+  });
+}
+
+Value convert_record(const Value& value, const Cast& cast, const FormatContext& context) {
+  const RecordField* source = get_record_fields(cast.source.id).data();
+  const RecordField* target = get_record_fields(cast.target.id).data();
+  return transform_array(value, [&](const Value& field) {
+    return apply_cast(find_cast(source++->type.id, target++->type.id, cast.context).value(), field,
+                      context);
+  });
+}
+
+Value convert_oid_alias(const Value& value, const Cast& cast, const FormatContext& context) {
+  if (!is_oid_alias_type(cast.source.id)) {
+    return make_oid_alias(convert_integer(value, {cast.source, kOid}, context).get_integer());
+  }
+  return convert_integer(Value::from_integer(get_alias_oid(value)), {kOid, cast.target}, context);
+}
+
+Value convert_character(const Value& value, const Cast& cast, const FormatContext&) {
+  if (cast.source.id == kChar) {
+    return Value::from_integer(
+        value.get_string().empty() ? 0 : static_cast<int8_t>(value.get_string()[0]));
+  }
+  if (!std::in_range<int8_t>(value.get_integer())) throw_integer_overflow(kChar);
+  return Value::from_string(
+      std::string(value.get_integer() != 0, static_cast<char>(value.get_integer())));
+}
+
+std::optional<Conversion> find_conversion(TypeId source, TypeId target);
+
+std::optional<Conversion> find_container_conversion(TypeId source, TypeId target) {
+  if (is_array_type(source) && is_array_type(target) && !is_vector_type(target)) {
+    std::optional<Conversion> conversion =
+        find_conversion(get_element_type(source), get_element_type(target));
+    if (conversion && conversion->implementation != nullptr)
+      conversion->implementation = convert_array;
+    return conversion;
+  }
+  if (is_enum_type(source) && get_type_oid(source) == get_type_oid(target))
+    return Conversion{kImplicit};
+  if (!is_record_type(source) || !is_record_type(target)) return std::nullopt;
+  Conversion result{kImplicit};
+  const auto add_fields = [&](const RecordField& source_field, const RecordField& target_field) {
+    const std::optional<Conversion> conversion =
+        find_conversion(source_field.type.id, target_field.type.id);
+    if (!conversion || conversion->context != kImplicit) return false;
+    if (conversion->implementation != nullptr) result.implementation = convert_record;
+    result.is_stable |= conversion->is_stable;
+    return true;
+  };
+  if (!std::ranges::equal(get_record_fields(source), get_record_fields(target), add_fields))
+    return std::nullopt;
+  return result;
+}
+
+// For the types of the system catalogs.
+std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) {
+  if (is_oid_alias_type(target)) {
+    if (source == kOid || is_integer_type(source)) return Conversion{kImplicit, convert_oid_alias};
+    if (target == kRegclass && is_plain_string_type(source))
+      return make_text_conversion(source, target, kImplicit);
+  }
+  if (is_oid_alias_type(source) && (target == kOid || target == kInt4 || target == kInt8)) {
+    return Conversion{target == kOid ? kImplicit : kAssignment, convert_oid_alias};
+  }
+  if ((source == kChar || source == kPgNodeTree) && target == kText)
+    return make_text_conversion(source, target, kImplicit);
+  if (target == kChar && is_string_type(source))
+    return make_text_conversion(source, target, kAssignment);
+  if ((source == kChar && target == kInt4) || (source == kInt4 && target == kChar))
+    return Conversion{kExplicit, convert_character};
+  return std::nullopt;
 }
 
 std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
@@ -138,6 +222,8 @@ std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
     return Conversion{kAssignment, convert_integer};
   if (source == kInt4 && target == kBool) return Conversion{kExplicit, convert_integer};
   if (source == kBool && target == kInt4) return Conversion{kExplicit, convert_bool_to_integer};
+  if (const auto conversion = find_container_conversion(source, target)) return conversion;
+  if (const auto conversion = find_catalog_conversion(source, target)) return conversion;
   if (is_string_type(target)) {
     if (is_string_type(source)) return make_string_conversion(source, target);
     if (source == kBool && target != kName) return Conversion{kAssignment, convert_bool_to_string};
@@ -164,6 +250,7 @@ Value apply_cast(const Cast& cast, Value value, const FormatContext& context) {
 
 bool can_convert_exactly(TypeId value_type, TypeId column_type) {
   return value_type == column_type ||
+         (is_enum_type(value_type) && get_type_oid(value_type) == get_type_oid(column_type)) ||
          (is_exact_number_type(value_type) && is_exact_number_type(column_type)) ||
          (is_plain_string_type(value_type) && is_plain_string_type(column_type));
 }

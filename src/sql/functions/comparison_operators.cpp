@@ -11,12 +11,18 @@ bool test_order(const Value& left, const Value& right) {
   return Predicate()(compare_values(left, right), 0);
 }
 
+// The other types are compared as text, oid, inet or anyarray.
+bool has_own_comparisons(TypeId type) {
+  if (type == kAnyArray || type == kAnyEnum || type == kRecord) return true;
+  return is_column_type(type) && is_comparable_type(type) && !is_array_type(type) &&
+         !is_oid_alias_type(type) && type != kVarchar && type != kPgNodeTree && type != kCidr;
+}
+
 template <typename Predicate>
 void add_comparisons(RegistryBuilder& builder, std::string_view symbol, ComparisonKind kind) {
   constexpr auto kTest = kFunction<test_order<Predicate>>;
   for (const TypeInfo& left : get_all_types()) {
-    // varchar uses the operators of text.
-    if (!is_column_type(left.id) || left.id == kVarchar) continue;
+    if (!has_own_comparisons(left.id)) continue;
     for (const TypeInfo& right : get_all_types()) {
       if (left.id == right.id || (is_integer_type(left.id) && is_integer_type(right.id))) {
         builder.add_function(symbol, {left.id, right.id}, kBool, kTest).comparison = kind;
@@ -37,6 +43,8 @@ void register_comparison_operators(RegistryBuilder& builder) {
   add_comparisons<std::less_equal<>>(builder, "<=", ComparisonKind::kLessOrEqual);
   add_comparisons<std::greater<>>(builder, ">", ComparisonKind::kGreater);
   add_comparisons<std::greater_equal<>>(builder, ">=", ComparisonKind::kGreaterOrEqual);
+  builder.add_function("=", {kXid, kInt4}, kBool, kFunction<test_order<std::equal_to<>>>);
+  builder.add_function("<>", {kXid, kInt4}, kBool, kFunction<test_order<std::not_equal_to<>>>);
 }
 
 }  // namespace tessera

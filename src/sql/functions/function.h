@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "types/data_type.h"
+#include "types/defined_types.h"
 #include "types/value.h"
 #include "types/value_io.h"
 
@@ -18,7 +19,7 @@ class RE2;
 namespace tessera {
 
 // Everything that a function reads besides its arguments. The base has `time_zone` and
-// `transaction_timestamp`. Every field but `compiled_patterns` is sent to workers.
+// `transaction_timestamp`. The fields before `compiled_patterns` are sent to workers.
 struct FunctionContext : FormatContext {
   // A timestamptz: the value of statement_timestamp().
   int64_t statement_timestamp = 0;
@@ -32,6 +33,9 @@ struct FunctionContext : FormatContext {
     std::shared_ptr<const re2::RE2> expression;
   };
   std::vector<CompiledPattern> compiled_patterns = {};
+  // The actual types of the current call, if its function has `reads_types`.
+  std::span<const TypeId> argument_types = {};
+  TypeId result_type = TypeId::kUnknown;
 
   uint64_t generate_random_bits();
 };
@@ -83,6 +87,10 @@ struct FunctionSignature {
   TypeId result_type = TypeId::kUnknown;
   // The last argument type can be repeated.
   bool is_variadic = false;
+  // The names and types of the OUT parameters, if any. With several, `result_type` is kRecord.
+  std::vector<RecordField> result_fields;
+  // The function compares values of its first argument's type, so json is not allowed.
+  bool compares_arguments = false;
   // The stable identity in serialized plans, such as "+(int4,int4)".
   std::string signature;
 };
@@ -93,10 +101,26 @@ struct ScalarFunction : FunctionSignature {
   // If an argument is NULL, the result is NULL and the caller must not call `implementation`.
   bool is_strict = true;
   Volatility volatility = Volatility::kImmutable;
+  // The implementation uses the context's `argument_types`, so kAny arguments are not converted to
+  // strings.
+  bool reads_types = false;
+  // The implementation returns an array of the results, or NULL for none.
+  bool returns_set = false;
   // Set if this operator tests compare_values(left, right), which is also the order of the key
   // encoding. The two argument types are then the same, or both are integer types.
   std::optional<ComparisonKind> comparison;
 };
+
+// All input of one group, in order.
+struct CollectedRows {
+  // Each row starts with the aggregated arguments.
+  std::span<const std::span<const Value>> rows;
+  std::span<const RecordField> fields;
+  // The arguments before WITHIN GROUP.
+  std::span<const Value> direct_arguments;
+};
+
+using RowsFinalizer = Value (*)(const CollectedRows& input, FunctionContext& context);
 
 // The state of one group is `initial_state.size()` Values, in storage that the caller owns. A
 // partial aggregate sends those Values as columns, and the receiver merges them with `combine`.
@@ -109,6 +133,12 @@ struct AggregateFunction : FunctionSignature {
   void (*accumulate)(std::span<Value> state, std::span<const Value> arguments) = nullptr;
   void (*combine)(std::span<Value> state, std::span<const Value> other_state) = nullptr;
   Value (*finalize)(std::span<const Value> state) = nullptr;
+  // If set, the aggregate has no state and occurs in plans only as an argument of kRunAggregate.
+  RowsFinalizer finalize_rows = nullptr;
+  // Its last argument is the ORDER BY expression of WITHIN GROUP.
+  bool is_ordered_set = false;
+  // The result shows the order of the input, which DISTINCT therefore sorts.
+  bool depends_on_order = false;
 };
 
 }  // namespace tessera

@@ -50,11 +50,4 @@ double add_floats(double left, double right) {
                            std::isinf(left) || std::isinf(right), true);
 }
 
-// Throws 54000 unless a string of `byte_count` bytes may be built.
-inline void check_value_size(Int128 byte_count) {
-  if (byte_count <= kMaxValueByteCount) return;
-  throw SqlError(SqlState::kProgramLimitExceeded, "requested length too large")
-      .with_detail(fmt::format("A value can have at most {} bytes.", kMaxValueByteCount));
-}
-
 }  // namespace tessera

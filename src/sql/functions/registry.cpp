@@ -30,6 +30,9 @@ const RegistryBuilder& get_registry() {
   static const RegistryBuilder registry = [] {
     RegistryBuilder builder;
     register_aggregates(builder);
+    register_array_functions(builder);
+    register_array_subscripts(builder);
+    register_collecting_aggregates(builder);
     register_comparison_operators(builder);
     register_integer_functions(builder);
     register_float_functions(builder);
@@ -83,6 +86,16 @@ ScalarFunction& RegistryBuilder::add_implementation(std::string_view name,
   function.result_type = result_type;
   function.implementation = implementation;
   return function;
+}
+
+AggregateFunction& RegistryBuilder::add_aggregate(std::string_view name,
+                                                  std::vector<TypeId> argument_types,
+                                                  TypeId result_type) {
+  AggregateFunction& aggregate = aggregates.emplace_back();
+  aggregate.name = name;
+  aggregate.argument_types = std::move(argument_types);
+  aggregate.result_type = result_type;
+  return aggregate;
 }
 
 void RegistryBuilder::add_alias(std::string_view alias, std::string_view name) {

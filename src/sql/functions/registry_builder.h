@@ -78,7 +78,7 @@ struct RegistryBuilder {
   // Adds a strict, immutable function, and returns it so that the caller can change that.
   // `callable` is a lambda without captures, or kFunction<...>. Its parameters are int64_t,
   // double, bool, string_view, Interval or const Value&, optionally followed by a span of the
-  // remaining arguments or a reference to the context.
+  // remaining arguments and a reference to the context.
   template <typename Callable>
   ScalarFunction& add_function(std::string_view name, std::vector<TypeId> argument_types,
                                TypeId result_type, Callable callable) {
@@ -94,6 +94,42 @@ struct RegistryBuilder {
         Volatility::kStable;
   }
 
+  // The same for a function that is also called with NULL arguments.
+  template <typename Callable>
+  ScalarFunction& add_lenient_function(std::string_view name, std::vector<TypeId> argument_types,
+                                       TypeId result_type, Callable callable) {
+    ScalarFunction& function = add_function(name, std::move(argument_types), result_type, callable);
+    function.is_strict = false;
+    return function;
+  }
+
+  // The same for a stable function with `reads_types`.
+  template <typename Callable>
+  ScalarFunction& add_typed_function(std::string_view name, std::vector<TypeId> argument_types,
+                                     TypeId result_type, Callable callable) {
+    ScalarFunction& function = add_function(name, std::move(argument_types), result_type, callable);
+    function.reads_types = true;
+    function.volatility = Volatility::kStable;
+    return function;
+  }
+
+  // The same for a function with `returns_set`.
+  template <typename Callable>
+  ScalarFunction& add_set_function(std::string_view name, std::vector<TypeId> argument_types,
+                                   TypeId result_type, Callable callable) {
+    ScalarFunction& function = add_function(name, std::move(argument_types), result_type, callable);
+    function.returns_set = true;
+    return function;
+  }
+
+  // For a name of internal_functions.h.
+  template <typename Callable>
+  ScalarFunction& add_internal_function(std::string_view name, Callable callable) {
+    return add_function(name, {}, TypeId::kUnknown, callable);
+  }
+
+  AggregateFunction& add_aggregate(std::string_view name, std::vector<TypeId> argument_types,
+                                   TypeId result_type);
   ScalarFunction& add_implementation(std::string_view name, std::vector<TypeId> argument_types,
                                      TypeId result_type, ScalarImplementation implementation);
   // Gives every overload of `name` that has been added the second name `alias`.
@@ -104,6 +140,9 @@ struct RegistryBuilder {
 };
 
 void register_aggregates(RegistryBuilder& builder);
+void register_array_functions(RegistryBuilder& builder);
+void register_array_subscripts(RegistryBuilder& builder);
+void register_collecting_aggregates(RegistryBuilder& builder);
 void register_comparison_operators(RegistryBuilder& builder);
 void register_integer_functions(RegistryBuilder& builder);
 void register_float_functions(RegistryBuilder& builder);

@@ -4,6 +4,7 @@
 
 #include "common/sql_error.h"
 #include "sql/functions/casts.h"
+#include "sql/functions/polymorphism.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_functions.h"
 
@@ -40,11 +41,21 @@ size_t count_matches(const Candidate& candidate, std::span<const TypeId> argumen
   return count;
 }
 
-template <typename Predicate>
-void keep_full_matches(std::vector<Candidate>& candidates, std::span<const TypeId> arguments,
-                       Predicate predicate) {
+// kAny of an operator is PostgreSQL's anynonarray.
+void keep_callable_candidates(std::vector<Candidate>& candidates, std::span<const TypeId> arguments,
+                              bool is_operator) {
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    return count_matches(candidate, arguments, predicate) < arguments.size();
+    PolymorphicTypes polymorphic_types;
+    for (size_t position = 0; position < arguments.size(); ++position) {
+      const TypeId argument = arguments[position];
+      const TypeId parameter = candidate.get_type(position);
+      if (is_operator && parameter == kAny && is_array_type(argument)) return true;
+      if (!(is_polymorphic_type(parameter) ? polymorphic_types.add_argument(argument, parameter)
+                                           : can_cast_implicitly(argument, parameter))) {
+        return true;
+      }
+    }
+    return false;
   });
 }
 
@@ -124,7 +135,7 @@ Candidate select_candidate(std::string_view name, std::vector<Candidate> candida
       return candidate;
     }
   }
-  keep_full_matches(candidates, arguments, can_cast_implicitly);
+  keep_callable_candidates(candidates, arguments, is_operator);
   if (candidates.empty()) throw_resolution_error(name, arguments, is_operator, false);
   keep_best_matches(candidates, arguments, std::equal_to());
   keep_best_matches(candidates, arguments, [](TypeId argument, TypeId parameter) {
@@ -132,10 +143,23 @@ Candidate select_candidate(std::string_view name, std::vector<Candidate> candida
                                      get_category(parameter) == get_category(argument));
   });
   resolve_unknown_categories(candidates, arguments);
-  if (candidates.size() > 1) keep_full_matches(candidates, assumed_types, can_cast_implicitly);
+  if (candidates.size() > 1) keep_callable_candidates(candidates, assumed_types, is_operator);
   if (candidates.size() != 1) throw_resolution_error(name, arguments, is_operator, true);
   return candidates[0];
 }
+
+TypeId resolve_result_type(const FunctionSignature& function,
+                           const PolymorphicTypes& polymorphic_types) {
+  if (function.result_type != kRecord) return polymorphic_types.resolve_type(function.result_type);
+  if (function.result_fields.empty()) return kRecord;
+  std::vector<RecordField> fields = function.result_fields;
+  for (RecordField& field : fields) field.type = polymorphic_types.resolve_type(field.type.id);
+  return intern_record_type(std::move(fields));
+}
+
+// Whether the function receives kAny arguments as strings.
+bool formats_arguments(const ScalarFunction& function) { return !function.reads_types; }
+bool formats_arguments(const AggregateFunction& /*function*/) { return false; }
 
 template <typename Function>
 const Function& select_function(std::string_view name, std::span<const Function> overloads,
@@ -150,21 +174,29 @@ const Function& select_function(std::string_view name, std::span<const Function>
     }
   }
   const Candidate selected = select_candidate(name, std::move(candidates), arguments, is_operator);
+  const Function& function = overloads[selected.index];
+  PolymorphicTypes polymorphic_types;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    const TypeId type = selected.get_type(position);
+    if (is_polymorphic_type(type)) polymorphic_types.add_argument(arguments[position], type);
+  }
   for (size_t position = 0; position < arguments.size(); ++position) {
     TypeId type = selected.get_type(position);
     if (type == kAny && arguments[position] == kUnknown) type = kText;
-    // count() needs no conversion of its argument.
-    if (type == kAny && std::is_same_v<Function, AggregateFunction>) type = arguments[position];
-    result.argument_types.push_back(type);
+    if (type == kAny && !formats_arguments(function)) type = arguments[position];
+    result.argument_types.push_back(polymorphic_types.resolve_type(type));
   }
-  result.result_type = overloads[selected.index].result_type;
-  return overloads[selected.index];
+  if (function.compares_arguments) require_comparable_type(result.argument_types[0]);
+  result.result_type = resolve_result_type(function, polymorphic_types);
+  return function;
 }
 
 }  // namespace
 
 ResolvedFunction resolve_function(std::string_view name, std::span<const TypeId> argument_types) {
   reject_unsupported_function(name, argument_types);
+  if (name.find(' ') != std::string_view::npos)
+    throw_resolution_error(name, argument_types, false, false);
   ResolvedFunction result;
   if (const auto aggregates = get_aggregate_overloads(name); !aggregates.empty()) {
     result.aggregate = &select_function(name, aggregates, argument_types, false, result);
@@ -180,7 +212,14 @@ ResolvedFunction resolve_operator(std::string_view symbol, std::span<const TypeI
   ResolvedFunction result;
   result.scalar =
       &select_function(symbol, get_function_overloads(symbol), operand_types, true, result);
+  if (result.scalar->comparison) require_comparable_type(result.argument_types[0]);
   return result;
+}
+
+std::string_view find_result_name(std::string_view name) {
+  const std::span<const ScalarFunction> overloads = get_function_overloads(name);
+  if (overloads.empty() || overloads[0].result_fields.size() != 1) return {};
+  return overloads[0].result_fields[0].name;
 }
 
 size_t select_overload(std::string_view name, std::span<const std::vector<TypeId>> candidates,

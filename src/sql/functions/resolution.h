@@ -19,7 +19,7 @@ struct ResolvedFunction {
   const ScalarFunction* scalar = nullptr;
   const AggregateFunction* aggregate = nullptr;
   // One for each argument. The caller casts each argument to this type with
-  // find_cast(..., CastContext::kImplicit), which succeeds. The type is never kAny or kUnknown,
+  // find_cast(..., CastContext::kImplicit), which succeeds. The type is no pseudo-type or kUnknown,
   // except that concat() and similar functions ask for a cast to kAny.
   std::vector<TypeId> argument_types;
   TypeId result_type = TypeId::kUnknown;
@@ -36,6 +36,9 @@ inline ResolvedFunction resolve_operator(std::string_view symbol, TypeId left, T
   const TypeId operand_types[] = {left, right};
   return resolve_operator(symbol, operand_types);
 }
+
+// Returns the name of the only OUT parameter of the built-in function `name`, or an empty string.
+std::string_view find_result_name(std::string_view name);
 
 // The same algorithm for functions outside the registry, such as generate_series. Returns the
 // index of the best of `candidates`, each a list of argument types, or throws 42883 or 42725.

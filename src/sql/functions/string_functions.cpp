@@ -2,11 +2,11 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
+#include "sql/functions/substring_search.h"
 #include "types/bytea.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
@@ -18,12 +18,6 @@ using enum TypeId;
 using std::string_view;
 
 constexpr size_t kNotFound = string_view::npos;
-
-// Unlike string_view::find, memmem takes linear time for every input.
-size_t find_substring(string_view text, string_view pattern) {
-  const void* match = memmem(text.data(), text.size(), pattern.data(), pattern.size());
-  return match == nullptr ? kNotFound : static_cast<const char*>(match) - text.data();
-}
 
 void append_checked(string_view text, std::string& output) {
   check_value_size(output.size() + text.size());
@@ -90,12 +84,6 @@ string_view get_last_character(string_view text) {
   return text.substr(offset);
 }
 
-string_view consume_first_character(string_view& text) {
-  const string_view character = text.substr(0, get_character_offset(text, 1));
-  text.remove_prefix(character.size());
-  return character;
-}
-
 template <bool kTrimsStart, bool kTrimsEnd>
 string_view trim_characters(string_view text, std::span<const Value> optional_characters) {
   // A UTF-8 character can only match at a character boundary.
@@ -131,18 +119,6 @@ std::string pad_string(string_view text, int64_t length, std::span<const Value> 
   padding += get_left(fill, missing_count % get_length(fill));
   check_value_size(padding.size() + text.size());
   return std::move(padding.insert(kPadsStart ? padding.size() : 0, text));
-}
-
-// Calls `visit` with each part of `text` between occurrences of `delimiter`, and with whether it
-// is the last part.
-template <typename Visitor>
-void visit_parts(string_view text, string_view delimiter, Visitor visit) {
-  for (size_t offset;
-       !delimiter.empty() && (offset = find_substring(text, delimiter)) != kNotFound;) {
-    visit(text.substr(0, offset), false);
-    text.remove_prefix(offset + delimiter.size());
-  }
-  visit(text, true);
 }
 
 int64_t count_parts(string_view text, string_view delimiter) {

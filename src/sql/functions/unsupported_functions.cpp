@@ -37,7 +37,7 @@ bool is_unsupported_function(std::string_view name, std::span<const TypeId> argu
       name == "like_escape") {
     return has_argument(TypeId::kBytea);
   }
-  if (!get_function_overloads(name).empty()) return false;
+  if (!get_function_overloads(name).empty() || is_aggregate_name(name)) return false;
   // A type name is a cast in function syntax.
   return find_type_by_name(name) ||
          kFunctionNames.find(fmt::format(" {} ", name)) != std::string_view::npos ||

@@ -24,6 +24,7 @@ struct TypeName {
   // The numbers in `numeric(10, 2)`.
   std::vector<int32_t> modifiers;
   int position = 0;
+  bool is_array = false;
 };
 
 enum class ExpressionKind : uint8_t {
@@ -62,7 +63,21 @@ enum class ExpressionKind : uint8_t {
   kExistsSubquery,  // `subquery`
   kInSubquery,      // arguments[0] IN `subquery`; `is_negated`
   kQuantifiedSubquery,  // arguments[0] `text` ANY `subquery`; `integer` is 1 for ALL
+  kArrayComparison,     // arguments[0] `text` ANY (arguments[1]); `integer` is 1 for ALL
+  kArray,               // the elements
+  kArraySubquery,       // `subquery`
+  kField,               // (arguments[0]).`text`, which is empty for *
+  kSubscript,  // container, bounds...; `text` has a subscript form for each pair of brackets
+  kSubscriptAssignment,  // in SET: like kSubscript with NULL as the container, then the value
 };
+
+// The forms of a subscript. A slice adds 1 for a lower bound and 2 for an upper bound.
+inline constexpr char kPlainSubscript = 'i';
+inline constexpr char kSliceSubscript = '0';
+constexpr bool has_lower_bound(char form) {
+  return form == kSliceSubscript + 1 || form == kSliceSubscript + 3;
+}
+constexpr bool has_upper_bound(char form) { return form >= kSliceSubscript + 2; }
 
 struct AggregateClauses;
 struct WindowDefinition;
@@ -81,12 +96,20 @@ struct Expression {
   std::shared_ptr<const SelectStatement> subquery;
 };
 
+struct SortItem {
+  Expression expression;
+  bool is_descending = false;
+  bool nulls_first = false;
+};
+
 struct AggregateClauses {
   bool is_star = false;
   bool is_distinct = false;
   std::optional<Expression> filter;
   // The OVER clause, or null.
   std::shared_ptr<const WindowDefinition> window;
+  std::vector<SortItem> order_by;
+  bool is_within_group = false;
 };
 
 struct TableName {
@@ -107,12 +130,6 @@ struct SelectItem {
   Expression expression;
   // Empty without AS.
   std::string alias;
-};
-
-struct SortItem {
-  Expression expression;
-  bool is_descending = false;
-  bool nulls_first = false;
 };
 
 struct FrameBound {

@@ -82,12 +82,6 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
 
 [[noreturn]] void reject_expression(const void* node) {
   switch (nodeTag(node)) {
-    case T_A_ArrayExpr:
-      throw_unsupported("ARRAY", cast_node<A_ArrayExpr>(node).location);
-    case T_A_Indirection:
-      throw_unsupported("subscripting or field selection");
-    case T_CollateClause:
-      throw_unsupported("COLLATE", cast_node<CollateClause>(node).location);
     case T_GroupingFunc:
       throw_unsupported("GROUPING", cast_node<GroupingFunc>(node).location);
     case T_GroupingSet:
@@ -103,6 +97,13 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
 }
 
 }  // namespace
+
+void validate_collation(const List* qualified_name, int location) {
+  const std::string name = get_builtin_name(qualified_name, location);
+  if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
+    throw_unsupported(fmt::format("collation \"{}\"", name), location);
+  }
+}
 
 ast::Expression Converter::convert_expression(const void* node) {
   const DepthGuard guard(*this, 1);
@@ -170,6 +171,19 @@ ast::Expression Converter::convert_expression(const void* node) {
       result.integer = row.row_format == COERCE_EXPLICIT_CALL;
       return result;
     }
+    case T_A_ArrayExpr: {
+      const auto& array = cast_node<A_ArrayExpr>(node);
+      return convert_call(Kind::kArray, array.elements, array.location);
+    }
+    case T_A_Indirection: {
+      const auto& indirection = cast_node<A_Indirection>(node);
+      return convert_indirection(convert_expression(indirection.arg), indirection.indirection);
+    }
+    case T_CollateClause: {
+      const auto& clause = cast_node<CollateClause>(node);
+      validate_collation(clause.collname, clause.location);
+      return convert_expression(clause.arg);
+    }
     case T_SubLink:
       return convert_subquery(cast_node<SubLink>(node));
     default:
@@ -206,6 +220,7 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
     case AEXPR_OP:
     case AEXPR_LIKE:
     case AEXPR_ILIKE:
+    case AEXPR_SIMILAR:
       result.text = get_builtin_name(node.name, node.location);
       break;
     case AEXPR_DISTINCT:
@@ -230,9 +245,9 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
       break;
     case AEXPR_OP_ANY:
     case AEXPR_OP_ALL:
-      throw_unsupported("ANY or ALL with an array", node.location);
-    case AEXPR_SIMILAR:
-      throw_unsupported("SIMILAR TO", node.location);
+      result.kind = Kind::kArrayComparison;
+      result.text = get_builtin_name(node.name, node.location);
+      result.integer = node.kind == AEXPR_OP_ALL;
   }
   result.arguments.reserve(2);
   if (node.lexpr != nullptr) result.arguments.push_back(convert_expression(node.lexpr));
@@ -245,14 +260,16 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
 }
 
 ast::Expression Converter::convert_function(const FuncCall& node) {
-  if (node.agg_within_group) throw_unsupported("WITHIN GROUP", node.location);
-  if (node.agg_order != nullptr) throw_unsupported("ORDER BY in an aggregate", node.location);
   if (node.func_variadic) throw_unsupported("VARIADIC", node.location);
   auto result = convert_call(Kind::kFunction, node.args, node.location);
   result.text = get_builtin_name(node.funcname, node.location);
-  if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr) {
+  if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr ||
+      node.agg_order != nullptr) {
     auto clauses = std::make_shared<ast::AggregateClauses>();
     clauses->is_star = node.agg_star;
+    clauses->is_within_group = node.agg_within_group;
+    for (const ListCell& cell : get_cells(node.agg_order))
+      clauses->order_by.push_back(convert_sort_item(cast_node<SortBy>(cell.ptr_value)));
     clauses->is_distinct = node.agg_distinct;
     clauses->filter = convert_optional_expression(node.agg_filter);
     if (node.over != nullptr) {
@@ -261,6 +278,32 @@ ast::Expression Converter::convert_function(const FuncCall& node) {
     result.call = std::move(clauses);
   }
   return result;
+}
+
+// Adjacent subscripts form one node.
+ast::Expression Converter::convert_indirection(ast::Expression operand, const List* indirection) {
+  const DepthGuard guard(*this, list_length(indirection));
+  bool is_in_subscript = false;
+  for (const ListCell& cell : get_cells(indirection)) {
+    const auto* subscript = get_if_tagged<A_Indices>(cell.ptr_value, T_A_Indices);
+    if (subscript == nullptr || !is_in_subscript) {
+      ast::Expression outer{.kind = subscript != nullptr ? Kind::kSubscript : Kind::kField,
+                            .position = operand.position};
+      outer.arguments.push_back(std::move(operand));
+      operand = std::move(outer);
+    }
+    is_in_subscript = subscript != nullptr;
+    if (IsA(cell.ptr_value, String)) operand.text = get_string(cell);
+    if (subscript == nullptr) continue;
+    operand.text += subscript->is_slice ? static_cast<char>(ast::kSliceSubscript +
+                                                            (subscript->lidx != nullptr ? 1 : 0) +
+                                                            (subscript->uidx != nullptr ? 2 : 0))
+                                        : ast::kPlainSubscript;
+    for (const Node* bound : {subscript->lidx, subscript->uidx}) {
+      if (bound != nullptr) operand.arguments.push_back(convert_expression(bound));
+    }
+  }
+  return operand;
 }
 
 ast::Expression Converter::convert_boolean_test(const BooleanTest& node) {
@@ -298,7 +341,7 @@ ast::Expression Converter::convert_subquery(const SubLink& node) {
   } else if (node.subLinkType == EXISTS_SUBLINK) {
     result.kind = Kind::kExistsSubquery;
   } else if (node.subLinkType == ARRAY_SUBLINK) {
-    throw_unsupported("ARRAY", node.location);
+    result.kind = Kind::kArraySubquery;
   } else if ((node.subLinkType == ANY_SUBLINK && operator_name == "=") ||
              (node.subLinkType == ALL_SUBLINK && operator_name == "<>")) {
     result.kind = Kind::kInSubquery;

@@ -309,7 +309,17 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
     }
     value = list_nth(row->args, multiple->colno - 1);
   }
-  return {convert_target_column(target), convert_expression(value)};
+  if (target.indirection == nullptr)
+    return {convert_target_column(target), convert_expression(value)};
+  ast::Expression assignment =
+      convert_indirection({.position = target.location + 1}, target.indirection);
+  if (assignment.kind != ast::ExpressionKind::kSubscript ||
+      assignment.arguments[0].kind != ast::ExpressionKind::kNull) {
+    throw_unsupported("assignment to a field", target.location);
+  }
+  assignment.kind = ast::ExpressionKind::kSubscriptAssignment;
+  assignment.arguments.push_back(convert_expression(value));
+  return {{target.name, target.location + 1}, std::move(assignment)};
 }
 
 ast::UpdateStatement Converter::convert_update(const UpdateStmt& node) {

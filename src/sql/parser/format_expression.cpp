@@ -88,6 +88,19 @@ class ExpressionFormatter {
         return append_list("LEAST(", arguments);
       case Kind::kRow:
         return append_list(expression.integer != 0 ? "ROW(" : "(", arguments);
+      case Kind::kArray:
+        return append_list("ARRAY[", arguments, ", ", "]");
+      case Kind::kArraySubquery:
+        return append("ARRAY", *expression.subquery);
+      case Kind::kArrayComparison:
+        return append("(", arguments[0], " ", expression.text,
+                      expression.integer != 0 ? " ALL (" : " ANY (", arguments[1], "))");
+      case Kind::kField:
+        append("(", arguments[0], ").");
+        return expression.text.empty() ? append("*") : append_quoted(expression.text, '"');
+      case Kind::kSubscript:
+      case Kind::kSubscriptAssignment:
+        return append_subscript(expression);
       case Kind::kScalarSubquery:
         return append_subquery(*expression.subquery);
       case Kind::kQuantifiedSubquery:
@@ -190,14 +203,14 @@ class ExpressionFormatter {
     text_ += quote;
   }
 
-  // Appends `opening`, the elements and a closing parenthesis.
+  // Appends `opening`, the elements and `closing`.
   void append_list(std::string_view opening, std::span<const ast::Expression> elements,
-                   std::string_view separator = ", ") {
+                   std::string_view separator = ", ", std::string_view closing = ")") {
     append(opening);
     for (const ast::Expression& element : elements) {
       append(&element == elements.data() ? "" : separator, element);
     }
-    append(")");
+    append(closing);
   }
 
   // Appends `keyword` and the comma-separated `items`, unless there are none.
@@ -289,6 +302,18 @@ class ExpressionFormatter {
     column.kind == Kind::kStar ? append("*") : append_quoted(column.text, '"');
   }
 
+  void append_subscript(const ast::Expression& subscript) {
+    const ast::Expression* argument = subscript.arguments.data();
+    append("(", *argument, ")");
+    for (const char form : subscript.text) {
+      append("[");
+      if (ast::has_lower_bound(form)) append(*++argument);
+      if (form != ast::kPlainSubscript) append(":");
+      if (ast::has_upper_bound(form)) append(*++argument);
+      append("]");
+    }
+  }
+
   void append_function(const ast::Expression& function) {
     const ast::AggregateClauses* clauses = function.call.get();
     append_quoted(function.text, '"');
@@ -296,7 +321,9 @@ class ExpressionFormatter {
     append_list(clauses->is_star       ? "(*"
                 : clauses->is_distinct ? "(DISTINCT "
                                        : "(",
-                function.arguments);
+                function.arguments, ", ", clauses->is_within_group ? ") WITHIN GROUP (" : "");
+    append_order(clauses->order_by);
+    append(")");
     if (clauses->filter) append(" FILTER (WHERE ", *clauses->filter, ")");
     if (clauses->window == nullptr) return;
     append(" OVER ");
@@ -310,7 +337,7 @@ class ExpressionFormatter {
     for (size_t index = 0; index < type.modifiers.size(); ++index) {
       append(index == 0 ? "(" : ", ", std::to_string(type.modifiers[index]));
     }
-    append(type.modifiers.empty() ? ")" : "))");
+    append(type.modifiers.empty() ? "" : ")", type.is_array ? "[])" : ")");
   }
 
   void append_case_branches(std::span<const ast::Expression> branches) {

@@ -16,7 +16,8 @@ void throw_unsupported(std::string_view construct, int location) {
 std::string get_builtin_name(const List* qualified_name, int location) {
   const auto parts = get_cells(qualified_name);
   if (parts.size() > 2) throw_unsupported("a database-qualified name", location);
-  if (parts.size() == 2 && get_string(parts[0]) != "pg_catalog") {
+  if (parts.size() == 2 && get_string(parts[0]) != "pg_catalog" &&
+      get_string(parts[0]) != "information_schema") {
     throw_unsupported(
         fmt::format("\"{}\" in schema \"{}\"", get_string(parts[1]), get_string(parts[0])),
         location);
@@ -36,11 +37,11 @@ ast::TableName convert_table_name(const RangeVar& table) {
 }
 
 ast::TypeName convert_type_name(const TypeName& type) {
-  if (type.arrayBounds != nullptr) throw_unsupported("an array type", type.location);
   if (type.setof) throw_unsupported("SETOF", type.location);
   if (type.pct_type) throw_unsupported("%TYPE", type.location);
   ast::TypeName name{.name = get_builtin_name(type.names, type.location),
-                     .position = type.location + 1};
+                     .position = type.location + 1,
+                     .is_array = type.arrayBounds != nullptr};
   for (const ListCell& cell : get_cells(type.typmods)) {
     const auto* constant = get_if_tagged<A_Const>(cell.ptr_value, T_A_Const);
     if (constant == nullptr || constant->isnull || nodeTag(&constant->val) != T_Integer) {

@@ -53,6 +53,8 @@ std::string get_builtin_name(const List* qualified_name, int location);
 std::vector<std::string> convert_names(const List* names);
 std::vector<ast::Option> convert_options(const List* list);
 ast::TableName convert_table_name(const RangeVar& table);
+// Throws 0A000 unless the collation sorts by bytes.
+void validate_collation(const List* qualified_name, int location);
 ast::TypeName convert_type_name(const TypeName& type);
 
 // Converts one statement. Every method throws SqlError for a field that the AST cannot represent.
@@ -102,6 +104,7 @@ class Converter {
   ast::Expression convert_boolean_test(const BooleanTest& node);
   ast::Expression convert_case(const CaseExpr& node);
   ast::Expression convert_subquery(const SubLink& node);
+  ast::Expression convert_indirection(ast::Expression operand, const List* indirection);
 
   // convert_query.cpp
   ast::SelectStatement convert_select(const SelectStmt& node);

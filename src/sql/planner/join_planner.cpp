@@ -41,7 +41,7 @@ bool is_lookup(const PlanNode& node, const JoinNode& join) {
     for (const uint32_t column_index : scan->relation->primary_key) {
       const ColumnRestriction* restriction = find_restriction(*scan, column_index);
       if (!is_equality(restriction)) break;
-      if (restriction->equal_values.empty() &&
+      if (restriction->equal_values.empty() && !restriction->equal_array &&
           std::ranges::count(join.keys, restriction->subquery_index, &JoinKey::key_set_index) > 0) {
         return true;
       }

@@ -21,8 +21,8 @@ ComparisonKind swap_operands(ComparisonKind comparison) {
 }
 
 bool is_restricted(const ColumnRestriction& restriction) {
-  return !restriction.equal_values.empty() || restriction.subquery_index ||
-         restriction.lower_bound || restriction.upper_bound;
+  return !restriction.equal_values.empty() || restriction.equal_array ||
+         restriction.subquery_index || restriction.lower_bound || restriction.upper_bound;
 }
 
 // Derives what conditions imply about one column. A restriction only has to hold for every matching
@@ -58,6 +58,13 @@ class RestrictionBuilder {
             std::all_of(children.begin() + 1, children.end(),
                         [&](const ExpressionPtr& value) { return is_key_value(*value); })) {
           add_equal_values({children.begin() + 1, children.end()}, restriction);
+        }
+        return;
+      case ExpressionKind::kArrayComparison:
+        if (condition.index == 0 && condition.function->comparison == ComparisonKind::kEqual &&
+            is_column(*children[0]) && children[1]->is_row_independent() &&
+            can_convert_exactly(get_element_type(children[1]->type.id), column_type_)) {
+          restriction.equal_array = children[1];
         }
         return;
       case ExpressionKind::kInSubquery:

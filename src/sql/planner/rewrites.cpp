@@ -97,25 +97,23 @@ class VariableSearch {
   }
 
   bool is_used_by(BoundSource& source) const {
-    return std::visit(
-        Overloaded{
-            [&](ValuesNode& values) {
-              return absl::c_any_of(values.rows, [&](auto& row) { return is_used_by_any(row); });
-            },
-            [&](GenerateSeriesNode& series) {
-              return is_used_by(series.start) || is_used_by(series.stop) || is_used_by(series.step);
-            },
-            [&](std::unique_ptr<BoundSelect>& select) { return is_used_by(*select); },
-            [&](std::unique_ptr<BoundJoin>& join) {
-              return is_used_by(join->left) || is_used_by(join->right) ||
-                     is_used_by(join->condition);
-            },
-            [&](std::unique_ptr<BoundSetOperation>& operation) {
-              return is_used_by_any(operation->operands);
-            },
-            [](auto& /*other*/) { return false; },
-        },
-        source);
+    return std::visit(Overloaded{
+                          [&](ValuesNode& values) {
+                            return absl::c_any_of(values.rows,
+                                                  [&](auto& row) { return is_used_by_any(row); });
+                          },
+                          [&](FunctionScanNode& scan) { return is_used_by_any(scan.arguments); },
+                          [&](std::unique_ptr<BoundSelect>& select) { return is_used_by(*select); },
+                          [&](std::unique_ptr<BoundJoin>& join) {
+                            return is_used_by(join->left) || is_used_by(join->right) ||
+                                   is_used_by(join->condition);
+                          },
+                          [&](std::unique_ptr<BoundSetOperation>& operation) {
+                            return is_used_by_any(operation->operands);
+                          },
+                          [](auto& /*other*/) { return false; },
+                      },
+                      source);
   }
 
  private:

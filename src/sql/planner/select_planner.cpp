@@ -169,7 +169,7 @@ class SelectPlanner {
     if (auto* scan = std::get_if<CteScanNode>(&select.source)) return Pipeline(*scan);
     if (auto* table = std::get_if<WorkTableNode>(&select.source)) return Pipeline(*table);
     if (auto* copy = std::get_if<CopySourceNode>(&select.source)) return Pipeline(*copy);
-    return Pipeline(std::get<GenerateSeriesNode>(std::move(select.source)));
+    return Pipeline(std::get<FunctionScanNode>(std::move(select.source)));
   }
 
   // Whether the only set-returning call of a query without FROM can be its source.
@@ -178,9 +178,9 @@ class SelectPlanner {
         !select.windows.empty()) {
       return false;
     }
-    const GenerateSeriesNode& series = select.set_returning_calls[0];
-    return !needs_coordinator(*series.start) && !needs_coordinator(*series.stop) &&
-           !needs_coordinator(*series.step);
+    return absl::c_none_of(
+        select.set_returning_calls[0].arguments,
+        [](const ExpressionPtr& argument) { return needs_coordinator(*argument); });
   }
 
   // Whether rows with equal `keys` are on one shard.
@@ -253,8 +253,8 @@ class SelectPlanner {
   void plan_set_returning_calls() {
     ProjectSetNode project{std::exchange(select_.set_returning_calls, {})};
     ExpressionUses arguments;
-    for (GenerateSeriesNode& call : project.calls) {
-      arguments.insert(arguments.end(), {&call.start, &call.stop, &call.step});
+    for (FunctionScanNode& call : project.calls) {
+      absl::c_copy(list_uses(call.arguments), std::back_inserter(arguments));
     }
     const ExpressionUses outputs = list_uses(select_.outputs);
     pipeline_.compute_uses(arguments, outputs);

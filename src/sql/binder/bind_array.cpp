@@ -1,0 +1,191 @@
+#include <absl/algorithm/container.h>
+
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/functions/internal_functions.h"
+#include "types/array.h"
+
+// Array constructors, subscripts, and ANY and ALL with an array.
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+bool is_slice(const ast::Expression& subscript) {
+  return subscript.text.find_first_not_of(ast::kPlainSubscript) != std::string::npos;
+}
+
+// The elements of a one-dimensional constructor or of a constant, or nothing.
+ExpressionList list_known_elements(const Expression& array) {
+  if (array.kind == ExpressionKind::kCall && array.function->name == kMakeArray)
+    return array.children;
+  ExpressionList elements;
+  if (array.kind != ExpressionKind::kConstant || array.value.is_null()) return elements;
+  for (const Value& element : ArrayView(array.value)) {
+    elements.push_back(make_constant(element, get_element_type(array.type.id)));
+  }
+  return elements;
+}
+
+}  // namespace
+
+ExpressionPtr ExpressionBinder::bind_array(const ast::Expression& array,
+                                           std::optional<DataType> target) {
+  ExpressionList elements;
+  elements.reserve(array.arguments.size());
+  for (const ast::Expression& element : array.arguments) {
+    elements.push_back(
+        element.kind == Syntax::kArray
+            ? run_at_position(element.position, [&] { return bind_array(element, target); })
+            : bind_expression(element));
+  }
+  const bool is_nested = absl::c_any_of(elements, [](const ExpressionPtr& element) {
+    return is_array_type(element->type.id) && !is_vector_type(element->type.id);
+  });
+  DataType type;
+  if (target) {
+    type = *target;
+    const DataType element_type(is_nested ? type.id : get_element_type(type.id), type.typmod);
+    for (ExpressionPtr& element : elements) {
+      element = builder_.coerce(std::move(element), element_type, CastContext::kExplicit);
+    }
+  } else if (elements.empty()) {
+    throw SqlError(SqlState::kIndeterminateDatatype, "cannot determine type of empty array")
+        .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].");
+  } else {
+    type = builder_.unify_types(elements, "ARRAY");
+    if (!is_nested) type.id = get_array_type(type.id);
+  }
+  return builder_.build_internal_call(is_nested ? kStackArrays : kMakeArray, type,
+                                      std::move(elements));
+}
+
+ExpressionList ExpressionBinder::bind_subscripts(const ast::Expression& subscript,
+                                                 TypeId container_type) {
+  if (container_type == TypeId::kJsonb) return bind_jsonb_subscripts(subscript);
+  if (!is_array_type(container_type)) {
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   format_type_name(container_type));
+  }
+  check_dimension_count(subscript.text.size());
+  const ast::Expression* next_bound = subscript.arguments.data() + 1;
+  ExpressionList bounds;
+  const auto add_bound = [&](bool is_present, int64_t default_bound) {
+    if (!is_present)
+      return bounds.push_back(make_constant(Value::from_integer(default_bound), TypeId::kInt8));
+    bounds.push_back(
+        builder_.try_coerce(bind_expression(*next_bound), TypeId::kInt4, CastContext::kAssignment));
+    if (bounds.back() == nullptr) {
+      throw_at_position(next_bound->position, SqlState::kDatatypeMismatch,
+                        "array subscript must have type integer");
+    }
+    ++next_bound;
+  };
+  for (const char form : subscript.text) {
+    if (is_slice(subscript)) {
+      add_bound(ast::has_lower_bound(form), form == ast::kPlainSubscript ? 1 : kOmittedSliceBound);
+    }
+    add_bound(ast::has_upper_bound(form), kOmittedSliceBound);
+  }
+  return bounds;
+}
+
+ExpressionList ExpressionBinder::bind_jsonb_subscripts(const ast::Expression& subscript) {
+  if (is_slice(subscript)) {
+    throw SqlError(SqlState::kDatatypeMismatch, "jsonb subscript does not support slices");
+  }
+  ExpressionList path =
+      bind_expressions(std::span(subscript.arguments).subspan(1, subscript.text.size()));
+  for (ExpressionPtr& element : path) {
+    const DataType type = element->type;
+    ExpressionPtr text = builder_.try_coerce(element, TypeId::kText, CastContext::kImplicit);
+    element = text ? text : builder_.try_coerce(element, TypeId::kInt4, CastContext::kImplicit);
+    if (element != nullptr) continue;
+    throw SqlError(SqlState::kDatatypeMismatch, "subscript type {} is not supported",
+                   format_type_name(type))
+        .with_hint("jsonb subscript must be coercible to either integer or text.");
+  }
+  return path;
+}
+
+ExpressionPtr ExpressionBinder::bind_subscript(const ast::Expression& subscript) {
+  ExpressionPtr container = bind_expression(subscript.arguments[0]);
+  const DataType type = container->type;
+  ExpressionList arguments = bind_subscripts(subscript, type.id);
+  if (type.id == TypeId::kJsonb) {
+    for (ExpressionPtr& element : arguments)
+      element = builder_.coerce(element, TypeId::kText, CastContext::kExplicit);
+    return builder_.build_operator(
+        "#>", {container,
+               builder_.build_internal_call(kMakeArray, TypeId::kTextArray, std::move(arguments))});
+  }
+  arguments.insert(arguments.begin(), std::move(container));
+  const TypeId element_type = get_element_type(type.id);
+  return is_slice(subscript)
+             ? builder_.build_internal_call(kGetArraySlice,
+                                            {get_array_type(element_type), type.typmod},
+                                            std::move(arguments))
+             : builder_.build_internal_call(kGetArrayElement, {element_type, type.typmod},
+                                            std::move(arguments));
+}
+
+ExpressionPtr ExpressionBinder::bind_subscript_assignment(const ast::Expression& assignment,
+                                                          ExpressionPtr container) {
+  const DataType type = container->type;
+  ExpressionList arguments = bind_subscripts(assignment, type.id);
+  const bool is_jsonb = type.id == TypeId::kJsonb;
+  if (assignment.arguments.back().kind == Syntax::kDefault || is_vector_type(type.id)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "cannot set an array element to DEFAULT or an element of a vector");
+  }
+  const DataType value_type(is_jsonb || is_slice(assignment) ? type.id : get_element_type(type.id),
+                            type.typmod);
+  const ExpressionPtr value = bind_expression(assignment.arguments.back());
+  arguments.insert(
+      arguments.begin(),
+      {std::move(container), builder_.try_coerce(value, value_type, CastContext::kAssignment)});
+  if (arguments[1] == nullptr) {
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   "subscripted assignment requires type {} but expression is of type {}",
+                   format_type_name(value_type.id), format_type_name(value->type.id));
+  }
+  return builder_.build_internal_call(is_jsonb               ? kSetJsonbElement
+                                      : is_slice(assignment) ? kSetArraySlice
+                                                             : kSetArrayElement,
+                                      type, std::move(arguments));
+}
+
+ExpressionPtr ExpressionBinder::bind_array_comparison(const ast::Expression& comparison) {
+  ExpressionList operands = bind_expressions(comparison.arguments);
+  const TypeId array_type = operands[1]->type.id;
+  if (array_type != TypeId::kUnknown && !is_array_type(array_type)) {
+    throw SqlError(SqlState::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  const ResolvedFunction function =
+      resolve_operator(comparison.text, operands[0]->type.id,
+                       array_type == TypeId::kUnknown ? array_type : get_element_type(array_type));
+  if (function.result_type != TypeId::kBool) {
+    throw SqlError(SqlState::kWrongObjectType,
+                   "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  const TypeId types[] = {function.argument_types[0], get_array_type(function.argument_types[1])};
+  builder_.coerce_arguments(operands, types);
+  const bool is_all = comparison.integer != 0;
+  // The planner knows more about an IN list, such as that it selects one shard.
+  if (function.scalar->comparison ==
+      (is_all ? ComparisonKind::kNotEqual : ComparisonKind::kEqual)) {
+    if (ExpressionList children = list_known_elements(*operands[1]); !children.empty()) {
+      children.insert(children.begin(), operands[0]);
+      return negate_if(
+          is_all, make_expression(ExpressionKind::kInList, TypeId::kBool, std::move(children)));
+    }
+  }
+  return make_expression({.kind = ExpressionKind::kArrayComparison,
+                          .type = TypeId::kBool,
+                          .index = is_all,
+                          .children = std::move(operands),
+                          .function = function.scalar});
+}
+
+}  // namespace tessera

@@ -1,0 +1,67 @@
+#include <absl/algorithm/container.h>
+
+#include "sql/binder/expression_binder.h"
+#include "sql/functions/internal_functions.h"
+
+// Row constructors, whole-row references and field selection.
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+}  // namespace
+
+ExpressionList ExpressionBinder::bind_row_fields(const ast::Expression& row) {
+  ExpressionList fields;
+  for (const ast::Expression& field : row.arguments) {
+    if (field.kind == Syntax::kStar) {
+      for (const Scope::Column& column : scope_.expand_star(field))
+        fields.push_back(column.make_value());
+    } else if (is_field_expansion(field)) {
+      absl::c_move(builder_.expand_record(bind_expression(field.arguments[0])),
+                   std::back_inserter(fields));
+    } else {
+      fields.push_back(bind_expression(field));
+    }
+  }
+  return fields;
+}
+
+ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
+  const Scope::WholeRow row = scope_.resolve_whole_row(relation_name);
+  if (row.is_scalar) return row.columns[0].make_value();
+  ExpressionList values;
+  std::vector<std::string_view> names;
+  for (const Scope::Column& column : row.columns) {
+    values.push_back(column.make_value());
+    names.push_back(column.name);
+  }
+  ExpressionPtr record = builder_.build_record(std::move(values), names);
+  if (row.presence_marker == nullptr) return record;
+  const DataType type = record->type;
+  return make_expression(
+      ExpressionKind::kCase, type,
+      {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {row.presence_marker}),
+       make_constant({}, type), std::move(record)});
+}
+
+ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
+  if (is_field_expansion(selection)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
+  }
+  const ExpressionPtr record = bind_expression(selection.arguments[0]);
+  if (!is_record_type(record->type.id)) {
+    throw SqlError(SqlState::kWrongObjectType,
+                   "column notation .{} applied to type {}, which is not a composite type",
+                   selection.text, format_type_name(record->type.id));
+  }
+  const std::span<const RecordField> fields = get_record_fields(record->type.id);
+  const auto field = std::ranges::find(fields, selection.text, &RecordField::name);
+  if (field == fields.end()) {
+    throw SqlError(SqlState::kUndefinedColumn,
+                   "could not identify column \"{}\" in record data type", selection.text);
+  }
+  return builder_.build_field(record, field - fields.begin());
+}
+
+}  // namespace tessera

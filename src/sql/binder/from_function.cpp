@@ -1,0 +1,93 @@
+#include "sql/binder/binder.h"
+#include "sql/binder/from_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/binder/select_list.h"
+
+// Function calls in FROM.
+namespace tessera {
+namespace {
+
+// unnest(a, b) stands for unnest(a) and unnest(b) side by side.
+std::vector<ast::Expression> split_unnest(const ast::Expression& call) {
+  std::vector<ast::Expression> calls;
+  if (call.kind != ast::ExpressionKind::kFunction || call.text != "unnest" ||
+      call.arguments.size() < 2 || call.call != nullptr) {
+    return calls;
+  }
+  for (const ast::Expression& argument : call.arguments) {
+    calls.push_back(
+        {.kind = call.kind, .position = call.position, .text = call.text, .arguments = {argument}});
+  }
+  return calls;
+}
+
+// Returns a source with one column for each of `values`.
+BoundSource build_function_source(ExpressionList values, std::vector<FunctionScanNode> calls) {
+  if (calls.empty()) return ValuesNode{.rows = {std::move(values)}};
+  for (const ExpressionPtr& value : values) {
+    if (value->kind == ExpressionKind::kSetReturningCall) continue;
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "set-returning functions must appear at top level of FROM");
+  }
+  if (values.size() == 1 && std::ranges::none_of(calls[0].arguments, &Expression::can_suspend)) {
+    return std::move(calls[0]);
+  }
+  auto select =
+      std::make_unique<BoundSelect>(project_source(ValuesNode{.rows = {{}}}, std::move(values)));
+  select->set_returning_calls = std::move(calls);
+  return select;
+}
+
+}  // namespace
+
+BoundSource FromClause::bind_function(const ast::Expression& call, const ast::FromItem& item,
+                                      const Scope& lateral_scope) {
+  std::vector<FunctionScanNode> calls;
+  ExpressionBinder binder(state_, lateral_scope,
+                          {.name = "functions in FROM", .set_returning_calls = &calls});
+  const std::vector<ast::Expression> parts = split_unnest(call);
+  ExpressionList values =
+      parts.empty() ? ExpressionList{binder.bind_expression(call)} : binder.bind_expressions(parts);
+  const std::string function_name = derive_column_name(state_, call);
+  const std::string& relation_name = item.alias.empty() ? function_name : item.alias;
+  ExpressionList outputs;
+  std::vector<ResultColumn> columns;
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    values[index] = state_.builder.resolve_unknown(std::move(values[index]));
+    const ExpressionPtr value = make_column(index, values[index]->type);
+    if (is_record_type(value->type.id)) {
+      for (const RecordField& field : get_record_fields(value->type.id))
+        columns.push_back({field.name, field.type});
+      std::ranges::move(state_.builder.expand_record(value), std::back_inserter(outputs));
+      continue;
+    }
+    const std::string_view declared_name = find_result_name(call.text);
+    columns.push_back({std::string(!declared_name.empty() ? declared_name
+                                   : parts.empty()        ? relation_name
+                                                          : function_name),
+                       value->type});
+    outputs.push_back(value);
+  }
+  const bool is_scalar =
+      values.size() == 1 && !is_record_type(values[0]->type.id) && !item.has_ordinality;
+  BoundSource source = build_function_source(std::move(values), std::move(calls));
+  if (item.has_ordinality) {
+    columns.push_back({"ordinality", TypeId::kInt8});
+    outputs.push_back(make_expression(ExpressionKind::kWindowCall, TypeId::kInt8));
+  }
+  if (!is_scalar) {
+    auto select =
+        std::make_unique<BoundSelect>(project_source(std::move(source), std::move(outputs)));
+    // WITH ORDINALITY is row_number() OVER ().
+    if (item.has_ordinality)
+      select->windows.push_back({.calls = {{.function = WindowFunction::kRowNumber}}});
+    source = std::move(select);
+  }
+  // The scope borrows the relation's name too.
+  scope_.add_derived_table(store_columns({{.name = relation_name}})[0].name,
+                           store_columns(std::move(columns)), item.column_aliases);
+  scope_.get_last_relation().is_scalar = is_scalar;
+  return source;
+}
+
+}  // namespace tessera

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+// The names of the functions that implement SQL syntax. The binder checks their arguments and gives
+// each call its type. SQL cannot call a function whose name contains a space.
+namespace tessera {
+
+// (elements...) and (fields...)
+inline constexpr std::string_view kMakeArray = "make array";
+inline constexpr std::string_view kMakeRecord = "make record";
+// (arrays...): an array with one more dimension.
+inline constexpr std::string_view kStackArrays = "stack arrays";
+// (array, subscripts...), and (record, one-based field number)
+inline constexpr std::string_view kGetArrayElement = "get element";
+// (array, lower bound, upper bound, ...)
+inline constexpr std::string_view kGetArraySlice = "get slice";
+// The same, with the assigned value after the array.
+inline constexpr std::string_view kSetArrayElement = "set element";
+inline constexpr std::string_view kSetArraySlice = "set slice";
+inline constexpr int64_t kOmittedSliceBound = INT64_MIN;
+// (jsonb, value, path elements...)
+inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
+// (record, whether the test is IS NULL rather than IS NOT NULL)
+inline constexpr std::string_view kTestRecordFields = "test fields";
+// (array_agg of records, signature of an aggregate, sort keys, direct arguments...): runs the
+// aggregate over the sorted records, whose first fields are its arguments. The sort keys are an
+// array of encode_aggregate_sort_key.
+inline constexpr std::string_view kRunAggregate = "run aggregate";
+
+constexpr int64_t encode_aggregate_sort_key(int64_t field_index, bool is_descending,
+                                            bool is_nulls_first) {
+  return field_index << 2 | (is_descending ? 2 : 0) | (is_nulls_first ? 1 : 0);
+}
+
+}  // namespace tessera

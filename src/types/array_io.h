@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "types/value_io.h"
+
+// The text and binary formats of arrays, int2vector, oidvector and records.
+namespace tessera {
+
+// These apply `type.typmod` to no element, but pass it to the parser of an interval.
+Value parse_array_text(std::string_view text, DataType type, const FormatContext& context);
+Value parse_array_binary(std::string_view bytes, TypeId type_id);
+
+void append_array_text(const Value& array, TypeId type_id, const FormatContext& context,
+                       std::string& output);
+void append_record_text(const Value& record, TypeId type_id, const FormatContext& context,
+                        std::string& output);
+void append_array_binary(const Value& array, TypeId type_id, std::string& output);
+void append_record_binary(const Value& record, TypeId type_id, std::string& output);
+
+}  // namespace tessera

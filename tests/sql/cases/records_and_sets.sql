@@ -1,0 +1,40 @@
+-- Checks row values, set-returning functions and ordered-set aggregates.
+SELECT ROW(1, 'a b', NULL, '', ARRAY['x"y'], ROW(2, 'q,')), (1, 2), ROW(), ARRAY[ROW(1, 'a'), ROW(2, NULL)], (ROW(1, 2)).f2, (ROW(3, 4)).*;
+SELECT (ROW(1)).f2;
+SELECT (1).f1;
+CREATE TABLE record_parents (id int PRIMARY KEY, name text, numbers int[]);
+CREATE TABLE record_children (parent_id int, label text);
+SELECT create_distributed_table('record_parents', 'id') \g /dev/null
+SELECT create_distributed_table('record_children', 'parent_id') \g /dev/null
+INSERT INTO record_parents VALUES (1, 'a', '{3,1}'), (2, NULL, '{}'), (3, 'c d', '{{7},{8}}');
+INSERT INTO record_children VALUES (1, 'x'), (1, NULL), (NULL, NULL);
+SELECT p, (p).name, p IS NULL, p IS NOT NULL, ROW(p.*, 1), (p.*)::text FROM record_parents p ORDER BY 1;
+SELECT c, c IS NULL, count(*) FROM record_children c GROUP BY c ORDER BY c;
+SELECT p.id, c FROM record_parents p LEFT JOIN record_children c ON c.parent_id = p.id ORDER BY 1, 2;
+SELECT p, c FROM record_parents p FULL JOIN record_children c ON c.parent_id = p.id ORDER BY 1, 2;
+SELECT p.id, s, count(s) OVER () FROM record_parents p LEFT JOIN (SELECT label FROM record_children) s ON p.id = 1 ORDER BY 1, 2;
+SELECT p.id, s FROM record_parents p LEFT JOIN LATERAL (SELECT label FROM record_children WHERE parent_id = p.id ORDER BY 1 DESC LIMIT 1) s ON true ORDER BY 1;
+SELECT id, (SELECT p::text) FROM record_parents p WHERE p <> ROW(1, 'a'::text, '{3,1}'::int[]) ORDER BY id;
+SELECT count(DISTINCT (parent_id, label)), array_agg(c ORDER BY c) FROM record_children c;
+SELECT unnest(ARRAY[1, 2, 3]), unnest(ARRAY['a']), generate_series(1, 2), generate_subscripts('[5:6]={1,2}'::int[], 1, true);
+SELECT id, unnest(numbers) + 1 AS n FROM record_parents ORDER BY 1, 2;
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a', 'b', 'c']) WITH ORDINALITY;
+SELECT * FROM unnest(ARRAY[1, 2]) WITH ORDINALITY AS u(value, position);
+SELECT u, u + 1 FROM unnest(ARRAY[1, NULL]) u;
+SELECT id, n, o FROM record_parents LEFT JOIN unnest(numbers) WITH ORDINALITY u(n, o) ON true ORDER BY 1, 3;
+SELECT id, (SELECT sum(n) FROM unnest(numbers) n) FROM record_parents ORDER BY 1;
+SELECT * FROM unnest((SELECT numbers FROM record_parents WHERE id = 1));
+SELECT * FROM string_to_table('a,b,', ',', 'b');
+SELECT (e).x, (e).n FROM (SELECT information_schema._pg_expandarray('4 5'::int2vector) AS e) s;
+SELECT (information_schema._pg_expandarray(ARRAY['a'])).n;
+SELECT * FROM pg_options_to_table('{a=1,b}');
+SELECT * FROM unnest(NULL::int[]);
+SELECT unnest(array_agg(id ORDER BY id DESC)) FROM record_parents;
+SELECT 1 WHERE unnest('{t}'::bool[]);
+SELECT CASE WHEN true THEN unnest('{1}'::int[]) END;
+SELECT sum(unnest(numbers)) FROM record_parents;
+SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY id), percentile_disc(0.5) WITHIN GROUP (ORDER BY name DESC), mode() WITHIN GROUP (ORDER BY id % 2), percentile_cont(ARRAY[0, NULL, 0.9]) WITHIN GROUP (ORDER BY id * interval '1 day'), percentile_disc(ARRAY[0, 1]) WITHIN GROUP (ORDER BY id) FROM record_parents;
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY id) FROM record_parents;
+SELECT percentile_cont(0.5, id) FROM record_parents;
+SELECT mode() WITHIN GROUP (ORDER BY id) FROM record_parents WHERE false;
+DROP TABLE record_parents, record_children;
