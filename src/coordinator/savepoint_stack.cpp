@@ -8,7 +8,8 @@ void SavepointStack::create_savepoint(std::string name) {
        .id = session_.transaction.get_distributed_transaction().get_savepoint_id(),
        .portal_number = portals_.allocate_savepoint_number(),
        .settings = session_.settings.take_snapshot(),
-       .catalog_changes = session_.catalog.get_changes()});
+       .catalog_changes = session_.catalog.get_changes(),
+       .deferred_checks = session_.foreign_keys.get_deferred_checks().create_mark()});
   truncate_stack(savepoints_.size());
 }
 
@@ -38,6 +39,7 @@ void SavepointStack::start_rollback() {
   session_.cursors.remove_cursors_since(savepoint.portal_number);
   session_.settings.restore_snapshot(savepoint.settings);
   session_.catalog.restore_changes(savepoint.catalog_changes);
+  session_.foreign_keys.get_deferred_checks().restore_mark(savepoint.deferred_checks);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
 }
 

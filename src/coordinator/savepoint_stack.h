@@ -33,6 +33,7 @@ class SavepointStack {
     uint64_t portal_number = 0;
     SessionSettings::Snapshot settings;
     SessionCatalog::Changes catalog_changes;
+    DeferredChecks::Mark deferred_checks;
   };
 
   [[nodiscard]] size_t find_savepoint(std::string_view name) const;

@@ -4,6 +4,7 @@
 
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/cursor.h"
+#include "coordinator/foreign_keys/enforcement.h"
 #include "coordinator/loop_context.h"
 #include "coordinator/session_transaction.h"
 #include "coordinator/settings.h"
@@ -25,6 +26,9 @@ struct SessionContext final : SessionServices {
                             std::span<const Value> arguments) override;
   std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) override;
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
+    return foreign_keys.enforce_changes(std::move(changes));
+  }
   [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
 
   LoopContext& loop;
@@ -34,6 +38,7 @@ struct SessionContext final : SessionServices {
   SessionTransaction transaction;
   SessionCatalog catalog;
   CursorTable cursors;
+  ForeignKeyEnforcer foreign_keys{*this};
   SessionSequenceValues sequence_values;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;

@@ -58,12 +58,15 @@ Task<Value> get_shard_id(Call call) {
   co_return Value::from_integer(co_await route_arguments(call));
 }
 
+// The function's own statements would replace the snapshot that the calling statement reads with.
+void reject_statement_with_tables(const SessionContext& session, std::string_view function_name) {
+  if (!session.statement_uses_tables) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "{}() in a statement that uses a table is not supported", function_name);
+}
+
 Task<Value> create_distributed_table(Call call) {
-  // Its own statements would replace the snapshot that the calling statement reads with.
-  if (call.session.statement_uses_tables) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "create_distributed_table() in a statement that uses a table is not supported");
-  }
+  reject_statement_with_tables(call.session, "create_distributed_table");
   DescriptorPtr colocated_table;
   if (call.get_text(2) != "default" && call.get_text(2) != "none") {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
@@ -73,8 +76,10 @@ Task<Value> create_distributed_table(Call call) {
   co_return make_void();
 }
 
-Task<Value> create_reference_table(Call /*call*/) {
-  throw SqlError(SqlState::kFeatureNotSupported, "create_reference_table() is not supported");
+Task<Value> create_reference_table(Call call) {
+  reject_statement_with_tables(call.session, "create_reference_table");
+  co_await mark_reference_table(call.session, parse_table_name(call.get_text(0)));
+  co_return make_void();
 }
 
 Task<Value> get_current_transaction_id(Call call) {

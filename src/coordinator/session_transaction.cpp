@@ -75,24 +75,31 @@ void SessionTransaction::check_writable(std::string_view command) const {
   }
 }
 
-void SessionTransaction::begin_statement(bool is_last_statement) {
+IsolationLevel SessionTransaction::get_isolation_level() const {
+  return settings_.get_transaction_modes().isolation_level == ast::IsolationLevel::kRepeatableRead
+             ? IsolationLevel::kRepeatableRead
+             : IsolationLevel::kReadCommitted;
+}
+
+void SessionTransaction::begin_statement(bool is_last_statement,
+                                         std::optional<IsolationLevel> level) {
   throw_if_canceled();
   has_started_ = true;
   settings_.mark_query_started();
-  transaction_->begin_statement({.isolation_level = is_repeatable_read()
-                                                        ? IsolationLevel::kRepeatableRead
-                                                        : IsolationLevel::kReadCommitted,
+  transaction_->begin_statement({.isolation_level = level.value_or(get_isolation_level()),
                                  .is_last_statement = is_last_statement,
                                  .lock_timeout = settings_.get_values().lock_timeout,
                                  .savepoint_id = savepoint_id_});
 }
 
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
-    std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement) {
+    std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement,
+    std::optional<IsolationLevel> level) {
   // A session function can fail, or run further statements, after the plan's last request.
   // An INSERT has called all of its functions before that.
-  begin_statement(is_last_statement &&
-                  (!plan->has_session_calls || plan->command == CommandKind::kInsert));
+  begin_statement(
+      is_last_statement && (!plan->has_session_calls || plan->command == CommandKind::kInsert),
+      level);
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
                          *transaction_, services_);
 }

@@ -36,9 +36,10 @@ class SessionTransaction {
   [[nodiscard]] FormatContext get_format_context() const;
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
+  [[nodiscard]] IsolationLevel get_isolation_level() const;
+  // Whether all statements share one snapshot.
   [[nodiscard]] bool is_repeatable_read() const {
-    return settings_.get_transaction_modes().isolation_level ==
-           ast::IsolationLevel::kRepeatableRead;
+    return get_isolation_level() != IsolationLevel::kReadCommitted;
   }
   // Throws 25006, naming `command`, in a read-only transaction.
   void check_writable(std::string_view command) const;
@@ -47,10 +48,13 @@ class SessionTransaction {
   // Sets the innermost savepoint for later statements; 0 means none.
   void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
   // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
-  void begin_statement(bool is_last_statement = false);
+  // `level` replaces the transaction's isolation level.
+  void begin_statement(bool is_last_statement = false,
+                       std::optional<IsolationLevel> level = std::nullopt);
   // Begins a statement that runs `plan`.
-  std::unique_ptr<StatementExecution> start_plan(std::shared_ptr<const StatementPlan> plan,
-                                                 Row parameters, bool is_last_statement = false);
+  std::unique_ptr<StatementExecution> start_plan(
+      std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
+      std::optional<IsolationLevel> level = std::nullopt);
   // Runs `plan` to its end and returns its first row, if any.
   Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {});
   // Like run_plan, but in a separate transaction that sees all committed data.

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "coordinator/buffered_rows.h"
 #include "coordinator/catalog/definition_runner.h"
+#include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/virtual_tables.h"
 #include "sql/executor/explain.h"
@@ -46,6 +47,16 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return "SET";
   }
   if (const auto tag = co_await run_definition(session_, block_, *compiled.syntax)) co_return *tag;
+  if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
+    block_.warn_outside_block("SET CONSTRAINTS");
+    co_await session_.foreign_keys.set_constraints(*set);
+    co_return "SET CONSTRAINTS";
+  }
+  if (const auto* lock = compiled.find_node<ast::LockTableStatement>()) {
+    block_.reject_outside_block("LOCK TABLE");
+    co_await lock_tables(session_, *lock);
+    co_return "LOCK TABLE";
+  }
   if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
   if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {

@@ -7,7 +7,7 @@ import psycopg
 
 RESULT_TIMEOUT_SECONDS = 60
 CREATE_ITEMS = """
-    DROP TABLE IF EXISTS items;
+    DROP TABLE IF EXISTS items, parts;
     CREATE TABLE items (owner int, id int, value int NOT NULL, PRIMARY KEY (owner, id))
 """
 DISTRIBUTE_ITEMS = "SELECT create_distributed_table('items', 'owner')"

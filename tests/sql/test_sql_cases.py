@@ -12,7 +12,9 @@ from local_cluster import LocalCluster
 from postgres_server import PostgresServer
 
 CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
-DISTRIBUTION_LINE = re.compile(r"^SELECT create_distributed_table\(.*\\g /dev/null$", re.MULTILINE)
+DISTRIBUTION_LINE = re.compile(
+    r"^SELECT create_(distributed|reference)_table\(.*\\g /dev/null$", re.MULTILINE
+)
 
 
 def run_script(script: str, environment: dict[str, str]) -> list[str]:

@@ -77,6 +77,7 @@ std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor sourc
   target.name = "target_table";
   // The rows have passed these checks already.
   target.check_constraints.clear();
+  target.foreign_keys.clear();
   for (ColumnDescriptor& column : target.columns) {
     column.default_expression.clear();
     column.identity = ColumnIdentity::kNone;

@@ -38,6 +38,8 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   const DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
   co_await add_sequence_dependencies(session, *stored);
   co_await create_on_shards(session, *stored);
+  // A new table has no rows that could violate a key.
+  for (auto& key : statement.constraints.foreign_keys) key.is_not_valid = false;
   co_await add_enforcing_constraints(session, stored, statement.constraints);
 }
 

@@ -23,6 +23,15 @@ void check_colocation(const RelationDescriptor& table, uint32_t column_index,
   }
 }
 
+Task<DescriptorPtr> lock_undistributed_table(SessionContext& session, const ast::TableName& name) {
+  DescriptorPtr table = co_await lock_existing_table(session, name);
+  if (table->is_hash_distributed() || table->placement.is_reference) {
+    throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is already distributed)",
+                   table->name);
+  }
+  co_return table;
+}
+
 }  // namespace
 
 void check_distribution_column(const RelationDescriptor& table) {
@@ -43,11 +52,7 @@ void assign_single_shard(const SessionContext& session, RelationDescriptor& tabl
 Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
                         DescriptorPtr colocated_table) {
   session.transaction.check_writable("create_distributed_table()");
-  const DescriptorPtr table = co_await lock_existing_table(session, name);
-  if (table->is_hash_distributed()) {
-    throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is already distributed)",
-                   table->name);
-  }
+  const DescriptorPtr table = co_await lock_undistributed_table(session, name);
   const std::optional<uint32_t> column_index = table->find_column(column_name);
   if (!column_index) throw make_undefined_column_error(*table, column_name);
   RelationDescriptor changed = *table;
@@ -56,6 +61,14 @@ Task<> distribute_table(SessionContext& session, ast::TableName name, std::strin
   check_distribution_column(changed);
   if (colocated_table) check_colocation(*table, *column_index, *colocated_table);
   co_await rewrite_table(session, table, std::move(changed), "distributing");
+}
+
+Task<> mark_reference_table(SessionContext& session, ast::TableName name) {
+  session.transaction.check_writable("create_reference_table()");
+  const DescriptorPtr table = co_await lock_undistributed_table(session, name);
+  RelationDescriptor changed = *table;
+  changed.placement.is_reference = true;
+  co_await store_table_version(session, table, std::move(changed));
 }
 
 }  // namespace tessera

@@ -14,4 +14,7 @@ void assign_single_shard(const SessionContext& session, RelationDescriptor& tabl
 Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
                         DescriptorPtr colocated_table);
 
+// Marks a table on one shard as a reference table.
+Task<> mark_reference_table(SessionContext& session, ast::TableName name);
+
 }  // namespace tessera

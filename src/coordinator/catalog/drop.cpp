@@ -1,6 +1,7 @@
 #include "coordinator/catalog/drop.h"
 
 #include "coordinator/catalog/table_storage.h"
+#include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
@@ -30,6 +31,7 @@ Task<> drop_relations(SessionContext& session, const ast::DropTableStatement& st
 
 Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> relations,
                     bool is_cascading) {
+  co_await drop_table_foreign_keys(session, relations, is_cascading);
   std::vector<DescriptorPtr> sequences;
   for (const DescriptorPtr& listed : relations) {
     if (listed->kind == RelationKind::kSequence) sequences.push_back(listed);

@@ -1,5 +1,7 @@
 #include "coordinator/catalog/table_constraints.h"
 
+#include "coordinator/foreign_keys/key_ddl.h"
+
 namespace tessera {
 
 Task<> name_primary_key(SessionContext& session, const ast::TableConstraints& constraints,
@@ -11,9 +13,11 @@ Task<> name_primary_key(SessionContext& session, const ast::TableConstraints& co
       table.schema, table.name, "", "pkey", std::move(used_names));
 }
 
-Task<DescriptorPtr> add_enforcing_constraints(
-    [[maybe_unused]] SessionContext& session, DescriptorPtr table,
-    [[maybe_unused]] const ast::TableConstraints& constraints) {
+Task<DescriptorPtr> add_enforcing_constraints(SessionContext& session, DescriptorPtr table,
+                                              const ast::TableConstraints& constraints) {
+  for (const ast::ForeignKeyConstraint& key : constraints.foreign_keys) {
+    table = co_await add_foreign_key(session, table, key);
+  }
   co_return table;
 }
 

@@ -1,14 +1,19 @@
 #include "coordinator/catalog/truncate.h"
 
 #include "coordinator/catalog/table_storage.h"
+#include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
 
 Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
   session.transaction.check_writable("TRUNCATE TABLE");
+  std::vector<DescriptorPtr> tables;
   for (const ast::TableName& name : statement.tables) {
-    const DescriptorPtr table = co_await lock_existing_table(session, name);
+    tables.push_back(co_await lock_existing_table(session, name));
+  }
+  co_await add_truncated_tables(session, tables, statement.is_cascading);
+  for (const DescriptorPtr& table : tables) {
     co_await replace_with_empty_table(session, table);
     if (!statement.restarts_identity) continue;
     // A new id has no state yet, and a rollback returns to the old one.

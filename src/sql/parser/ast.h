@@ -148,7 +148,8 @@ struct Statement {
                DeclareCursorStatement, FetchStatement, CloseStatement, CopyStatement,
                TransactionStatement, SetTransactionStatement, SetStatement, ShowStatement,
                DiscardStatement, PrepareStatement, ExecuteStatement, DeallocateStatement,
-               VacuumStatement, ExplainStatement, RejectedStatement>
+               VacuumStatement, ExplainStatement, SetConstraintsStatement, LockTableStatement,
+               RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/parser/ast_constraint.h"
 #include "sql/parser/ast_query.h"
 
 // The syntax tree of data definition.
@@ -45,6 +46,7 @@ struct CheckConstraint {
 struct TableConstraints {
   std::optional<PrimaryKeyConstraint> primary_key;
   std::vector<CheckConstraint> checks;
+  std::vector<ForeignKeyConstraint> foreign_keys;
 };
 
 struct CreateTableStatement {
@@ -68,10 +70,10 @@ struct DropTableStatement {
   bool is_cascading = false;
 };
 
-// CASCADE and RESTRICT are equivalent, because there are no foreign keys.
 struct TruncateStatement {
   std::vector<TableName> tables;
   bool restarts_identity = false;
+  bool is_cascading = false;
 };
 
 // Utility statements.

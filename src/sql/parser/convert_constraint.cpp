@@ -18,8 +18,6 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
   switch (type) {
     case CONSTR_UNIQUE:
       return "UNIQUE";
-    case CONSTR_FOREIGN:
-      return "a foreign key";
     case CONSTR_EXCLUSION:
       return "EXCLUDE";
     case CONSTR_GENERATED:
@@ -33,6 +31,10 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
 
 void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                                std::string_view table_name, ast::TableConstraints& constraints) {
+  if (node.contype == CONSTR_FOREIGN) {
+    constraints.foreign_keys.push_back(convert_foreign_key(node, std::move(key_columns)));
+    return;
+  }
   if (node.contype != CONSTR_CHECK && node.contype != CONSTR_PRIMARY) {
     throw_unsupported(get_unsupported_constraint_name(node.contype), node.location);
   }

@@ -81,8 +81,9 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
                                .type = convert_type_name(*node.typeName)};
   expand_serial_type(column);
   bool has_nullability = column.is_not_null;
-  for (const ListCell& cell : get_cells(node.constraints)) {
-    const auto& constraint = cast_node<Constraint>(cell.ptr_value);
+  const std::span<const ListCell> clauses = get_cells(node.constraints);
+  for (size_t index = 0; index < clauses.size(); ++index) {
+    const auto& constraint = cast_node<Constraint>(clauses[index].ptr_value);
     const auto throw_conflict = [&](std::string_view problem) {
       throw_at(SqlError(SqlState::kSyntaxError, "{} for column \"{}\" of table \"{}\"", problem,
                         column.name.name, statement.table.name),
@@ -109,6 +110,9 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
       column.sequence_options = convert_options(constraint.options);
     } else {
       add_constraint(constraint, {column.name.name}, statement.table.name, statement.constraints);
+      if (constraint.contype != CONSTR_FOREIGN) continue;
+      index += apply_timing_clauses(clauses.subspan(index + 1),
+                                    statement.constraints.foreign_keys.back());
     }
   }
   statement.columns.push_back(std::move(column));
@@ -143,7 +147,8 @@ ast::DropTableStatement Converter::convert_drop(const DropStmt& node) {
 }
 
 ast::TruncateStatement Converter::convert_truncate(const TruncateStmt& node) {
-  ast::TruncateStatement statement{.restarts_identity = node.restart_seqs};
+  ast::TruncateStatement statement{.restarts_identity = node.restart_seqs,
+                                   .is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.relations)) {
     statement.tables.push_back(convert_table_name(cast_node<RangeVar>(cell.ptr_value)));
   }

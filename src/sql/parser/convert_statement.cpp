@@ -251,6 +251,12 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_TruncateStmt:
       statement.node = convert_truncate(cast_node<TruncateStmt>(node));
       return;
+    case T_ConstraintsSetStmt:
+      statement.node = convert_set_constraints(cast_node<ConstraintsSetStmt>(node));
+      return;
+    case T_LockStmt:
+      statement.node = convert_lock_table(cast_node<LockStmt>(node));
+      return;
     case T_UnlistenStmt:
       statement.node = ast::UnlistenStatement{};
       return;

@@ -57,6 +57,14 @@ ast::TableName convert_table_name(const RangeVar& table);
 void validate_collation(const List* qualified_name, int location);
 ast::TypeName convert_type_name(const TypeName& type);
 
+// convert_foreign_key.cpp. `columns` are those of a column constraint.
+ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,
+                                              std::vector<std::string> columns);
+// Applies the DEFERRABLE and INITIALLY clauses at the start of `clauses`, and returns their number.
+size_t apply_timing_clauses(std::span<const ListCell> clauses, ast::ForeignKeyConstraint& key);
+ast::SetConstraintsStatement convert_set_constraints(const ConstraintsSetStmt& node);
+ast::LockTableStatement convert_lock_table(const LockStmt& node);
+
 // Converts one statement. Every method throws SqlError for a field that the AST cannot represent.
 class Converter {
  public:

@@ -1,0 +1,76 @@
+#include "coordinator/foreign_keys/deferred_checks.h"
+
+#include <algorithm>
+
+#include "sql/executor/statement_execution.h"
+
+namespace tessera {
+
+QualifiedName get_referencing_table(const ReferenceChange& change) {
+  const RelationDescriptor& relation = *change.relation;
+  if (change.kind == ReferenceChange::Kind::kReferencingWrite)
+    return {relation.schema, relation.name};
+  return relation.referencing_keys[change.key_index].table;
+}
+
+bool DeferredChecks::is_deferred(const ReferenceChange& change) const {
+  const ForeignKey& key = change.get_key();
+  if (key.timing == ConstraintTiming::kNotDeferrable) return false;
+  const auto named = modes_.by_name.find({get_referencing_table(change).schema, key.name});
+  if (named != modes_.by_name.end()) return named->second;
+  return modes_.for_all.value_or(key.timing == ConstraintTiming::kDeferred);
+}
+
+void DeferredChecks::reject_pending_checks(const RelationDescriptor& table,
+                                           std::string_view command) const {
+  if (std::ranges::any_of(checks_, [&](const Check& check) {
+        return !check.is_taken && check.change.relation->oid == table.oid;
+      })) {
+    throw SqlError(SqlState::kObjectInUse,
+                   R"(cannot {} "{}" because it has pending trigger events)", command, table.name)
+        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+  }
+}
+
+void DeferredChecks::add_check(ReferenceChange change) {
+  size_t byte_count = sizeof(Check) + (checks_.empty() ? 0 : checks_.back().total_byte_count);
+  for (const std::string& value : change.values) byte_count += sizeof(std::string) + value.size();
+  if (byte_count > kDefaultStatementMemoryLimit) {
+    throw SqlError(SqlState::kOutOfMemory, "out of memory")
+        .with_detail(fmt::format("The transaction has deferred checks of more than {} bytes.",
+                                 kDefaultStatementMemoryLimit))
+        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first, or use several transactions.");
+  }
+  checks_.push_back({.change = std::move(change), .total_byte_count = byte_count});
+}
+
+std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
+  std::vector<ReferenceChange> merged;
+  for (size_t index = 0; index < checks_.size(); ++index) {
+    const ReferenceChange& change = checks_[index].change;
+    if (checks_[index].is_taken || is_deferred(change)) continue;
+    checks_[index].is_taken = true;
+    taken_indexes_.push_back(index);
+    const auto same = std::ranges::find_if(merged, [&](const ReferenceChange& other) {
+      return other.relation->id == change.relation->id && other.kind == change.kind &&
+             other.relation->version == change.relation->version &&
+             other.key_index == change.key_index;
+    });
+    if (same == merged.end()) {
+      merged.push_back(change);
+    } else {
+      same->values.insert(change.values.begin(), change.values.end());
+    }
+  }
+  return merged;
+}
+
+void DeferredChecks::restore_mark(const Mark& mark) {
+  for (; taken_indexes_.size() > mark.taken_count; taken_indexes_.pop_back()) {
+    checks_[taken_indexes_.back()].is_taken = false;
+  }
+  checks_.resize(mark.check_count);
+  modes_ = mark.modes;
+}
+
+}  // namespace tessera

@@ -1,0 +1,196 @@
+#include "coordinator/foreign_keys/enforcement.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "coordinator/foreign_keys/key_definition.h"
+#include "coordinator/foreign_keys/key_statements.h"
+#include "coordinator/session_context.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ReferenceChange::Kind;
+
+KeyStatements create_statements(SessionContext& session, const ReferenceChange& change) {
+  const ForeignKey& key = change.get_key();
+  std::vector<DataType> types;
+  for (int copy_count = change.kind == Kind::kReferencedUpdate ? 2 : 1; copy_count > 0;
+       --copy_count) {
+    for (const uint32_t index :
+         change.kind == Kind::kReferencingWrite ? key.columns : key.referenced_columns) {
+      types.push_back(change.relation->columns[index].type);
+    }
+  }
+  return {session, get_referencing_table(change), key, std::move(types)};
+}
+
+Task<std::vector<Row>> decode_values(SessionContext& session, const ReferenceChange& change) {
+  std::vector<Row> values;
+  values.reserve(change.values.size());
+  for (const std::string& value : change.values) {
+    values.push_back(decode_row(value));
+    if (values.size() % kBatchRowCount == 0) co_await session.transaction.yield_thread();
+  }
+  co_return values;
+}
+
+// Orders updates of referenced rows so that each one frees its old key before another takes it. A
+// later statement of a cascade would otherwise move the same referencing rows again.
+std::vector<Row> order_updates(std::vector<Row> updates, const ForeignKey& key) {
+  const auto encode_half = [&](const Row& update, size_t half_index) {
+    std::string encoded;
+    encode_row(std::span(update).subspan(half_index * key.columns.size(), key.columns.size()),
+               encoded);
+    return encoded;
+  };
+  std::map<std::string, size_t> remaining;
+  for (size_t index = 0; index < updates.size(); ++index)
+    remaining[encode_half(updates[index], 0)] = index;
+  std::vector<Row> ordered;
+  while (!remaining.empty()) {
+    const std::string first_key = remaining.begin()->first;
+    const auto chain_start = std::ssize(ordered);
+    for (auto next = remaining.begin(); next != remaining.end();) {
+      ordered.push_back(std::move(updates[next->second]));
+      remaining.erase(next);
+      const std::string new_key = encode_half(ordered.back(), 1);
+      if (new_key == first_key) {
+        throw SqlError(
+            SqlState::kFeatureNotSupported,
+            R"(exchanging keys while cascading {} updates through "{}" is not supported)",
+            updates.size(), key.name);
+      }
+      next = remaining.find(new_key);
+    }
+    std::reverse(ordered.begin() + chain_start, ordered.end());
+  }
+  return ordered;
+}
+
+ReferentialAction get_action(const ReferenceChange& change) {
+  if (change.kind == Kind::kReferencingWrite) return ReferentialAction::kNoAction;
+  return change.kind == Kind::kReferencedUpdate ? change.get_key().on_update
+                                                : change.get_key().on_delete;
+}
+
+// Returns the schema of the first constraint that `name` can mean.
+Task<std::string> resolve_constraint(SessionContext& session,
+                                     std::span<const DescriptorPtr> entries,
+                                     const ast::TableName& name, bool must_be_deferrable) {
+  co_await session.catalog.check_schema(name);
+  for (const std::string& schema :
+       name.schema.empty() ? session.catalog.get_search_path() : std::span(&name.schema, 1)) {
+    bool is_found = false;
+    for (const DescriptorPtr& table : entries) {
+      if (table->schema != schema || !has_constraint(*table, name.name)) continue;
+      const ForeignKey* key = find_foreign_key(*table, name.name);
+      if (must_be_deferrable &&
+          (key == nullptr || key->timing == ConstraintTiming::kNotDeferrable)) {
+        throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)",
+                       name.name);
+      }
+      is_found = true;
+    }
+    if (is_found) co_return schema;
+  }
+  throw SqlError(SqlState::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
+}
+
+}  // namespace
+
+Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes) {
+  // PostgreSQL's order: the keys to a table before its own, each in order of creation.
+  std::ranges::sort(changes, {}, [](const ReferenceChange& change) {
+    return std::tuple(change.kind == Kind::kReferencingWrite, change.relation->oid,
+                      change.key_index, change.kind);
+  });
+  std::ranges::move(changes, std::back_inserter(queued_changes_));
+  // The statement of an action returns to the loop below, so a long cascade needs no deep stack.
+  if (std::exchange(is_enforcing_, true)) co_return;
+  const absl::Cleanup reset_state = [this] {
+    queued_changes_.clear();
+    is_enforcing_ = has_run_action_ = false;
+  };
+  while (!queued_changes_.empty()) {
+    changes = std::exchange(queued_changes_, {});
+    for (ReferenceChange& change : changes) co_await enforce_change(std::move(change));
+  }
+}
+
+Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
+  const ReferentialAction action = get_action(change);
+  if (action == ReferentialAction::kNoAction && deferred_.is_deferred(change)) {
+    deferred_.add_check(std::move(change));
+  } else if (action == ReferentialAction::kNoAction || action == ReferentialAction::kRestrict) {
+    co_await run_check(change, has_run_action_);
+  } else {
+    co_await run_action(change, action);
+  }
+}
+
+Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, ReferentialAction action) {
+  has_run_action_ = true;
+  KeyStatements statements = create_statements(session_, change);
+  std::vector<Row> values = co_await decode_values(session_, change);
+  const bool is_update = change.kind == Kind::kReferencedUpdate;
+  if (is_update && action == ReferentialAction::kCascade &&
+      values.size() > statements.get_max_value_count()) {
+    values = order_updates(std::move(values), change.get_key());
+  }
+  co_await statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
+  // The default can be the value that has gone, and an update to the same value is not checked.
+  if (action == ReferentialAction::kSetDefault)
+    co_await run_check(change, /*can_be_outdated=*/true);
+}
+
+Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_outdated) {
+  KeyStatements statements = create_statements(session_, change);
+  std::vector<Row> values = co_await decode_values(session_, change);
+  if (change.kind == Kind::kReferencingWrite) {
+    // The lock keeps the result valid, so SERIALIZABLE need not validate this read.
+    values = co_await statements.lock_referenced_rows(
+        values, session_.transaction.is_repeatable_read() ? IsolationLevel::kRepeatableRead
+                                                          : IsolationLevel::kReadCommitted);
+    if (values.empty()) co_return;
+    const Row* value =
+        can_be_outdated ? co_await statements.find_stored_value(values) : values.data();
+    if (value != nullptr) throw statements.make_missing_row_error(*value);
+    co_return;
+  }
+  const Row* value = co_await statements.find_referenced_value(values);
+  if (value != nullptr && get_action(change) != ReferentialAction::kRestrict) {
+    // Another row can have taken the key.
+    values = co_await statements.lock_referenced_rows(values, IsolationLevel::kReadCommitted);
+    value = co_await statements.find_referenced_value(values);
+  }
+  if (value != nullptr) throw statements.make_referenced_row_error(*value);
+}
+
+Task<> ForeignKeyEnforcer::run_undeferred_checks() {
+  const std::vector<ReferenceChange> checks = deferred_.take_immediate_checks();
+  for (const ReferenceChange& check : checks) co_await run_check(check, /*can_be_outdated=*/true);
+}
+
+Task<> ForeignKeyEnforcer::run_deferred_checks() {
+  deferred_.get_modes() = {.for_all = false};
+  return run_undeferred_checks();
+}
+
+Task<> ForeignKeyEnforcer::set_constraints(const ast::SetConstraintsStatement& statement) {
+  if (statement.constraints.empty()) {
+    deferred_.get_modes() = {.for_all = statement.is_deferred};
+  } else {
+    const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
+    for (const ast::TableName& name : statement.constraints) {
+      std::string schema =
+          co_await resolve_constraint(session_, entries, name, statement.is_deferred);
+      deferred_.get_modes().by_name[{std::move(schema), name.name}] = statement.is_deferred;
+    }
+  }
+  co_await run_undeferred_checks();
+}
+
+}  // namespace tessera

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/foreign_keys/deferred_checks.h"
+#include "runtime/event_loop.h"
+#include "sql/parser/ast_constraint.h"
+
+namespace tessera {
+
+struct SessionContext;
+
+// Enforces the foreign keys for the statements of one session (docs/foreign-keys.md).
+class ForeignKeyEnforcer {
+ public:
+  explicit ForeignKeyEnforcer(SessionContext& session) : session_(session) {}
+
+  // Runs the actions and immediate checks for the changes of a statement, and defers the others.
+  Task<> enforce_changes(std::vector<ReferenceChange> changes);
+  Task<> set_constraints(const ast::SetConstraintsStatement& statement);
+  // Call it before committing.
+  Task<> run_deferred_checks();
+  void end_transaction() { deferred_ = {}; }
+  DeferredChecks& get_deferred_checks() { return deferred_; }
+
+ private:
+  Task<> enforce_change(ReferenceChange change);
+  Task<> run_action(const ReferenceChange& change, ReferentialAction action);
+  // `can_be_outdated`: a later statement can have changed the rows again.
+  Task<> run_check(const ReferenceChange& change, bool can_be_outdated);
+  Task<> run_undeferred_checks();
+
+  SessionContext& session_;
+  DeferredChecks deferred_;
+  // The changes of a statement and of its actions, which are enforced breadth first.
+  std::vector<ReferenceChange> queued_changes_;
+  bool is_enforcing_ = false;
+  bool has_run_action_ = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/catalog/descriptor_cache.h"
+#include "transaction/distributed_transaction.h"
+
+namespace tessera {
+
+struct SessionContext;
+
+// The ordinary SQL statements that enforce one foreign key. Each handles thousands of values, which
+// start with the key's columns.
+class KeyStatements {
+ public:
+  // `key` belongs to `table`, and outlives this object. `value_types` are those of each value.
+  KeyStatements(SessionContext& session, QualifiedName table, const ForeignKey& key,
+                std::vector<DataType> value_types);
+
+  // Locks the referenced row of each value FOR KEY SHARE, and returns the values that have none.
+  Task<std::vector<Row>> lock_referenced_rows(std::span<const Row> values, IsolationLevel level);
+  // Returns a value that a committed row or one of this transaction references, or null.
+  Task<const Row*> find_referenced_value(std::span<const Row> values);
+  // Returns a value that a row of the table has, where NULL equals NULL, or null.
+  Task<const Row*> find_stored_value(std::span<const Row> values);
+  // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
+  // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
+  Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
+  // Throws 23503 if any row of the table violates the key.
+  Task<> validate_table();
+
+  // The errors (23503) for a value of the referencing and of the referenced table, which one of the
+  // statements above has returned.
+  [[nodiscard]] SqlError make_missing_row_error(const Row& value) const;
+  [[nodiscard]] SqlError make_referenced_row_error(const Row& value) const;
+
+  // The number of values that one statement takes.
+  [[nodiscard]] size_t get_max_value_count() const;
+
+ private:
+  enum class Kind : uint8_t {
+    kLockReferenced,
+    kFindReferencing,
+    kFindStored,
+    kLockReferencing,
+    kDeleteAction,
+    kUpdateAction,
+    kValidate,
+  };
+
+  // Returns the indexes of the values that the statements return.
+  Task<std::vector<size_t>> run_for_values(Kind kind, std::span<const Row> values,
+                                           std::optional<IsolationLevel> level);
+  // `parameters` has `value_count` values.
+  Task<std::vector<Row>> run_statement(Kind kind, size_t value_count, Row parameters,
+                                       std::optional<IsolationLevel> level);
+  Task<> load_tables(bool bypasses_cache);
+  [[nodiscard]] std::string format_statement(Kind kind, size_t value_count) const;
+  [[nodiscard]] std::string format_action(bool is_update, size_t value_count) const;
+  [[nodiscard]] std::string format_validation() const;
+  [[nodiscard]] std::string format_value_list(size_t value_count) const;
+  [[nodiscard]] std::string format_key(const RelationDescriptor& relation,
+                                       std::span<const uint32_t> columns, const Row& value) const;
+
+  SessionContext& session_;
+  QualifiedName table_name_;
+  const ForeignKey& key_;
+  std::vector<DataType> value_types_;
+  DescriptorPtr table_;
+  DescriptorPtr referenced_table_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,78 @@
+#include "coordinator/locks/table_locks.h"
+
+#include "coordinator/virtual_tables.h"
+
+namespace tessera {
+namespace {
+
+// Each further attempt needs another concurrent change of the table's definition.
+constexpr int kMaxAttemptCount = 8;
+
+// A mode that blocks no statement needs only the first shard, which every other mode includes.
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy) {
+  ShardRequest request{
+      .relation = table.get_relation_version(), .takes_locks = true, .relation_lock = policy};
+  for (const ShardId shard_id :
+       list_relation_shards(table, session.loop.cluster_view.get_shard_count())) {
+    request.shards.push_back({.shard_id = shard_id});
+    if (policy.mode < LockMode::kShare) break;
+  }
+  session.transaction.begin_statement();
+  const std::unique_ptr<ShardStream> stream =
+      session.transaction.get_distributed_transaction().start_request(std::move(request));
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
+// Returns false if a concurrent change has replaced the descriptor.
+Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& table,
+                          LockPolicy policy) {
+  try {
+    co_await lock_on_shards(session, table, policy);
+    co_return true;
+  } catch (SqlError& error) {
+    if (error.sqlstate == SqlState::kLockNotAvailable &&
+        policy.wait_policy == LockWaitPolicy::kNoWait) {
+      error.message = fmt::format(R"(could not obtain lock on relation "{}")", table.name);
+    }
+    if (error.sqlstate != SqlState::kStalePlan ||
+        !session.transaction.get_distributed_transaction().can_retry_statement()) {
+      throw;
+    }
+  }
+  co_return false;
+}
+
+Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolicy policy) {
+  if (is_virtual_table(name)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "LOCK TABLE of a system catalog is not supported");
+  }
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    const DescriptorPtr relation =
+        co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog);
+    if (!relation) {
+      co_await session.catalog.check_schema(name);
+      throw make_undefined_table_error(name);
+    }
+    if (relation->kind == RelationKind::kView) {
+      throw SqlError(SqlState::kFeatureNotSupported, "LOCK TABLE of a view is not supported");
+    }
+    if (relation->kind != RelationKind::kTable) {
+      throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", name.name);
+    }
+    if (co_await try_lock_table(session, *relation, policy)) co_return;
+  }
+  throw SqlError(SqlState::kSerializationFailure,
+                 R"(could not lock table "{}" due to concurrent changes of its definition)",
+                 name.name);
+}
+
+}  // namespace
+
+Task<> lock_tables(SessionContext& session, const ast::LockTableStatement& statement) {
+  for (const ast::TableName& name : statement.tables)
+    co_await lock_table(session, name, statement.policy);
+}
+
+}  // namespace tessera

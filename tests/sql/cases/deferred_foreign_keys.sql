@@ -1,0 +1,79 @@
+SET client_min_messages = warning;
+DROP TABLE IF EXISTS author, book, review CASCADE;
+CREATE TABLE author (id int PRIMARY KEY, best_book int);
+SELECT create_distributed_table('author', 'id') \g /dev/null
+CREATE TABLE book (id int PRIMARY KEY, author int REFERENCES author DEFERRABLE INITIALLY DEFERRED NOT NULL);
+SELECT create_distributed_table('book', 'id') \g /dev/null
+ALTER TABLE author ADD CONSTRAINT best FOREIGN KEY (best_book) REFERENCES book DEFERRABLE;
+CREATE TABLE review (book int REFERENCES book ON DELETE RESTRICT INITIALLY DEFERRED);
+INSERT INTO book VALUES (1, 1);
+SET CONSTRAINTS ALL DEFERRED;
+BEGIN;
+INSERT INTO book VALUES (1, 1);
+INSERT INTO author VALUES (1, 1);
+COMMIT;
+BEGIN;
+INSERT INTO book VALUES (2, 2);
+COMMIT;
+SELECT count(*) FROM book;
+
+-- Only the final state counts.
+BEGIN;
+INSERT INTO book VALUES (2, 2), (3, 3);
+UPDATE book SET author = 1 WHERE id = 2;
+DELETE FROM book WHERE id = 3;
+DELETE FROM author;
+INSERT INTO author VALUES (1, 2);
+COMMIT;
+BEGIN;
+DELETE FROM author;
+COMMIT AND CHAIN;
+SELECT * FROM author;
+
+BEGIN;
+SAVEPOINT s;
+INSERT INTO author VALUES (2, 9);
+ROLLBACK TO s;
+SET CONSTRAINTS best DEFERRED;
+INSERT INTO author VALUES (2, 9);
+ROLLBACK TO s;
+INSERT INTO author VALUES (2, 9);
+ROLLBACK TO s;
+SET CONSTRAINTS missing DEFERRED;
+ROLLBACK TO s;
+SET CONSTRAINTS book_pkey DEFERRED;
+ROLLBACK TO s;
+SET CONSTRAINTS public.book_author_fkey IMMEDIATE;
+INSERT INTO book VALUES (5, 5);
+ROLLBACK TO s;
+COMMIT;
+
+-- A rollback to a savepoint makes a check pending again.
+BEGIN;
+INSERT INTO book VALUES (5, 5);
+SAVEPOINT s;
+TRUNCATE book CASCADE;
+ROLLBACK TO s;
+DROP TABLE book CASCADE;
+ROLLBACK TO s;
+SET CONSTRAINTS ALL IMMEDIATE;
+ROLLBACK TO s;
+INSERT INTO author VALUES (5);
+SET CONSTRAINTS ALL IMMEDIATE;
+ROLLBACK TO s;
+COMMIT;
+
+-- RESTRICT is never deferred.
+INSERT INTO review VALUES (1);
+BEGIN;
+DELETE FROM book WHERE id = 1;
+ROLLBACK;
+SELECT * FROM book ORDER BY 1;
+LOCK TABLE book;
+BEGIN;
+LOCK TABLE book, author IN ACCESS SHARE MODE;
+LOCK book NOWAIT;
+LOCK TABLE missing;
+ROLLBACK;
+DROP TABLE author, book;
+DROP TABLE author, book, review;
