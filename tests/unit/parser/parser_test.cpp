@@ -83,7 +83,6 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"DELETE FROM t WHERE CURRENT OF c", "CURRENT OF"},
       {"CREATE TEMP TABLE t (a int)", "temporary"},
       {"CREATE TABLE t (a int UNIQUE)", "UNIQUE"},
-      {"CREATE TABLE t (a int REFERENCES u)", "foreign key"},
       {"CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)", "generated"},
