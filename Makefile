@@ -7,11 +7,13 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   libutf8proc-dev libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
 TEST_PACKAGES := iproute2 postgresql-15 python3-asyncpg python3-psycopg python3-psycopg2 \
-  python3-pytest
+  python3-pytest python3-pytest-xdist
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
 
 JOBS ?= $(shell nproc)
+# Each pytest process runs clusters of about ten nodes.
+CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) / 5)))
 FUZZ_SECONDS ?= 15
 # A simulation seed takes about 15 times as long under the sanitizers.
 SANITIZER_SEED_COUNT ?= 10
@@ -38,7 +40,7 @@ test: build
 	@scripts/install-packages $(TEST_PACKAGES)
 	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release
-	/usr/bin/python3 -m pytest
+	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadfile
 
 test-asan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
@@ -50,7 +52,7 @@ test-tsan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
 	cmake --preset tsan --log-level=WARNING
 	cmake --build build/tsan --parallel $(JOBS) --target $(THREADED_TESTS)
-	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))$$'
+	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))\.'
 
 fuzz:
 	@scripts/install-packages $(BUILD_PACKAGES) $(SANITIZER_PACKAGES)

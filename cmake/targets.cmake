@@ -34,6 +34,10 @@ function(add_tessera_test name directory)
   endif()
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
-  add_test(NAME ${name}_test COMMAND ${name}_test)
-  set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  # Each part runs a sixth of the program's tests.
+  foreach(index RANGE 5)
+    add_test(NAME ${name}_test.${index} COMMAND ${name}_test)
+    set_tests_properties(${name}_test.${index} PROPERTIES
+      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
