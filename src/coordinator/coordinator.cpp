@@ -30,6 +30,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         components_->options, runtime.get_loop(index), rpc_node, view, *cluster_client,
         create_transaction_driver(rpc_node, view, *cluster_client),
         create_default_settings(options.user)));
+    loop.spill_storage = create_spill_storage(runtime, index);
     register_invalidation_handler(rpc_node, loop.descriptor_cache);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });

@@ -10,6 +10,7 @@
 #include "coordinator/sequences/sequence_state.h"
 #include "coordinator/setting_definitions.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/executor/spill_storage.h"
 #include "transaction/distributed_transaction.h"
 
 namespace tessera {
@@ -38,6 +39,7 @@ struct LoopContext {
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};
   SequenceRanges sequence_ranges{};
+  std::unique_ptr<SpillStorage> spill_storage{};
 };
 
 }  // namespace tessera

@@ -101,7 +101,9 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
       is_last_statement && (!plan->has_session_calls || plan->command == CommandKind::kInsert),
       level);
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
-                         *transaction_, services_);
+                         *transaction_, services_,
+                         {.work_memory = settings_.get_values().work_memory,
+                          .spill_storage = loop_.spill_storage.get()});
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,

@@ -19,12 +19,16 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 
-struct TimeUnit {
+struct Unit {
   std::string_view name;
-  int64_t microseconds;
+  // In microseconds or bytes.
+  int64_t size;
 };
-constexpr TimeUnit kTimeUnits[] = {{"d", 86'400'000'000}, {"h", 3'600'000'000}, {"min", 60'000'000},
-                                   {"s", 1'000'000},      {"ms", 1000},         {"us", 1}};
+// The largest is first.
+constexpr Unit kTimeUnits[] = {{"d", 86'400'000'000}, {"h", 3'600'000'000}, {"min", 60'000'000},
+                               {"s", 1'000'000},      {"ms", 1000},         {"us", 1}};
+constexpr Unit kMemoryUnits[] = {
+    {"TB", int64_t{1} << 40}, {"GB", 1 << 30}, {"MB", 1 << 20}, {"kB", 1 << 10}, {"B", 1}};
 
 SqlError make_invalid_value_error(const SettingDefinition& definition, std::string_view text) {
   return {SqlState::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")",
@@ -83,33 +87,57 @@ std::string parse_isolation_level(const SettingDefinition& definition, std::stri
   throw make_invalid_value_error(definition, text);
 }
 
-template <Duration SettingValues::* kMember>
-std::string parse_timeout(const SettingDefinition& definition, std::string_view text,
-                          SettingValues& values) {
+// Returns the microseconds or bytes of `text`, rounded to the default unit, which is the second
+// smallest of `units`. `minimum` is in that unit.
+int64_t parse_quantity(const SettingDefinition& definition, std::string_view text,
+                       std::span<const Unit> units, int minimum) {
+  const Unit& default_unit = units[units.size() - 2];
   const std::string_view trimmed = boost::trim_copy(text);
   double number = 0;
   const auto [number_end, error] = absl::from_chars(trimmed.begin(), trimmed.end(), number);
   std::string_view unit_name = boost::trim_copy(std::string_view(number_end, trimmed.end()));
-  if (unit_name.empty()) unit_name = "ms";
-  const auto* unit = std::ranges::find(kTimeUnits, unit_name, &TimeUnit::name);
-  if (error != std::errc() || unit == std::end(kTimeUnits)) {
+  if (unit_name.empty()) unit_name = default_unit.name;
+  const auto unit = std::ranges::find(units, unit_name, &Unit::name);
+  if (error != std::errc() || unit == units.end()) {
+    std::string names;
+    for (size_t index = units.size() - 1; index > 0; --index) {
+      names += fmt::format(R"("{}", )", units[index].name);
+    }
     throw make_invalid_value_error(definition, text)
-        .with_hint(R"(Valid units for this parameter are "us", "ms", "s", "min", "h", and "d".)");
+        .with_hint(
+            fmt::format(R"(Valid units for this parameter are {}and "{}".)", names, units[0].name));
   }
-  const double milliseconds = std::rint(number * static_cast<double>(unit->microseconds) / 1000);
+  const double count =
+      std::rint(number * static_cast<double>(unit->size) / static_cast<double>(default_unit.size));
   constexpr int32_t kMaximum = std::numeric_limits<int32_t>::max();
-  if (!(milliseconds >= 0 && milliseconds <= kMaximum)) {
+  if (!(count >= minimum && count <= kMaximum)) {
     throw SqlError(SqlState::kInvalidParameterValue,
-                   R"({} ms is outside the valid range for parameter "{}" (0 .. {}))", milliseconds,
-                   definition.name, kMaximum);
+                   R"({} {} is outside the valid range for parameter "{}" ({} .. {}))", count,
+                   default_unit.name, definition.name, minimum, kMaximum);
   }
-  const int64_t microseconds = static_cast<int64_t>(milliseconds) * 1000;
+  return static_cast<int64_t>(count) * default_unit.size;
+}
+
+std::string format_quantity(int64_t quantity, std::span<const Unit> units) {
+  if (quantity == 0) return "0";
+  const auto unit = std::ranges::find_if(
+      units, [&](const Unit& candidate) { return quantity % candidate.size == 0; });
+  return fmt::format("{}{}", quantity / unit->size, unit->name);
+}
+
+template <Duration SettingValues::* kMember>
+std::string parse_timeout(const SettingDefinition& definition, std::string_view text,
+                          SettingValues& values) {
+  const int64_t microseconds = parse_quantity(definition, text, kTimeUnits, 0);
   values.*kMember = std::chrono::microseconds(microseconds);
-  if (microseconds == 0) return "0";
-  unit = std::ranges::find_if(kTimeUnits, [&](const TimeUnit& candidate) {
-    return microseconds % candidate.microseconds == 0;
-  });
-  return fmt::format("{}{}", microseconds / unit->microseconds, unit->name);
+  return format_quantity(microseconds, kTimeUnits);
+}
+
+std::string parse_work_memory(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& values) {
+  const int64_t byte_count = parse_quantity(definition, text, kMemoryUnits, 64);
+  values.work_memory = byte_count;
+  return format_quantity(byte_count, kMemoryUnits);
 }
 
 std::string parse_application_name(const SettingDefinition& /*definition*/, std::string_view text,
@@ -241,6 +269,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "The isolation level of this transaction.", kTransactionMode},
     {"transaction_read_only", "off", parse_mode_flag<&TransactionModes::is_read_only>,
      "Whether this transaction is read-only.", kTransactionMode},
+    {"work_mem", "256MB", parse_work_memory,
+     "The memory of one statement before it uses the disk."},
     {"xmloption", "content", parse_default_word, "No effect: there is no xml type."},
 };
 

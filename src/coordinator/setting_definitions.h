@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
 
 namespace tessera {
@@ -33,6 +34,7 @@ struct SettingValues {
   Duration statement_timeout{};
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
+  size_t work_memory = kDefaultWorkMemory;
   absl::TimeZone time_zone;
   int extra_float_digits = 1;
   bool sends_notices = true;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sql/executor/spill_storage.h"
 #include "transaction/participant/participant_service.h"
 
 namespace tessera {
@@ -10,12 +11,14 @@ namespace {
 // What one event loop of the worker owns.
 struct WorkerLoop {
   WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
-             Duration decision_retention)
+             Duration decision_retention, std::unique_ptr<SpillStorage> loop_spill_storage)
       : clock(rpc_node.get_loop()),
-        program_runner(create_fragment_runner()),
+        spill_storage(std::move(loop_spill_storage)),
+        program_runner(create_fragment_runner(spill_storage.get())),
         participant(rpc_node, cluster_view, store, clock, *program_runner, decision_retention) {}
 
   HybridClock clock;
+  std::unique_ptr<SpillStorage> spill_storage;
   std::unique_ptr<ProgramRunner> program_runner;
   ParticipantService participant;
 };
@@ -52,7 +55,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     ClusterView& cluster_view = parts.cluster_client->get_view(index);
     MvccStore& store = parts.storage->get_store(index);
     WorkerLoop& loop =
-        parts.loops.emplace_back(rpc_node, cluster_view, store, options.decision_retention);
+        parts.loops.emplace_back(rpc_node, cluster_view, store, options.decision_retention,
+                                 create_spill_storage(runtime, index));
     loop_contexts.push_back(
         {.rpc_node = rpc_node,
          .cluster_view = cluster_view,

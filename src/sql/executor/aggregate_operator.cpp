@@ -1,14 +1,24 @@
 #include <algorithm>
-#include <numeric>
+#include <array>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "sql/executor/operator.h"
 #include "sql/executor/row_set.h"
+#include "sql/executor/row_spool.h"
 
 namespace tessera {
 
 namespace {
+
+// A partial aggregate that has this many groups, and hardly more rows, saves the coordinator no
+// work. From then on it outputs its groups while they still fit in the CPU's cache.
+constexpr size_t kSampledGroupCount = 65536;
+constexpr size_t kCachedGroupCount = 2048;
+
+// PostgreSQL removes duplicates by sorting, which shows in the results of some aggregates.
+bool is_order_visible(const AggregateFunction& function) { return function.name.ends_with("_agg"); }
 
 // The execution state of one AggregateCall.
 struct Accumulator {
@@ -16,171 +26,249 @@ struct Accumulator {
   // The aggregate's part of a group's state.
   size_t state_offset = 0;
   size_t state_size = 0;
-  // The state holds strings, so its memory size changes.
+  // The memory size of the state can change much.
   bool has_string_state = false;
-  // The group index, then the arguments of the current row.
+  // For the current row: the group index and the arguments.
   Row inputs;
   // For DISTINCT: the values of `inputs`, which are accumulated after the last row.
-  std::unique_ptr<RowSet> distinct_inputs;
+  std::unique_ptr<BudgetedSpool> distinct_inputs;
 };
 
-// Groups are output in the order of their first rows.
+// Groups are output in the order of their first rows, unless they do not fit in memory. Then a
+// partial aggregate outputs a group several times, and any other spills the rows of new groups.
 class AggregateOperator final : public Operator {
  public:
-  AggregateOperator(const AggregateNode& node, OperatorPtr input, ExecutionContext& context)
+  AggregateOperator(const AggregateNode& node, ExpressionList keys, OperatorPtr input,
+                    ExecutionContext& context)
       : node_(node),
+        keys_(std::move(keys)),
         input_(std::move(input)),
         context_(context),
-        key_values_(node.group_keys.size()),
-        groups_(node.group_keys.size(), context),
-        memory_(context) {
-    for (const AggregateCall& call : node.aggregates) {
-      const AggregateFunction& function = *call.function;
-      accumulators_.push_back(
-          {.call = &call,
-           .state_offset = initial_state_.size(),
-           .state_size = function.initial_state.size(),
-           .has_string_state = std::ranges::any_of(function.state_types,
-                                                   [](TypeId type) {
-                                                     return get_type_info(type).category ==
-                                                                TypeCategory::kString ||
-                                                            type == TypeId::kBytea;
-                                                   }),
-           .inputs = Row(1 + call.arguments.size()),
-           .distinct_inputs = call.is_distinct
-                                  ? std::make_unique<RowSet>(1 + call.arguments.size(), context)
-                                  : nullptr});
-      initial_state_.insert(initial_state_.end(), function.initial_state.begin(),
-                            function.initial_state.end());
-    }
-    states_.reset_rows(initial_state_.size());
-    if (node.group_keys.empty()) find_or_add_group({});
+        groups_(keys_.size(), context, create_accumulators()) {
+    if (keys_.empty()) groups_.insert_row({});
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (input_) {
-      RowBatch input_rows;
-      for (bool has_more = true; has_more;) {
-        has_more = co_await input_->read_batch(input_rows, kBatchRowCount);
-        consume_rows(input_rows);
-      }
-      input_.reset();
-      for (Accumulator& accumulator : accumulators_) {
-        if (accumulator.distinct_inputs) co_await accumulate_distinct_inputs(accumulator);
-      }
+    if (partition_groups_) co_return co_await partition_groups_->read_batch(batch, max_row_count);
+    if (next_group_ == 0) {
+      co_await consume_input();
     } else {
       co_await context_.yield_if_needed();
     }
-    const bool is_partial = node_.mode == AggregateMode::kPartial;
-    batch.reset_rows(key_values_.size() +
-                     (is_partial ? initial_state_.size() : accumulators_.size()));
-    for (; next_group_ < groups_.get_row_count() && batch.get_row_count() < max_row_count;
-         ++next_group_) {
-      auto output = std::ranges::copy(groups_.get_row(next_group_), batch.append_row().begin()).out;
-      if (is_partial) {
-        std::ranges::move(states_.get_row(next_group_), output);
-        continue;
-      }
-      for (const Accumulator& accumulator : accumulators_) {
-        *output++ = accumulator.call->function->finalize(get_state(accumulator, next_group_));
-      }
+    output_groups(batch, max_row_count);
+    if (next_group_ < groups_.get_row_count()) co_return true;
+    groups_.clear_rows();
+    next_group_ = 0;
+    consumed_row_count_ = 0;
+    if (partitions_) {
+      partition_groups_ = create_concatenation_operator(
+          RowPartitions::kCount, [this](size_t index) { return aggregate_partition(index); },
+          context_);
     }
-    co_return next_group_ < groups_.get_row_count();
+    co_return input_ || partitions_;
   }
 
  private:
-  std::span<Value> get_state(const Accumulator& accumulator, size_t group) {
-    return states_.get_row(group).subspan(accumulator.state_offset, accumulator.state_size);
-  }
+  [[nodiscard]] bool is_partial() const { return node_.mode == AggregateMode::kPartial; }
 
-  size_t find_or_add_group(std::span<const Value> key) {
-    const auto [group, is_new] = groups_.insert_row(key);
-    if (is_new) {
-      std::ranges::copy(initial_state_, states_.append_row().begin());
-      memory_.reserve_bytes(get_row_memory_size(initial_state_));
+  // Returns the initial state of a group.
+  Row create_accumulators() {
+    Row state;
+    for (const AggregateCall& call : node_.aggregates) {
+      const AggregateFunction& function = *call.function;
+      accumulators_.push_back(
+          {.call = &call,
+           .state_offset = state.size(),
+           .state_size = function.initial_state.size(),
+           .has_string_state = std::ranges::any_of(function.state_types,
+                                                   [](TypeId type) {
+                                                     return get_type_info(type).length < 0 &&
+                                                            type != TypeId::kNumeric;
+                                                   }),
+           .inputs = Row(1 + call.arguments.size()),
+           .distinct_inputs =
+               call.is_distinct ? std::make_unique<BudgetedSpool>(context_) : nullptr});
+      state.insert(state.end(), function.initial_state.begin(), function.initial_state.end());
     }
-    return group;
+    state_size_ = state.size();
+    return state;
   }
 
-  void consume_rows(const RowBatch& batch) {
-    const size_t key_count = key_values_.size();
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const std::span<const Value> row = batch.get_row(index);
+  Task<> consume_input() {
+    while (input_) {
+      if (!co_await input_->read_batch(input_rows_, kBatchRowCount)) input_.reset();
+      consume_rows();
+      for (const Accumulator& accumulator : accumulators_) {
+        if (accumulator.distinct_inputs) co_await accumulator.distinct_inputs->enforce_budget();
+      }
+      if (partitions_) {
+        co_await partitions_->write_blocks();
+      } else if (is_partial()) {
+        if (should_output_early()) break;
+      } else if (input_ && !keys_.empty() && groups_.get_memory().should_spill()) {
+        partitions_ = std::make_unique<RowPartitions>(context_);
+      }
+    }
+    for (Accumulator& accumulator : accumulators_) {
+      if (accumulator.distinct_inputs) co_await accumulate_distinct_inputs(accumulator);
+    }
+  }
+
+  bool should_output_early() {
+    const size_t group_count = groups_.get_row_count();
+    has_few_duplicates_ |=
+        group_count >= kSampledGroupCount && consumed_row_count_ < group_count + group_count / 8;
+    return !keys_.empty() && (groups_.get_memory().should_spill() ||
+                              (has_few_duplicates_ && group_count >= kCachedGroupCount));
+  }
+
+  void consume_rows() {
+    constexpr size_t kPrefetchRowCount = 64;
+    const size_t row_count = input_rows_.get_row_count();
+    consumed_row_count_ += row_count;
+    if (keys_.empty()) {
+      const std::span<Value> state = groups_.get_payload(0);
+      for (size_t index = 0; index < row_count; ++index) {
+        accumulate_row(0, state, input_rows_.get_row(index));
+      }
+      return;
+    }
+    std::array<uint64_t, kPrefetchRowCount> hashes{};
+    for (size_t start = 0; start < row_count; start += kPrefetchRowCount) {
+      const size_t count = std::min(row_count - start, kPrefetchRowCount);
+      key_rows_.reset_rows(keys_.size());
+      for (size_t index = 0; index < count; ++index) {
+        const std::span<Value> key = key_rows_.append_row();
+        evaluate_expressions(keys_, input_rows_.get_row(start + index), context_, key);
+        hashes[index] = hash_row(key);
+      }
+      groups_.prefetch_rows(std::span(hashes).first(count));
+      for (size_t index = 0; index < count; ++index) {
+        consume_row(key_rows_.get_row(index), hashes[index], input_rows_.get_row(start + index));
+      }
+    }
+  }
+
+  void consume_row(std::span<const Value> key, uint64_t hash, std::span<const Value> row) {
+    const std::optional<size_t> group =
+        partitions_ ? groups_.find_row(key, hash) : groups_.insert_row(key, hash).index;
+    if (group) return accumulate_row(*group, groups_.get_payload(*group), row);
+    // The key can be volatile, so it is not evaluated again.
+    spilled_row_.assign(row.begin(), row.end());
+    spilled_row_.insert(spilled_row_.end(), key.begin(), key.end());
+    partitions_->append_row(hash, spilled_row_);
+  }
+
+  OperatorPtr aggregate_partition(size_t index) {
+    const size_t column_count = input_rows_.get_column_count();
+    return std::make_unique<AggregateOperator>(
+        node_, list_columns(column_count, keys_.size()),
+        create_spool_operator(partitions_->take_partition(index), column_count + keys_.size(),
+                              context_),
+        context_);
+  }
+
+  void accumulate_row(size_t group, std::span<Value> state, std::span<const Value> row) {
+    for (Accumulator& accumulator : accumulators_) {
+      const AggregateCall& call = *accumulator.call;
       if (node_.mode == AggregateMode::kFinal) {
-        const size_t group = find_or_add_group(row.first(key_count));
-        for (const Accumulator& accumulator : accumulators_) {
-          update_state(accumulator, group, accumulator.call->function->combine,
-                       row.subspan(key_count + accumulator.state_offset, accumulator.state_size));
-        }
+        update_state(accumulator, state, call.function->combine,
+                     row.subspan(keys_.size() + accumulator.state_offset, accumulator.state_size));
         continue;
       }
-      evaluate_expressions(node_.group_keys, row, context_, key_values_);
-      const size_t group = key_count == 0 ? 0 : find_or_add_group(key_values_);
-      for (Accumulator& accumulator : accumulators_) accumulate_row(accumulator, group, row);
-    }
-  }
-
-  void accumulate_row(Accumulator& accumulator, size_t group, std::span<const Value> row) {
-    const AggregateCall& call = *accumulator.call;
-    if (!evaluate_condition(call.filter, row, context_)) return;
-    const std::span<Value> arguments = std::span(accumulator.inputs).subspan(1);
-    evaluate_expressions(call.arguments, row, context_, arguments);
-    if (accumulator.distinct_inputs) {
+      if (!evaluate_condition(call.filter, row, context_)) continue;
+      const auto arguments = std::span(accumulator.inputs).subspan(1, call.arguments.size());
+      evaluate_expressions(call.arguments, row, context_, arguments);
+      if (!accumulator.distinct_inputs) {
+        update_state(accumulator, state, call.function->accumulate, arguments);
+        continue;
+      }
       accumulator.inputs[0] = Value::from_integer(static_cast<int64_t>(group));
-      accumulator.distinct_inputs->insert_row(accumulator.inputs);
-    } else {
-      update_state(accumulator, group, call.function->accumulate, arguments);
+      accumulator.distinct_inputs->get_spool()->append_row(accumulator.inputs);
     }
   }
 
-  void update_state(const Accumulator& accumulator, size_t group,
+  void update_state(const Accumulator& accumulator, std::span<Value> group_state,
                     void (*update)(std::span<Value>, std::span<const Value>),
                     std::span<const Value> values) {
-    const std::span<Value> state = get_state(accumulator, group);
-    if (accumulator.has_string_state) memory_.release_bytes(get_row_memory_size(state));
+    const auto state = group_state.subspan(accumulator.state_offset, accumulator.state_size);
+    if (!accumulator.has_string_state) return update(state, values);
+    groups_.get_memory().release_bytes(get_row_memory_size(state));
     update(state, values);
-    if (accumulator.has_string_state) memory_.reserve_bytes(get_row_memory_size(state));
+    groups_.get_memory().reserve_bytes(get_row_memory_size(state));
   }
 
   Task<> accumulate_distinct_inputs(Accumulator& accumulator) {
-    const RowSet& inputs = *accumulator.distinct_inputs;
-    std::vector<size_t> order(inputs.get_row_count());
-    std::iota(order.begin(), order.end(), 0);
-    // PostgreSQL removes duplicates by sorting, which shows in string_agg(DISTINCT ...).
-    if (accumulator.call->function->name == "string_agg") {
-      std::ranges::sort(order, [&](size_t left, size_t right) {
-        return std::ranges::lexicographical_compare(inputs.get_row(left), inputs.get_row(right),
-                                                    is_value_less);
-      });
+    const AggregateCall& call = *accumulator.call;
+    const size_t argument_count = call.arguments.size();
+    const DistinctNode distinct{list_columns(0, 1 + argument_count)};
+    OperatorPtr inputs = create_spool_operator(accumulator.distinct_inputs->get_spool(),
+                                               accumulator.inputs.size(), context_);
+    inputs = create_distinct_operator(distinct, std::move(inputs), context_);
+    std::vector<SortKey> sort_keys;
+    if (is_order_visible(*call.function)) {
+      for (const ExpressionPtr& key : distinct.keys) sort_keys.push_back({.expression = key});
+      inputs = create_sort_operator(sort_keys, std::move(inputs), context_);
     }
-    for (size_t index = 0; index < order.size(); ++index) {
-      if ((index + 1) % kBatchRowCount == 0) co_await context_.yield_if_needed();
-      const std::span<const Value> row = inputs.get_row(order[index]);
-      update_state(accumulator, row[0].get_integer(), accumulator.call->function->accumulate,
-                   row.subspan(1));
+    RowBatch batch;
+    for (bool has_more = true; has_more;) {
+      has_more = co_await inputs->read_batch(batch, kBatchRowCount);
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        const std::span<const Value> row = batch.get_row(index);
+        update_state(accumulator, groups_.get_payload(row[0].get_integer()),
+                     call.function->accumulate, row.subspan(1, argument_count));
+      }
     }
     accumulator.distinct_inputs.reset();
   }
 
+  void output_groups(RowBatch& batch, size_t max_row_count) {
+    batch.reset_rows(keys_.size() + (is_partial() ? state_size_ : accumulators_.size()));
+    for (; next_group_ < groups_.get_row_count() && batch.get_row_count() < max_row_count;
+         ++next_group_) {
+      const std::span<Value> state = groups_.get_payload(next_group_);
+      auto output = std::ranges::copy(groups_.get_row(next_group_).first(keys_.size()),
+                                      batch.append_row().begin())
+                        .out;
+      if (is_partial()) {
+        std::ranges::move(state, output);
+        continue;
+      }
+      for (const Accumulator& accumulator : accumulators_) {
+        *output++ = accumulator.call->function->finalize(
+            state.subspan(accumulator.state_offset, accumulator.state_size));
+      }
+    }
+  }
+
   const AggregateNode& node_;
+  const ExpressionList keys_;
   // Null once it has been read.
   OperatorPtr input_;
   ExecutionContext& context_;
   std::vector<Accumulator> accumulators_;
-  Row initial_state_;
-  Row key_values_;
+  size_t state_size_ = 0;
+  // The payload is the states of all aggregates.
   RowSet groups_;
-  // Parallel to `groups_`.
-  RowBatch states_;
-  MemoryReservation memory_;
   size_t next_group_ = 0;
+  RowBatch input_rows_;
+  RowBatch key_rows_;
+  // Since `groups_` was empty.
+  size_t consumed_row_count_ = 0;
+  bool has_few_duplicates_ = false;
+  // Each row is an input row followed by its key.
+  std::unique_ptr<RowPartitions> partitions_;
+  Row spilled_row_;
+  OperatorPtr partition_groups_;
 };
 
 }  // namespace
 
 OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
                                       ExecutionContext& context) {
-  return std::make_unique<AggregateOperator>(node, std::move(input), context);
+  ExpressionList keys = node.mode == AggregateMode::kFinal ? list_columns(0, node.group_keys.size())
+                                                           : node.group_keys;
+  return std::make_unique<AggregateOperator>(node, std::move(keys), std::move(input), context);
 }
 
 }  // namespace tessera

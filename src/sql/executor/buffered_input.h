@@ -20,6 +20,7 @@ class BufferedInput {
   [[nodiscard]] bool has_next_row() const { return next_index_ < rows_.get_row_count(); }
   [[nodiscard]] bool is_exhausted() const { return has_ended() && !has_next_row(); }
   [[nodiscard]] std::span<const Value> get_next_row() const { return rows_.get_row(next_index_); }
+  [[nodiscard]] bool should_spill() const { return memory_.should_spill(); }
   void skip_row() { ++next_index_; }
 
   void clear_rows() {
@@ -28,16 +29,21 @@ class BufferedInput {
     memory_.release_all_bytes();
   }
 
+  void free_memory() {
+    clear_rows();
+    rows_ = {};
+  }
+
   // Replaces the rows with the source's next batch, which can be empty.
   Task<> replace_rows(size_t max_row_count) {
     clear_rows();
     if (source_ && !co_await source_->read_batch(rows_, max_row_count)) source_.reset();
   }
 
-  // Appends rows until there are `row_count` or the source has ended. Throws 53200 beyond the
-  // memory limit.
-  Task<> buffer_rows(size_t row_count) {
-    while (source_ && rows_.get_row_count() < row_count) {
+  // Appends rows until there are `row_count` or the source has ended. With `obeys_budget`, it also
+  // stops if should_spill holds. Throws 53200 beyond the memory limit.
+  Task<> buffer_rows(size_t row_count, bool obeys_budget = false) {
+    while (source_ && rows_.get_row_count() < row_count && !(obeys_budget && should_spill())) {
       const size_t missing_count = std::min(row_count - rows_.get_row_count(), kBatchRowCount);
       if (!co_await source_->read_batch(batch_, missing_count)) source_.reset();
       if (rows_.get_row_count() == 0) rows_.reset_rows(batch_.get_column_count());

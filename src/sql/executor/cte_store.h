@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "sql/executor/buffered_input.h"
+#include "sql/executor/row_spool.h"
 
 namespace tessera {
 
@@ -23,13 +23,16 @@ class CteStore {
  private:
   class Scan;
   struct Result {
-    std::unique_ptr<BufferedInput> input;
+    // Null before the query starts.
+    std::unique_ptr<BudgetedSpool> rows;
+    // Null once the query has ended.
+    OperatorPtr input;
     // A subquery can postpone an error, after which the operators must not continue.
     std::exception_ptr error;
   };
 
   // Returns the query's rows so far: at least `row_count` unless it has ended.
-  Task<const BufferedInput*> buffer_rows(size_t cte_index, size_t row_count);
+  Task<const Result*> buffer_rows(size_t cte_index, size_t row_count);
 
   ExecutionContext& context_;
   std::vector<Result> results_;

@@ -15,12 +15,19 @@ namespace tessera {
 
 class CteStore;
 class RowBatch;
+class SpillStorage;
+struct PlanStatistics;
 
 // The state that the operators of one statement (on a coordinator) or one request (on a worker)
 // share.
 struct ExecutionContext : EvaluationContext {
   uint32_t shard_count = 0;
+  // As in ExecutionOptions.
   size_t memory_limit = 0;
+  size_t work_memory = 0;
+  SpillStorage* spill_storage = nullptr;
+  // Each partitioning of spilled rows needs another hash function.
+  uint64_t partitioning_count = 0;
   size_t reserved_byte_count = 0;
   // On a worker: since the last batch. On a coordinator: the sum of the batches received.
   uint64_t affected_row_count = 0;
@@ -37,6 +44,7 @@ struct ExecutionContext : EvaluationContext {
   SessionServices* services = nullptr;
   CteStore* ctes = nullptr;
   std::vector<ReferenceChange> reference_changes;
+  PlanStatistics* statistics = nullptr;
   // The rows of each WorkTableNode, which its recursive union sets.
   std::vector<const RowBatch*> work_tables;
   // Cleared by the first request.
@@ -80,6 +88,11 @@ class MemoryReservation {
     context_.reserved_byte_count -= byte_count;
   }
   void release_all_bytes() { release_bytes(byte_count_); }
+  // Whether the statement is over its budget, and this structure is large enough to matter.
+  [[nodiscard]] bool should_spill() const {
+    return context_.reserved_byte_count > context_.work_memory &&
+           byte_count_ > context_.work_memory / 16 && context_.spill_storage != nullptr;
+  }
 
  private:
   ExecutionContext& context_;

@@ -55,6 +55,7 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
   output.reserve(112);
   encode_integer(context.shard_count, output);
   encode_integer(context.memory_limit, output);
+  encode_integer(context.work_memory / 4, output);
   encode_value(functions.time_zone == absl::UTCTimeZone()
                    ? Value()
                    : Value::from_string(functions.time_zone.name()),
@@ -81,6 +82,7 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   FunctionContext& functions = context.functions;
   context.shard_count = decode_integer(arguments);
   context.memory_limit = decode_integer(arguments);
+  context.work_memory = decode_integer(arguments);
   if (const Value name = decode_value(arguments); !name.is_null()) {
     functions.time_zone = load_time_zone(name.get_string());
   }

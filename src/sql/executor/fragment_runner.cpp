@@ -50,10 +50,12 @@ class ProgramCache {
 class FragmentExecution final : public ProgramExecution {
  public:
   FragmentExecution(ProgramCache& cache, std::string_view program, std::string_view arguments,
-                    std::span<const std::string_view> inputs, ShardAccess& access)
+                    std::span<const std::string_view> inputs, ShardAccess& access,
+                    SpillStorage* spill_storage)
       : cache_(cache), program_bytes_(program), arguments_(arguments) {
     context_.access = &access;
     context_.inputs = inputs;
+    context_.spill_storage = spill_storage;
   }
 
   Task<bool> produce_batch(std::string& batch) override {
@@ -101,22 +103,26 @@ class FragmentExecution final : public ProgramExecution {
 
 class FragmentRunner final : public ProgramRunner {
  public:
+  explicit FragmentRunner(SpillStorage* spill_storage) : spill_storage_(spill_storage) {}
+
   std::unique_ptr<ProgramExecution> start_program(std::string_view program,
                                                   std::string_view arguments,
                                                   std::span<const std::string_view> inputs,
                                                   ShardAccess& access) override {
-    return std::make_unique<FragmentExecution>(cache_, program, arguments, inputs, access);
+    return std::make_unique<FragmentExecution>(cache_, program, arguments, inputs, access,
+                                               spill_storage_);
   }
 
  private:
   ProgramCache cache_;
+  SpillStorage* spill_storage_;
 };
 
 }  // namespace
 
-std::unique_ptr<ProgramRunner> create_fragment_runner() {
+std::unique_ptr<ProgramRunner> create_fragment_runner(SpillStorage* spill_storage) {
   load_time_zone_names();
-  return std::make_unique<FragmentRunner>();
+  return std::make_unique<FragmentRunner>(spill_storage);
 }
 
 }  // namespace tessera

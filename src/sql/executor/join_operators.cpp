@@ -1,11 +1,13 @@
 // Operators that join two inputs.
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "sql/executor/buffered_input.h"
 #include "sql/executor/join_hash_table.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/row_spool.h"
 
 namespace tessera {
 
@@ -85,14 +87,20 @@ class RowPairing {
 //   whole join if the left input is small, and it is repeated if the right input is a lookup.
 // - For a large left input, the unrestricted right input is buffered in proportion to it. The input
 //   that ends first is indexed for the last pass.
+// - If neither fits in memory, both are partitioned by their keys, and each pair of partitions is
+//   joined in the same way. A pair that partitioning has not made smaller is joined in chunks.
 class JoinOperator final : public Operator {
  public:
-  JoinOperator(const PlanNode& node, ExecutionContext& context)
+  // `right_partition` replaces the right input unless it is null.
+  JoinOperator(const PlanNode& node, OperatorPtr left, RowSpoolPtr right_partition, bool is_chunked,
+               ExecutionContext& context)
       : node_(node),
         join_(std::get<JoinNode>(node.operation)),
         context_(context),
         pairing_(node, join_, context),
-        left_(create_operator(*node.inputs[0], context), context),
+        left_(std::move(left), context),
+        right_partition_(std::move(right_partition)),
+        is_chunked_(is_chunked),
         table_(context),
         probe_key_(join_.keys.size()) {
     for (const JoinKey& key : join_.keys) {
@@ -102,9 +110,11 @@ class JoinOperator final : public Operator {
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (partition_rows_) co_return co_await partition_rows_->read_batch(batch, max_row_count);
     co_await context_.yield_if_needed();
     batch.reset_rows(join_.output_columns.size());
     if (build_ == nullptr) co_await start_pass(max_row_count);
+    if (partition_rows_) co_return true;
     if (probe_ != nullptr) co_await probe_table(batch, max_row_count);
     if (probe_ != nullptr || !append_unmatched_rows(batch, max_row_count)) co_return true;
     const bool has_more = is_left_indexed() && !left_.has_ended();
@@ -125,13 +135,21 @@ class JoinOperator final : public Operator {
   }
 
   std::unique_ptr<BufferedInput> open_right_input() {
-    return std::make_unique<BufferedInput>(create_operator(*node_.inputs[1], context_), context_);
+    return std::make_unique<BufferedInput>(right_partition_
+                                               ? open_partition(right_partition_, 1)
+                                               : create_operator(*node_.inputs[1], context_),
+                                           context_);
+  }
+
+  OperatorPtr open_partition(RowSpoolPtr partition, size_t input_index) {
+    return create_spool_operator(std::move(partition),
+                                 count_output_columns(*node_.inputs[input_index]), context_);
   }
 
   Task<> buffer_whole_right(size_t row_count) {
     enable_key_sets(false);
     if (!whole_right_) whole_right_ = open_right_input();
-    co_await whole_right_->buffer_rows(row_count);
+    co_await whole_right_->buffer_rows(row_count, can_spill_);
   }
 
   [[nodiscard]] bool is_right_buffered() const { return whole_right_ && whole_right_->has_ended(); }
@@ -139,30 +157,77 @@ class JoinOperator final : public Operator {
   Task<> buffer_lookup_chunk(size_t max_row_count) {
     const size_t chunk_row_count =
         std::clamp(std::max(max_row_count, left_row_count_), kMinChunkRowCount, kMaxChunkRowCount);
-    co_await left_.buffer_rows(chunk_row_count);
+    co_await left_.buffer_rows(chunk_row_count, /*obeys_budget=*/true);
     left_row_count_ += left_.get_row_count();
     if (left_.has_ended() || left_row_count_ <= kBatchRowCount || !can_buffer_right_) co_return;
     co_await buffer_whole_right(left_row_count_ * kScannedRowsPerLookup);
     // Lookups need no memory, so they remain the method for a right input that does not fit.
-    if (!is_right_buffered() && context_.reserved_byte_count > context_.memory_limit / 8) {
+    if (!is_right_buffered() && context_.reserved_byte_count > context_.work_memory) {
       can_buffer_right_ = false;
       whole_right_.reset();
     }
   }
 
-  Task<> buffer_smaller_input() {
+  // Returns false if neither input fits in memory.
+  Task<bool> buffer_smaller_input() {
     for (size_t row_count = kMaxChunkRowCount; !is_right_buffered(); row_count += kBatchRowCount) {
-      co_await left_.buffer_rows(row_count);
+      co_await left_.buffer_rows(row_count, can_spill_);
       if (left_.has_ended()) break;
       co_await buffer_whole_right(row_count);
+      if (can_spill_ && !is_right_buffered() && left_.should_spill() &&
+          whole_right_->should_spill()) {
+        co_return false;
+      }
     }
+    co_return true;
+  }
+
+  // Returns the number of rows.
+  Task<size_t> partition_input(BufferedInput& input, const ExpressionList& keys,
+                               RowPartitions& partitions) {
+    size_t row_count = 0;
+    while (!input.is_exhausted()) {
+      if (!input.has_next_row()) co_await input.replace_rows(kBatchRowCount);
+      for (size_t count = 0; count < kBatchRowCount && input.has_next_row(); ++count) {
+        evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
+        // A key with a NULL matches nothing, so its row can be in any partition.
+        const bool has_null = std::ranges::any_of(probe_key_, &Value::is_null);
+        partitions.append_row(has_null ? row_count : hash_row(probe_key_), input.get_next_row());
+        input.skip_row();
+        ++row_count;
+      }
+      co_await partitions.write_blocks();
+      co_await context_.yield_if_needed();
+    }
+    input.free_memory();
+    co_return row_count;
+  }
+
+  Task<> partition_inputs() {
+    RowPartitions left(context_);
+    RowPartitions right = left.create_matching_partitions();
+    const size_t left_count = co_await partition_input(left_, left_keys_, left);
+    const size_t right_count = co_await partition_input(*whole_right_, right_keys_, right);
+    auto join_partition = [this, left_count, right_count, left = std::move(left),
+                           right = std::move(right)](size_t index) mutable -> OperatorPtr {
+      RowSpoolPtr left_rows = left.take_partition(index);
+      RowSpoolPtr right_rows = right.take_partition(index);
+      const bool is_chunked = 2 * left_rows->get_row_count() > left_count &&
+                              2 * right_rows->get_row_count() > right_count;
+      return std::make_unique<JoinOperator>(node_, open_partition(std::move(left_rows), 0),
+                                            std::move(right_rows), is_chunked, context_);
+    };
+    partition_rows_ =
+        create_concatenation_operator(RowPartitions::kCount, std::move(join_partition), context_);
   }
 
   Task<> start_pass(size_t max_row_count) {
     if (join_.is_lookup) {
       co_await buffer_lookup_chunk(max_row_count);
-    } else {
-      co_await buffer_smaller_input();
+    } else if (is_chunked_ && can_spill_) {
+      co_await left_.buffer_rows(std::numeric_limits<size_t>::max(), /*obeys_budget=*/true);
+    } else if (!co_await buffer_smaller_input()) {
+      co_return co_await partition_inputs();
     }
     build_ = is_right_buffered() ? whole_right_.get() : &left_;
     co_await table_.index_rows(build_->get_rows(), is_left_indexed() ? left_keys_ : right_keys_);
@@ -174,7 +239,7 @@ class JoinOperator final : public Operator {
     } else if (whole_right_ && !join_.is_lookup) {
       probe_ = whole_right_.get();
     } else if (table_.has_keys() || join_.kind == JoinKind::kFull) {
-      for (size_t index = 0; index < join_.keys.size(); ++index) {
+      for (size_t index = 0; index < join_.keys.size() && !right_partition_; ++index) {
         if (const auto key_set_index = join_.keys[index].key_set_index) {
           context_.subqueries[*key_set_index].values = table_.list_key_values(index);
         }
@@ -260,6 +325,11 @@ class JoinOperator final : public Operator {
   ExpressionList left_keys_;
   ExpressionList right_keys_;
   BufferedInput left_;
+  const RowSpoolPtr right_partition_;
+  const bool is_chunked_;
+  // A full join cannot run in chunks, because it must know which right rows have no match in any.
+  const bool can_spill_ = !is_chunked_ || join_.kind != JoinKind::kFull;
+  OperatorPtr partition_rows_;
   std::unique_ptr<BufferedInput> whole_right_;
   std::unique_ptr<BufferedInput> restricted_right_;
   // The rows of all lookup chunks so far.
@@ -343,7 +413,8 @@ class LateralJoinOperator final : public Operator {
 }  // namespace
 
 OperatorPtr create_join_operator(const PlanNode& node, ExecutionContext& context) {
-  return std::make_unique<JoinOperator>(node, context);
+  return std::make_unique<JoinOperator>(node, create_operator(*node.inputs[0], context), nullptr,
+                                        /*is_chunked=*/false, context);
 }
 
 OperatorPtr create_lateral_join_operator(const PlanNode& node, ExecutionContext& context) {

@@ -166,7 +166,10 @@ class ProgramRunner {
                                                           ShardAccess& access) = 0;
 };
 
-// Returns the runner of the executor's plan fragments, which caches decoded programs.
-std::unique_ptr<ProgramRunner> create_fragment_runner();
+class SpillStorage;
+
+// Returns the runner of the executor's plan fragments, which caches decoded programs. Without
+// `spill_storage`, which must outlive it, operators keep their rows in memory.
+std::unique_ptr<ProgramRunner> create_fragment_runner(SpillStorage* spill_storage = nullptr);
 
 }  // namespace tessera

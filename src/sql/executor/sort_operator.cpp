@@ -6,8 +6,8 @@
 #include <optional>
 #include <utility>
 
+#include "sql/executor/merge_operator.h"
 #include "sql/executor/operator.h"
-#include "types/comparison.h"
 
 namespace tessera {
 
@@ -16,6 +16,7 @@ namespace {
 // Rows are sorted in runs of this size and merged, so that no step blocks the event loop for long.
 constexpr size_t kRunRowCount = 4096;
 
+// Rows that exceed the memory budget go to a file as longer runs, which a MergeOperator reads.
 class SortOperator final : public Operator {
  public:
   SortOperator(std::span<const SortKey> keys, OperatorPtr input, ExecutionContext& context)
@@ -26,19 +27,24 @@ class SortOperator final : public Operator {
       for (bool has_more = true; has_more;) {
         has_more = co_await input_->read_batch(batch, kBatchRowCount);
         store_rows(batch);
+        if (has_more ? memory_.should_spill() : !spilled_runs_.empty()) co_await spill_rows();
       }
       column_count_ = batch.get_column_count();
       input_.reset();
-      order_.resize(rows_.get_row_count());
-      std::iota(order_.begin(), order_.end(), 0);
-      for (size_t start = 0; start < order_.size(); start += kRunRowCount) {
-        if (start > 0) co_await context_.yield_if_needed();
-        add_run(start, std::min(start + kRunRowCount, order_.size()));
+      if (!spilled_runs_.empty()) {
+        rows_ = {};
+        merge_ = co_await merge_sorted_runs(keys_, std::move(spilled_runs_), context_);
       }
+      while (sort_next_run()) co_await context_.yield_if_needed();
     } else {
       co_await context_.yield_if_needed();
     }
-    merge_runs(batch, max_row_count);
+    if (merge_) co_return co_await merge_->read_batch(batch, max_row_count);
+    batch.reset_rows(column_count_);
+    batch.reserve_rows(std::min(max_row_count, order_.size()));
+    while (!runs_.empty() && batch.get_row_count() < max_row_count) {
+      std::ranges::move(take_first_row().subspan(keys_.size()), batch.append_row().begin());
+    }
     co_return !runs_.empty();
   }
 
@@ -53,18 +59,8 @@ class SortOperator final : public Operator {
 
   // Whether stored row `left` is output before stored row `right`. Ties keep the input order.
   [[nodiscard]] bool is_ordered_before(size_t left, size_t right) const {
-    const std::span<const Value> left_row = rows_.get_row(left);
-    const std::span<const Value> right_row = rows_.get_row(right);
-    for (size_t index = 0; index < keys_.size(); ++index) {
-      const Value& left_value = left_row[index];
-      const Value& right_value = right_row[index];
-      if (left_value.is_null() != right_value.is_null()) {
-        return left_value.is_null() == keys_[index].is_nulls_first;
-      }
-      const int order = compare_values(left_value, right_value);
-      if (order != 0) return (order > 0) == keys_[index].is_descending;
-    }
-    return left < right;
+    const int order = compare_sort_keys(keys_, rows_.get_row(left), rows_.get_row(right));
+    return order != 0 ? order < 0 : left < right;
   }
 
   [[nodiscard]] auto get_row_comparator() const {
@@ -120,28 +116,52 @@ class SortOperator final : public Operator {
       }
     }
     rows_.truncate_rows(kept_count);
+    order_.clear();
   }
 
-  void add_run(size_t start, size_t end) {
-    std::sort(order_.begin() + start, order_.begin() + end, get_row_comparator());
+  // Returns whether unsorted rows remain.
+  bool sort_next_run() {
+    const size_t start = order_.size();
+    const size_t end = std::min(start + kRunRowCount, rows_.get_row_count());
+    if (start == end) return false;
+    order_.resize(end);
+    std::iota(order_.begin() + start, order_.end(), start);
+    std::sort(order_.begin() + start, order_.end(), get_row_comparator());
     runs_.push_back({start, end});
     std::ranges::push_heap(runs_, get_run_comparator());
+    return end < rows_.get_row_count();
   }
 
-  void merge_runs(RowBatch& batch, size_t max_row_count) {
-    batch.reset_rows(column_count_);
-    batch.reserve_rows(std::min(max_row_count, order_.size()));
-    while (!runs_.empty() && batch.get_row_count() < max_row_count) {
-      std::ranges::pop_heap(runs_, get_run_comparator());
-      Run& run = runs_.back();
-      std::ranges::move(rows_.get_row(order_[run.next++]).subspan(keys_.size()),
-                        batch.append_row().begin());
-      if (run.next == run.end) {
-        runs_.pop_back();
-      } else {
-        std::ranges::push_heap(runs_, get_run_comparator());
-      }
+  std::span<Value> take_first_row() {
+    std::ranges::pop_heap(runs_, get_run_comparator());
+    Run& run = runs_.back();
+    const std::span<Value> row = rows_.get_row(order_[run.next++]);
+    if (run.next == run.end) {
+      runs_.pop_back();
+    } else {
+      std::ranges::push_heap(runs_, get_run_comparator());
     }
+    return row;
+  }
+
+  Task<> spill_rows() {
+    if (rows_.get_row_count() == 0) co_return;
+    while (sort_next_run()) co_await context_.yield_if_needed();
+    if (!file_) file_ = context_.spill_storage->create_file();
+    RowSpool& spool =
+        *spilled_runs_.emplace_back(std::make_shared<RowSpool>(file_, context_.work_memory));
+    while (!runs_.empty()) {
+      const std::span<Value> row = take_first_row();
+      spool.append_row(row);
+      std::ranges::fill(row, Value());
+      if (runs_.empty()) spool.close_block();
+      if (spool.has_unwritten_blocks()) co_await spool.write_blocks();
+      if (spool.get_row_count() % kBatchRowCount == 0) co_await context_.yield_if_needed();
+    }
+    rows_.truncate_rows(0);
+    order_.clear();
+    cutoff_index_.reset();
+    memory_.release_all_bytes();
   }
 
   std::span<const SortKey> keys_;
@@ -157,6 +177,9 @@ class SortOperator final : public Operator {
   std::optional<size_t> cutoff_index_;
   absl::InlinedVector<size_t, 16> order_;
   absl::InlinedVector<Run, 1> runs_;
+  std::shared_ptr<SpillFile> file_;
+  std::vector<RowSpoolPtr> spilled_runs_;
+  OperatorPtr merge_;
 };
 
 }  // namespace

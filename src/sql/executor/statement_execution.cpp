@@ -22,6 +22,8 @@ class PlanExecution final : public StatementExecution {
     context_.parameters = std::move(parameters);
     context_.shard_count = dispatcher.get_shard_count();
     context_.memory_limit = options.memory_limit;
+    context_.work_memory = std::min(options.work_memory, options.memory_limit / 2);
+    context_.spill_storage = options.spill_storage;
     context_.plan = plan_.get();
     context_.dispatcher = &dispatcher;
     context_.services = &services;
@@ -78,6 +80,9 @@ class PlanExecution final : public StatementExecution {
   [[nodiscard]] uint64_t get_affected_row_count() const override {
     return plan_->command == CommandKind::kSelect ? returned_row_count_
                                                   : context_.affected_row_count;
+  }
+  void collect_statistics(PlanStatistics& statistics) override {
+    context_.statistics = &statistics;
   }
 
  private:

@@ -14,6 +14,10 @@ namespace tessera {
 
 inline constexpr size_t kNoRowLimit = std::numeric_limits<size_t>::max();
 inline constexpr size_t kDefaultStatementMemoryLimit = size_t{2} << 30;
+inline constexpr size_t kDefaultWorkMemory = size_t{256} << 20;
+
+class SpillStorage;
+struct PlanStatistics;
 
 struct ExecutionOptions {
   // Cleared if the caller can still fail after the last row, so that no request commits by itself.
@@ -21,6 +25,10 @@ struct ExecutionOptions {
   // The bytes of rows that operators can hold before 53200: on the coordinator, and separately in
   // each request on each worker event loop.
   size_t memory_limit = kDefaultStatementMemoryLimit;
+  // Beyond this many bytes, operators move rows to `spill_storage`, unless that is null. A request
+  // on a worker event loop has a quarter of it.
+  size_t work_memory = kDefaultWorkMemory;
+  SpillStorage* spill_storage = nullptr;
 };
 
 // One execution of a StatementPlan on a coordinator. Destroying it early cancels its requests; if
@@ -42,6 +50,8 @@ class StatementExecution {
   // The count in the command tag, once read_rows has returned false: the rows inserted, updated
   // or deleted, or the rows returned by a SELECT.
   [[nodiscard]] virtual uint64_t get_affected_row_count() const = 0;
+  // For EXPLAIN ANALYZE. Call it before read_rows.
+  virtual void collect_statistics(PlanStatistics& /*statistics*/) {}
 };
 
 // `parameters` has one value per StatementPlan::parameter_types. `context` is copied; seed its

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "sql/executor/operator.h"
-#include "sql/executor/row_set.h"
 #include "sql/executor/shard_requests.h"
 
 namespace tessera {
@@ -85,34 +84,6 @@ class ProjectOperator final : public Operator {
   bool has_more_input_ = true;
 };
 
-class DistinctOperator final : public Operator {
- public:
-  DistinctOperator(const DistinctNode& node, OperatorPtr input, ExecutionContext& context)
-      : keys_(node.keys),
-        input_(std::move(input)),
-        context_(context),
-        key_values_(keys_.size()),
-        seen_keys_(keys_.size(), context) {}
-
-  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    const bool has_more = co_await input_->read_batch(batch, max_row_count);
-    size_t kept_count = 0;
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      evaluate_expressions(keys_, batch.get_row(index), context_, key_values_);
-      if (seen_keys_.insert_row(key_values_).is_new) batch.move_row(index, kept_count++);
-    }
-    batch.truncate_rows(kept_count);
-    co_return has_more;
-  }
-
- private:
-  const ExpressionList& keys_;
-  OperatorPtr input_;
-  ExecutionContext& context_;
-  Row key_values_;
-  RowSet seen_keys_;
-};
-
 class LimitOperator final : public Operator {
  public:
   LimitOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
@@ -175,11 +146,6 @@ OperatorPtr create_filter_operator(const FilterNode& node, OperatorPtr input,
 OperatorPtr create_project_operator(const ExpressionList& expressions, OperatorPtr input,
                                     ExecutionContext& context) {
   return std::make_unique<ProjectOperator>(expressions, std::move(input), context);
-}
-
-OperatorPtr create_distinct_operator(const DistinctNode& node, OperatorPtr input,
-                                     ExecutionContext& context) {
-  return std::make_unique<DistinctOperator>(node, std::move(input), context);
 }
 
 OperatorPtr create_limit_operator(const PlanNode& node, OperatorPtr input,

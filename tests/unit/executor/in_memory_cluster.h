@@ -14,6 +14,7 @@
 
 #include "common/sql_error.h"
 #include "sql/executor/statement_execution.h"
+#include "unit/executor/in_memory_spill_storage.h"
 
 // Test doubles that run plans, with the real fragment runner, on tables in memory. They never
 // suspend, and throw std::logic_error if the executor violates the contracts of ShardDispatcher or
@@ -162,6 +163,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
 
   FunctionContext function_context;
   ExecutionOptions options;
+  InMemorySpillStorage spill_storage;
   std::map<TableId, Table> tables;
   // A request for another version of a relation listed here throws kStalePlan.
   std::map<RelationId, uint64_t> relation_versions;
@@ -378,7 +380,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
 
   uint32_t shard_count_;
   uint32_t loop_count_;
-  std::unique_ptr<ProgramRunner> runner_ = create_fragment_runner();
+  std::unique_ptr<ProgramRunner> runner_ = create_fragment_runner(&spill_storage);
   // The current statement's writes; nullopt is a deletion.
   std::map<TableId, std::map<std::string, std::optional<std::string>, std::less<>>> writes_;
   uint64_t row_key_count_ = 0;
