@@ -3,6 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <boost/endian/conversion.hpp>
 
+#include <array>
+#include <bit>
+#include <cstring>
+
 #include "types/utf8.h"
 
 namespace tessera {
@@ -26,6 +30,23 @@ template <typename Integer>
 Integer load_big_endian(const std::string& bytes, size_t offset) {
   return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
       reinterpret_cast<const unsigned char*>(bytes.data()) + offset);
+}
+
+// Returns the first offset from `offset` whose byte is one of `bytes`, or the size of `text`. It
+// tests 16 bytes at a time, because most bytes of the input are ordinary.
+template <typename... Bytes>
+size_t find_any_byte(std::string_view text, size_t offset, Bytes... bytes) {
+  static_assert(std::endian::native == std::endian::little);
+  using Vector [[gnu::vector_size(16)]] = char;
+  for (; offset + sizeof(Vector) <= text.size(); offset += sizeof(Vector)) {
+    Vector vector;
+    std::memcpy(&vector, text.data() + offset, sizeof(vector));
+    const auto [low, high] = std::bit_cast<std::array<uint64_t, 2>>(((vector == bytes) | ...));
+    if (low != 0) return offset + std::countr_zero(low) / 8;
+    if (high != 0) return offset + sizeof(low) + std::countr_zero(high) / 8;
+  }
+  while (offset < text.size() && ((text[offset] != bytes) && ...)) ++offset;
+  return offset;
 }
 
 bool is_octal_digit(char byte) { return byte >= '0' && byte <= '7'; }
@@ -93,6 +114,9 @@ std::optional<std::string_view> CopyParser::read_line() {
   const size_t scan_end =
       is_input_finished_ ? input_.size() : input_.size() - std::min(input_.size(), kMaxMarkerSize);
   for (; scan_offset_ < scan_end; ++scan_offset_) {
+    scan_offset_ = find_any_byte({input_.data(), scan_end}, scan_offset_, '\n', '\r', '\\',
+                                 options_.quote, options_.escape);
+    if (scan_offset_ == scan_end) break;
     const char byte = input_[scan_offset_];
     if (is_in_quotes_) {
       const char next_byte = input_[scan_offset_ + 1];
@@ -189,17 +213,10 @@ void CopyParser::split_text_line(std::string_view line) {
   for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
        ++index) {
     const size_t raw_offset = index;
-    const size_t storage_offset = field_storage_.size();
-    while (index < line.size() && line[index] != options_.delimiter) {
-      const char byte = line[index++];
-      if (byte != '\\') {
-        field_storage_ += byte;
-      } else if (index < line.size()) {
-        field_storage_ += decode_escape(line, index);
-      }
-    }
+    index = find_any_byte(line, index, options_.delimiter, '\\');
+    std::string_view field = line.substr(raw_offset, index - raw_offset);
+    if (index < line.size() && line[index] == '\\') field = unescape_field(line, field, index);
     const std::string_view raw_field = line.substr(raw_offset, index - raw_offset);
-    const std::string_view field = std::string_view(field_storage_).substr(storage_offset);
     if (raw_field == options_.null_text) {
       fields_.emplace_back();
       continue;
@@ -209,26 +226,52 @@ void CopyParser::split_text_line(std::string_view line) {
   }
 }
 
+std::string_view CopyParser::unescape_field(std::string_view line, std::string_view prefix,
+                                            size_t& index) {
+  const size_t storage_offset = field_storage_.size();
+  field_storage_ += prefix;
+  while (index < line.size() && line[index] != options_.delimiter) {
+    const char byte = line[index++];
+    if (byte != '\\') {
+      field_storage_ += byte;
+    } else if (index < line.size()) {
+      field_storage_ += decode_escape(line, index);
+    }
+  }
+  return std::string_view(field_storage_).substr(storage_offset);
+}
+
+std::string_view CopyParser::unquote_field(std::string_view line, std::string_view prefix,
+                                           size_t& index) {
+  const size_t storage_offset = field_storage_.size();
+  field_storage_ += prefix;
+  bool is_quoted = false;
+  while (index < line.size() && (is_quoted || line[index] != options_.delimiter)) {
+    const char byte = line[index++];
+    if (is_quoted && byte == options_.escape && index < line.size() &&
+        (line[index] == options_.escape || line[index] == options_.quote)) {
+      field_storage_ += line[index++];
+    } else if (byte == options_.quote) {
+      is_quoted = !is_quoted;
+    } else {
+      const size_t end =
+          find_any_byte(line, index, options_.delimiter, options_.quote, options_.escape);
+      field_storage_ += line.substr(index - 1, end - index + 1);
+      index = end;
+    }
+  }
+  if (is_quoted) throw_format_error("unterminated CSV quoted field");
+  return std::string_view(field_storage_).substr(storage_offset);
+}
+
 void CopyParser::split_csv_line(std::string_view line) {
   for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
        ++index) {
-    const size_t storage_offset = field_storage_.size();
-    bool is_quoted = false;
-    bool has_quotes = false;
-    while (index < line.size() && (is_quoted || line[index] != options_.delimiter)) {
-      const char byte = line[index++];
-      if (is_quoted && byte == options_.escape && index < line.size() &&
-          (line[index] == options_.escape || line[index] == options_.quote)) {
-        field_storage_ += line[index++];
-      } else if (byte == options_.quote) {
-        is_quoted = !is_quoted;
-        has_quotes = true;
-      } else {
-        field_storage_ += byte;
-      }
-    }
-    if (is_quoted) throw_format_error("unterminated CSV quoted field");
-    const std::string_view field = std::string_view(field_storage_).substr(storage_offset);
+    const size_t raw_offset = index;
+    index = find_any_byte(line, index, options_.delimiter, options_.quote);
+    std::string_view field = line.substr(raw_offset, index - raw_offset);
+    const bool has_quotes = index < line.size() && line[index] == options_.quote;
+    if (has_quotes) field = unquote_field(line, field, index);
     bool is_null = field == options_.null_text && !has_quotes;
     const bool is_header = options_.header != CopyHeader::kNone && !has_read_header_;
     if (field == options_.null_text && !is_header && fields_.size() < options_.columns.size()) {

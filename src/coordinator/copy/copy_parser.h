@@ -45,6 +45,10 @@ class CopyParser {
   void split_line(std::string_view line);
   void split_text_line(std::string_view line);
   void split_csv_line(std::string_view line);
+  // These two return the field that starts with `prefix` and continues at `index`, which they
+  // advance to its end.
+  std::string_view unescape_field(std::string_view line, std::string_view prefix, size_t& index);
+  std::string_view unquote_field(std::string_view line, std::string_view prefix, size_t& index);
   void check_header() const;
   void check_field_count() const;
   bool parse_binary_header();
