@@ -152,7 +152,7 @@ TEST_F(Planner, AccountsTheMemoryOfNestedQueries) {
            "SELECT count(*) FROM t x JOIN t y ON x.b = y.b + 1",
            "SELECT a, b FROM t EXCEPT SELECT b, a FROM t",
            "SELECT sum(a) OVER () FROM t",
-           "WITH w AS MATERIALIZED (TABLE t) SELECT count(*) FROM w",
+           "WITH w AS MATERIALIZED (SELECT repeat(a::text, 100) FROM t) SELECT count(*) FROM w",
            "WITH RECURSIVE w (i) AS (SELECT 1 UNION SELECT i + 1 FROM w) SELECT count(*) FROM w",
        }) {
     EXPECT_EQ(get_error(sql).sqlstate, SqlState::kOutOfMemory) << sql;

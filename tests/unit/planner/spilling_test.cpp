@@ -18,7 +18,6 @@ class Spilling : public testing::TestWithParam<const char*> {
     for (const char* name : {"x", "y"}) {
       database_.execute_sql(
           fmt::format("CREATE TABLE {} (id int PRIMARY KEY, a int, s text)", name));
-      database_.execute_sql(fmt::format("SELECT create_distributed_table('{}', 'id')", name));
     }
     database_.execute_sql(
         "INSERT INTO x SELECT i, nullif(i * 7 % 20011, i), 'a text longer than 16 bytes ' || i % "
