@@ -79,6 +79,18 @@ def test_mix_passes_its_checks(server: BenchServer, protocol: str) -> None:
     )
 
 
+def test_concurrent_runs_check_their_own_orders(server: BenchServer) -> None:
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(
+            lambda index: server.run_bench("-T", 1, "--generators=2", "--generator-index", index),
+            range(2),
+        ))
+    assert [report["passed"] for report in reports] == [True, True]
+    assert sum(report["orders"]["checkout"]["stored"] for report in reports) == server.execute_sql(
+        "SELECT count(*) FROM orders WHERE status = 'paid'"
+    )
+
+
 def test_deadlock_victims_are_retried(server: BenchServer) -> None:
     report = server.run_bench("-T", 1, "--mix", "transfer")
     assert report["passed"]

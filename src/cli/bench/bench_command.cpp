@@ -105,6 +105,10 @@ void add_run_command(CLI::App& parent) {
   add_number("--max-tries", options->max_try_count, 1, 1e9, "Tries per transaction");
   add_number("--timeout", options->timeout, 0.001, kMaxSeconds,
              "Seconds until a silent connection is replaced");
+  add_number("--generators", options->mix.generator_count, 1, 1e4,
+             "Number of runs that load the database at the same time");
+  add_number("--generator-index", options->mix.generator_index, 0, 1e4,
+             "Which of those runs this is, from 0");
   command.add_option("-M,--protocol", options->protocol, "Query protocol")
       ->check(CLI::IsMember({"simple", "extended", "prepared"}));
   command
@@ -120,6 +124,9 @@ void add_run_command(CLI::App& parent) {
   command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
   command.add_flag("--json", options->should_print_json, "Print the result as JSON");
   command.callback([options] {
+    if (options->mix.generator_index >= options->mix.generator_count) {
+      throw CLI::ValidationError("--generator-index", "must be less than --generators");
+    }
     const RunReport report = run_benchmark(*options);
     fmt::print("{}\n", options->should_print_json ? format_json_report(report)
                                                   : format_text_report(report));

@@ -8,7 +8,9 @@
 namespace tessera::bench {
 
 Verifier::Verifier(const RunOptions& options, size_t endpoint_index)
-    : session_(options.endpoints, endpoint_index), retry_timeout_(options.timeout) {}
+    : session_(options.endpoints, endpoint_index),
+      retry_timeout_(options.timeout),
+      mix_(options.mix) {}
 
 ResultHandle Verifier::run_query(const std::string& text) {
   return session_.query_with_retries(text, retry_timeout_);
@@ -40,8 +42,9 @@ AuditResult Verifier::run_audit(const DataSize& size) {
 OrderTotalsByType Verifier::read_order_totals() {
   const ResultHandle result =
       run_query(fmt::format("SELECT status, count(*), sum(order_id % {}) FROM orders WHERE "
-                            "order_id >= {} GROUP BY status",
-                            OrderTotals::kChecksumModulus, kMinInsertedOrderId));
+                            "order_id >= {} AND order_id % {} = {} GROUP BY status",
+                            OrderTotals::kChecksumModulus, kMinInsertedOrderId,
+                            mix_.generator_count, mix_.generator_index));
   OrderTotalsByType totals;
   for (int row = 0; row < PQntuples(result.get()); ++row) {
     for (size_t type = 0; type < kTransactionTypeCount; ++type) {

@@ -48,6 +48,7 @@ class Verifier {
 
   ControlSession session_;
   Seconds retry_timeout_;
+  MixOptions mix_;
 };
 
 }  // namespace tessera::bench

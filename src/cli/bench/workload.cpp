@@ -95,6 +95,12 @@ TransactionGenerator::TransactionGenerator(const MixOptions& options, uint64_t s
       listing_distribution_(std::max<int64_t>(options.size.listing_count - 1, 1), kZipfExponent),
       seller_distribution_(std::max<int64_t>(options.size.seller_count - 1, 1), kZipfExponent) {}
 
+int64_t TransactionGenerator::generate_order_id() {
+  return generate_uniform(kMinInsertedOrderId, kMaxOrderId / options_.generator_count) *
+             options_.generator_count +
+         options_.generator_index;
+}
+
 Transaction TransactionGenerator::generate_transaction() {
   Transaction transaction{generate_type()};
   Variables& variables = transaction.variables;
@@ -108,7 +114,7 @@ Transaction TransactionGenerator::generate_transaction() {
   variables[kBuyerId] = generate_uniform(1, size.buyer_count);
   variables[kOrderId] = kTransactionTraits[transaction.type].inserted_status.empty()
                             ? generate_uniform(1, kLoadedOrdersPerBuyer)
-                            : generate_uniform(kMinInsertedOrderId, kMaxOrderId);
+                            : generate_order_id();
   if (transaction.type == kCheckout) {
     variables[kListingId] = generate_key(listing_distribution_, size.listing_count);
     variables[kQuantity] = generate_uniform(1, 4);

@@ -108,6 +108,10 @@ struct MixOptions {
   bool has_uniform_keys = false;
   // Replaces the marketplace mix.
   std::optional<TransactionType> only_type;
+  // Inserted order ids are `generator_index` modulo `generator_count`, so that each of several
+  // concurrent runs can check its own orders.
+  int64_t generator_index = 0;
+  int64_t generator_count = 1;
 };
 
 // Draws transactions as workload/run and the \set commands of its scripts do.
@@ -120,6 +124,7 @@ class TransactionGenerator {
   using ZipfDistribution = absl::zipf_distribution<int64_t>;
 
   TransactionType generate_type();
+  int64_t generate_order_id();
   // Both bounds are inclusive.
   int64_t generate_uniform(int64_t minimum, int64_t maximum);
   int64_t generate_key(ZipfDistribution& distribution, int64_t row_count);
