@@ -15,12 +15,16 @@
 
 namespace tessera {
 
+class CatalogSnapshot;
+
 struct CatalogState {
   // The catalog's initial rows are known to have been inserted.
   bool is_initialized = false;
   // The OIDs that the loop has reserved.
   uint32_t next_oid = 0;
   uint32_t end_oid = 0;
+  // The entries of recent listings, by their encoding.
+  absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.
@@ -35,6 +39,8 @@ struct LoopContext {
   CatalogPlans catalog_plans{};
   CatalogState catalog_state{};
   DescriptorCache descriptor_cache{};
+  // The last one without uncommitted changes, or null.
+  std::shared_ptr<const CatalogSnapshot> catalog_snapshot{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};

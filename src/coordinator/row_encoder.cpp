@@ -6,8 +6,9 @@ std::span<const FieldDescription> RowEncoder::describe_columns(
     std::span<const ResultColumn> columns, std::span<const WireFormat> formats) {
   fields_.clear();
   for (const ResultColumn& column : columns) {
-    // Relation ids are wider than OIDs, so no field names its table.
     fields_.push_back({.name = column.name,
+                       .table_oid = column.relation_oid,
+                       .column_number = column.column_number,
                        .type_oid = get_type_oid(column.type.id),
                        .type_size = get_type_info(column.type.id).length,
                        .type_modifier = column.type.typmod,

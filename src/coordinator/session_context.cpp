@@ -1,7 +1,6 @@
 #include "coordinator/session_context.h"
 
 #include "coordinator/session_functions.h"
-#include "coordinator/virtual_tables.h"
 
 namespace tessera {
 
@@ -23,7 +22,7 @@ void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice
 
 BindingContext SessionContext::create_binding_context(std::span<const DescriptorPtr> tables) const {
   return {.tables = tables,
-          .virtual_tables = get_virtual_tables(),
+          .virtual_tables = get_system_tables().descriptors,
           .session_functions = get_session_functions(),
           .format_context = transaction.get_format_context(),
           .stored_expression_cache = &loop.stored_expression_cache,
@@ -35,8 +34,9 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
   return call_session_function(*this, function, arguments);
 }
 
-std::unique_ptr<RowSource> SessionContext::open_virtual_table(const RelationDescriptor& relation) {
-  return read_virtual_table(relation, loop);
+std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
+                                                       std::span<const Value> arguments) {
+  return try_call_session_function(*this, function, arguments);
 }
 
 }  // namespace tessera

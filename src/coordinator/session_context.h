@@ -8,6 +8,7 @@
 #include "coordinator/loop_context.h"
 #include "coordinator/session_transaction.h"
 #include "coordinator/settings.h"
+#include "coordinator/system_catalogs/session_system_catalog.h"
 #include "sql/binder/binding_context.h"
 
 namespace tessera {
@@ -24,7 +25,12 @@ struct SessionContext final : SessionServices {
 
   Task<Value> call_function(const SessionFunction& function,
                             std::span<const Value> arguments) override;
-  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) override;
+  std::optional<Value> try_call_function(const SessionFunction& function,
+                                         std::span<const Value> arguments) override;
+  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
+                                                std::vector<ColumnLookup> lookups) override {
+    return system_catalog.open_table(relation, std::move(lookups));
+  }
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
   Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
     return foreign_keys.enforce_changes(std::move(changes));
@@ -37,6 +43,7 @@ struct SessionContext final : SessionServices {
   SessionSettings settings;
   SessionTransaction transaction;
   SessionCatalog catalog;
+  SessionSystemCatalog system_catalog{*this};
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   SessionSequenceValues sequence_values;

@@ -7,6 +7,7 @@
 #include "coordinator/catalog/distribution.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
+#include "coordinator/system_catalogs/catalog_functions.h"
 #include "metadata/admin_client.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
@@ -223,6 +224,15 @@ Task<Value> get_schema(Call call) {
   co_return names.empty() ? Value() : Value::from_string(names.front());
 }
 
+// The catalog functions come first in the FunctionTable.
+Task<Value> call_catalog_function(Call call) {
+  const CatalogFunction& function = get_catalog_functions()[call.function.id];
+  const auto catalog = co_await call.session.system_catalog.load_reader();
+  const CatalogCall catalog_call{*catalog, call.function, call.arguments};
+  if (function.compute_result != nullptr) co_return function.compute_result(catalog_call);
+  co_return co_await function.fetch_result(call.session, catalog_call);
+}
+
 // SessionFunction::id is an index in both vectors.
 class FunctionTable {
  public:
@@ -253,6 +263,13 @@ class FunctionTable {
 FunctionTable::FunctionTable() {
   using enum TypeId;
   using enum Volatility;
+  for (const CatalogFunction& function : get_catalog_functions()) {
+    const SessionFunctionDefinition& model = function.definition;
+    auto& definition = add_function(model.name, model.argument_types, model.result_type,
+                                    model.volatility, call_catalog_function);
+    definition.is_strict = model.is_strict;
+    definition.default_arguments = model.default_arguments;
+  }
   auto& distribute = add_function("create_distributed_table", {kText, kText, kText}, kVoid,
                                   kVolatile, create_distributed_table);
   distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
@@ -326,6 +343,17 @@ const FunctionTable& get_function_table() {
 
 std::span<const SessionFunctionDefinition> get_session_functions() {
   return get_function_table().definitions;
+}
+
+std::optional<Value> try_call_session_function(const SessionContext& session,
+                                               const SessionFunction& function,
+                                               std::span<const Value> arguments) {
+  const std::span<const CatalogFunction> functions = get_catalog_functions();
+  const CatalogReader* catalog = session.system_catalog.find_reader();
+  if (catalog == nullptr || function.id >= functions.size()) return std::nullopt;
+  const auto compute_result = functions[function.id].compute_result;
+  if (compute_result == nullptr) return std::nullopt;
+  return compute_result({*catalog, function, arguments});
 }
 
 Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,

@@ -23,6 +23,7 @@ Task<std::optional<Row>> read_first_row(std::unique_ptr<StatementExecution> exec
 
 SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
   owner.is_in_statement_ = true;
+  ++owner.statement_number_;
   const Duration timeout = owner.settings_.get_values().statement_timeout;
   if (timeout == Duration::zero()) return;
   EventLoop& loop = owner.loop_.event_loop;

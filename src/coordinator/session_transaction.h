@@ -34,6 +34,8 @@ class SessionTransaction {
   // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
   void update_timestamps();
   [[nodiscard]] FormatContext get_format_context() const;
+  // Counts the StatementScopes.
+  [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] IsolationLevel get_isolation_level() const;
@@ -93,6 +95,7 @@ class SessionTransaction {
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;
+  uint64_t statement_number_ = 0;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;
 };

@@ -316,6 +316,14 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
   return values;
 }
 
+std::pair<std::string, std::string_view> convert_to_base_unit(const SettingDefinition& definition,
+                                                              std::string_view text) {
+  if (!definition.name.ends_with("_timeout")) return {std::string(text), ""};
+  SettingValues values;
+  parse_timeout<&SettingValues::lock_timeout>(definition, text, values);
+  return {std::to_string(values.lock_timeout / std::chrono::milliseconds(1)), "ms"};
+}
+
 std::optional<bool> parse_boolean_word(std::string_view text) {
   const auto is_prefix_of = [&](std::string_view word, size_t min_length) {
     return text.size() >= min_length && boost::istarts_with(word, text);

@@ -72,6 +72,10 @@ const SettingDefinition* find_setting_definition(std::string_view name);
 
 std::shared_ptr<const SettingValues> create_default_settings(std::string_view user);
 
+// Returns `text`, a value of the setting, as pg_settings shows it, and the unit or an empty string.
+std::pair<std::string, std::string_view> convert_to_base_unit(const SettingDefinition& definition,
+                                                              std::string_view text);
+
 // Accepts PostgreSQL's spellings of a Boolean, such as "on", "yes" and "t".
 std::optional<bool> parse_boolean_word(std::string_view text);
 std::string_view format_isolation_level(ast::IsolationLevel level);

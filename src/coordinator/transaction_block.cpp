@@ -121,6 +121,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
     session_.transaction.abort_transaction();
   }
   session_.cursors.end_transaction(!error);
+  session_.system_catalog.end_transaction();
   session_.settings.end_transaction(!error, is_chained && !error);
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
@@ -154,6 +155,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
   session_.catalog.discard_changes();
+  session_.system_catalog.end_transaction();
 }
 
 void TransactionBlock::reset_state(BlockStatus status) {

@@ -9,7 +9,7 @@
 #include "coordinator/catalog/definition_runner.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
-#include "coordinator/virtual_tables.h"
+#include "coordinator/system_catalogs/system_table.h"
 #include "sql/executor/explain.h"
 
 namespace tessera {
@@ -239,7 +239,7 @@ Task<> UtilityRunner::check_vacuum(const ast::VacuumStatement& statement) {
   }
   if (statement.is_vacuum) block_.reject_inside_block("VACUUM");
   for (const ast::TableName& table : statement.tables) {
-    if (is_virtual_table(table)) continue;
+    if (is_system_table(table)) continue;
     if (!co_await session_.catalog.find_relation(table, SessionCatalog::Source::kCatalog)) {
       throw make_undefined_table_error(table);
     }

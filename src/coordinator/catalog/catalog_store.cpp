@@ -31,6 +31,22 @@ DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
       decode_relation_descriptor(row->front().get_string()));
 }
 
+// Reuses the descriptors of earlier listings.
+std::vector<DescriptorPtr> decode_catalog_rows(const std::vector<Row>& rows, CatalogState& state) {
+  constexpr size_t kMinRetainedEntryCount = 10'000;
+  if (state.listed_entries.size() > kMinRetainedEntryCount + 2 * rows.size())
+    state.listed_entries.clear();
+  std::vector<DescriptorPtr> entries;
+  entries.reserve(rows.size());
+  for (const Row& row : rows) {
+    const std::string_view bytes = row[0].get_string();
+    DescriptorPtr& entry = state.listed_entries[absl::string_view(bytes.data(), bytes.size())];
+    if (!entry) entry = decode_catalog_row(row);
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
 bool can_be_initial_entry(const CatalogKey& key) {
   return key.schema.empty() && (key.database_oid == 0 || key.name == "public");
 }
@@ -136,9 +152,10 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oi
   Row parameters{Value::from_integer(database_oid)};
   std::vector<Row> rows = co_await transaction_.read_rows_separately(
       loop_.catalog_plans.select_rows, std::move(parameters));
+  std::vector<DescriptorPtr> listed_entries = decode_catalog_rows(rows, loop_.catalog_state);
+  if (changes_.empty()) co_return listed_entries;
   Changes entries;
-  for (Row& row : rows) {
-    const DescriptorPtr entry = decode_catalog_row(std::move(row));
+  for (const DescriptorPtr& entry : listed_entries) {
     entries.emplace_hint(entries.end(), get_catalog_key(*entry), entry);
   }
   for (const auto& [key, entry] : changes_) {

@@ -2,15 +2,11 @@
 
 #include <set>
 
-#include "coordinator/virtual_tables.h"
+#include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
 
 namespace tessera {
 namespace {
-
-bool is_system_catalog(const ast::TableName& name) {
-  return (name.schema.empty() || is_system_schema(name.schema)) && is_virtual_table(name);
-}
 
 bool is_table_or_view(const RelationDescriptor& entry) {
   return entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView;
@@ -139,7 +135,7 @@ Task<DescriptorPtr> SessionCatalog::find_type(const ast::TableName& name, Source
 }
 
 Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& name, Source source) {
-  if (is_system_catalog(name)) co_return nullptr;
+  if (is_system_table(name)) co_return nullptr;
   co_return co_await resolve_name(name, /*is_type=*/false, source);
 }
 
@@ -184,7 +180,7 @@ Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& name) {
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& name) {
-  if (is_system_catalog(name)) {
+  if (is_system_table(name)) {
     throw SqlError(SqlState::kInsufficientPrivilege,
                    R"(permission denied: "{}" is a system catalog)", name.name);
   }

@@ -1,6 +1,6 @@
 #include "coordinator/locks/table_locks.h"
 
-#include "coordinator/virtual_tables.h"
+#include "coordinator/system_catalogs/system_table.h"
 
 namespace tessera {
 namespace {
@@ -44,7 +44,7 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
 }
 
 Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolicy policy) {
-  if (is_virtual_table(name)) {
+  if (is_system_table(name)) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "LOCK TABLE of a system catalog is not supported");
   }

@@ -99,13 +99,23 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
 ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& call) {
   reject_aggregate_clauses(call);
   validate_argument_names(call.arguments);
+  // Some functions take a relation's name as text where PostgreSQL has regclass.
+  const bool takes_name =
+      absl::c_all_of(state_.context.session_functions, [&](const auto& function) {
+        return function.name != call.text || function.argument_types.empty() ||
+               function.argument_types[0] == TypeId::kText;
+      });
   ExpressionList values;
   for (const ast::Expression& argument : call.arguments) {
     const bool is_named = argument.kind == Syntax::kNamedArgument;
-    // Session functions take a relation's name as text.
-    const bool is_relation =
-        argument.kind == Syntax::kCast && argument.type->name == "regclass" && values.empty();
+    const bool is_relation = argument.kind == Syntax::kCast && argument.type->name == "regclass" &&
+                             takes_name && values.empty();
     values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
+  }
+  if (takes_name && !values.empty() &&
+      (values[0]->type.id == TypeId::kOid || values[0]->type.id == TypeId::kRegclass)) {
+    values[0] = builder_.coerce(builder_.coerce(values[0], TypeId::kRegclass), TypeId::kText,
+                                CastContext::kExplicit);
   }
 
   std::vector<const SessionFunctionDefinition*> candidates;

@@ -21,6 +21,10 @@ struct SessionFunctionDefinition : SessionFunction {
   Row default_arguments;
 };
 
+// The session function that completes a value of an OID alias type or of its array; see
+// types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.
+inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alias";
+
 class StoredExpressionCache;
 
 inline std::span<const std::string> get_default_search_path() {

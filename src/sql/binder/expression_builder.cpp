@@ -17,10 +17,11 @@ std::string_view get_display_name(DataType type) { return get_type_info(type.id)
 
 }  // namespace
 
-ExpressionBuilder::ExpressionBuilder(const FormatContext& format_context,
+ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
                                      std::span<const DataType> parameter_types,
                                      bool allows_undeclared_parameters)
-    : function_context_{format_context},
+    : function_context_{context.format_context},
+      session_functions_(context.session_functions),
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
   for (const DataType type : parameter_types) parameter_types_.emplace_back(type.id);
@@ -52,7 +53,7 @@ ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
   }
   ExpressionPtr parameter = make_parameter(index, parameter_types_[index]);
   if (parameter->type.id == TypeId::kUnknown) untyped_leaves_.emplace(parameter, position);
-  return parameter;
+  return resolve_oid_alias(std::move(parameter));
 }
 
 ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, DataType target) {
@@ -83,8 +84,26 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   return make_constant(std::move(value), type);
 }
 
+ExpressionPtr ExpressionBuilder::resolve_oid_alias(ExpressionPtr value) const {
+  const TypeId type = value->type.id;
+  if (!is_oid_alias_type(is_array_type(type) ? get_element_type(type) : type)) return value;
+  for (const SessionFunctionDefinition& function : session_functions_) {
+    if (function.result_type == type && function.name == kAliasResolverName) {
+      return make_session_call(function, {std::move(value)});
+    }
+  }
+  return value;
+}
+
 ExpressionPtr ExpressionBuilder::try_coerce(ExpressionPtr operand, DataType target,
                                             CastContext context) {
+  const bool changes_type = operand->type.id != target.id;
+  ExpressionPtr result = apply_conversion(std::move(operand), target, context);
+  return result && changes_type ? resolve_oid_alias(std::move(result)) : result;
+}
+
+ExpressionPtr ExpressionBuilder::apply_conversion(ExpressionPtr operand, DataType target,
+                                                  CastContext context) {
   if (operand->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
     operand = assign_leaf_type(operand, target.id == TypeId::kAny ? TypeId::kText : target);
   }

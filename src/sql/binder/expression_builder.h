@@ -12,6 +12,7 @@
 
 #include "catalog/relation_descriptor.h"
 #include "common/sql_error.h"
+#include "sql/binder/binding_context.h"
 #include "sql/executor/expression.h"
 #include "sql/functions/resolution.h"
 
@@ -36,7 +37,7 @@ class ExpressionBuilder {
     int& depth_;
   };
 
-  ExpressionBuilder(const FormatContext& format_context, std::span<const DataType> parameter_types,
+  ExpressionBuilder(const BindingContext& context, std::span<const DataType> parameter_types,
                     bool allows_undeclared_parameters);
 
   // Returns the number of ConditionalRegions that exist.
@@ -84,9 +85,13 @@ class ExpressionBuilder {
 
  private:
   ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
+  ExpressionPtr apply_conversion(ExpressionPtr operand, DataType target, CastContext context);
+  // Returns `value` unless it has an OID alias type.
+  [[nodiscard]] ExpressionPtr resolve_oid_alias(ExpressionPtr value) const;
   ExpressionPtr fold_constants(ExpressionPtr expression);
 
   FunctionContext function_context_;
+  std::span<const SessionFunctionDefinition> session_functions_;
   std::vector<DataType> parameter_types_;
   bool allows_undeclared_parameters_;
   // The positions of the literals and parameter references that have not been coerced.

@@ -34,8 +34,9 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
   columns_.reserve(column_offset + relation.columns.size());
   int16_t column_number = 0;
   for (const ColumnDescriptor& column : relation.columns) {
-    columns_.push_back({entry.name, column.name, column.type, relation.id, ++column_number,
-                        /*needs_qualifier=*/false, column_count_++, nullptr});
+    columns_.push_back({entry.name, column.name, column.type, relation.oid, ++column_number,
+                        /*needs_qualifier=*/false, column_count_++, nullptr,
+                        /*is_hidden=*/relation.version == 0 && column.name == "tableoid"});
   }
   finish_relation(entry, column_offset, column_aliases);
 }
@@ -44,7 +45,7 @@ void Scope::add_derived_table(std::string_view alias, std::span<const ResultColu
                               std::span<const std::string> column_aliases) {
   const size_t column_offset = columns_.size();
   for (const ResultColumn& column : columns) {
-    columns_.push_back({alias, column.name, column.type, column.relation_id, column.column_number,
+    columns_.push_back({alias, column.name, column.type, column.relation_oid, column.column_number,
                         /*needs_qualifier=*/false, column_count_++, nullptr});
   }
   finish_relation({alias}, column_offset, column_aliases);
@@ -108,7 +109,7 @@ std::vector<Scope::Column> Scope::list_columns(Mark start, Mark end) const {
   columns.reserve(end.column_offset - start.column_offset);
   std::copy_if(columns_.begin() + start.column_offset, columns_.begin() + end.column_offset,
                std::back_inserter(columns),
-               [](const Column& column) { return !column.needs_qualifier; });
+               [](const Column& column) { return !column.needs_qualifier && !column.is_hidden; });
   return columns;
 }
 
@@ -201,8 +202,9 @@ std::vector<Scope::Column> Scope::expand_star(const ast::Expression& star) const
   std::vector<Column> columns;
   if (find_relation(star.qualifier) != nullptr) {
     std::copy_if(columns_.begin() + visible_start_.column_offset, columns_.end(),
-                 std::back_inserter(columns),
-                 [&](const Column& column) { return column.relation_name == star.qualifier; });
+                 std::back_inserter(columns), [&](const Column& column) {
+                   return column.relation_name == star.qualifier && !column.is_hidden;
+                 });
     return columns;
   }
   if (parent_ == nullptr) throw_missing_relation(star.qualifier);

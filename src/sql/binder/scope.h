@@ -71,13 +71,15 @@ class Scope {
     std::string_view name;
     DataType type;
     // As in ResultColumn.
-    RelationId relation_id = 0;
+    uint32_t relation_oid = 0;
     int16_t column_number = 0;
     // A join with USING has replaced it, except in qualified references.
     bool needs_qualifier = false;
     uint32_t index = 0;
     // For a column of USING, which has no `index`.
     ExpressionPtr merged_value;
+    // A system column, which * omits.
+    bool is_hidden = false;
 
     [[nodiscard]] ExpressionPtr make_value() const {
       return merged_value ? merged_value : make_column(index, type);

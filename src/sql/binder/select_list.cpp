@@ -47,7 +47,7 @@ std::string_view find_inherited_name(const StatementState& state,
 }
 
 ResultColumn describe_column(const Scope::Column& column, std::string_view name) {
-  return {std::string(name), column.type, column.relation_id, column.column_number};
+  return {std::string(name), column.type, column.relation_oid, column.column_number};
 }
 
 }  // namespace

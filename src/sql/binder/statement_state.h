@@ -21,7 +21,7 @@ struct StatementState {
                           std::span<const DataType> parameter_types = {},
                           bool allows_undeclared_parameters = false)
       : context(binding_context),
-        builder(binding_context.format_context, parameter_types, allows_undeclared_parameters) {}
+        builder(binding_context, parameter_types, allows_undeclared_parameters) {}
 
   const BindingContext& context;
   ExpressionBuilder builder;

@@ -22,6 +22,7 @@ struct PendingCall {
 };
 
 struct CallLog {
+  SessionServices& services;
   Row results;
   size_t next_index = 0;
 };
@@ -184,10 +185,14 @@ class Evaluator {
       return {};
     }
     if (call_log_->next_index == call_log_->results.size()) {
-      const Value* result =
-          is_subplan ? context_.subplan_runner->find_result(node.index, arguments) : nullptr;
-      if (result == nullptr) throw PendingCall{&node, std::move(arguments)};
-      call_log_->results.push_back(*result);
+      std::optional<Value> result;
+      if (!is_subplan) {
+        result = call_log_->services.try_call_function(*node.session_function, arguments);
+      } else if (const Value* known = context_.subplan_runner->find_result(node.index, arguments)) {
+        result = *known;
+      }
+      if (!result) throw PendingCall{&node, std::move(arguments)};
+      call_log_->results.push_back(std::move(*result));
     }
     return call_log_->results[call_log_->next_index++];
   }
@@ -290,7 +295,7 @@ Value evaluate_expression(const Expression& expression, std::span<const Value> r
 
 Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
                                         EvaluationContext& context, SessionServices& services) {
-  CallLog call_log;
+  CallLog call_log{services, {}};
   while (true) {
     PendingCall call{};
     try {

@@ -21,8 +21,7 @@ class OperatorFactory {
     return create_function_scan_operator(series, context_);
   }
   OperatorPtr operator()(const VirtualTableNode& table) {
-    return create_source_operator(context_.services->open_virtual_table(*table.relation),
-                                  table.relation->columns.size(), context_);
+    return create_virtual_table_operator(table, context_);
   }
   OperatorPtr operator()(const CopySourceNode& source) {
     return create_source_operator(context_.services->open_copy_source(), source.column_count,

@@ -45,6 +45,7 @@ OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& con
 OperatorPtr create_function_scan_operator(const FunctionScanNode& node, ExecutionContext& context);
 OperatorPtr create_project_set_operator(const ProjectSetNode& node, OperatorPtr input,
                                         ExecutionContext& context);
+OperatorPtr create_virtual_table_operator(const VirtualTableNode& node, ExecutionContext& context);
 OperatorPtr create_source_operator(std::unique_ptr<RowSource> source, size_t column_count,
                                    ExecutionContext& context);
 

@@ -77,6 +77,9 @@ struct ProjectSetNode {
 // The rows of SessionServices::open_virtual_table. Coordinator only.
 struct VirtualTableNode {
   std::shared_ptr<const RelationDescriptor> relation;
+  // Equalities, kInList and kInSubquery tests with a kColumn as their first operand, and no column
+  // in the others. The node can omit rows that fail one; a filter above it removes the rest.
+  ExpressionList lookup_conditions = {};
 };
 
 // The rows of SessionServices::open_copy_source. Coordinator only.
@@ -362,7 +365,7 @@ struct ResultColumn {
   std::string name;
   DataType type;
   // For a plain table column: its relation, and its one-based number. Otherwise 0.
-  RelationId relation_id = 0;
+  uint32_t relation_oid = 0;
   int16_t column_number = 0;
 
   bool operator==(const ResultColumn&) const = default;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "catalog/relation_descriptor.h"
@@ -21,6 +22,12 @@ class RowSource {
   virtual Task<bool> read_rows(RowBatch& batch) = 0;
 };
 
+// Selects the rows whose column equals one of `values`, which are comparable with it.
+struct ColumnLookup {
+  uint32_t column_index = 0;
+  Row values;
+};
+
 // What a statement needs from its session. All operations can throw SqlError.
 class SessionServices {
  public:
@@ -28,8 +35,15 @@ class SessionServices {
   // Runs one kSessionCall. `arguments` have the types of its children, and outlive the task.
   virtual Task<Value> call_function(const SessionFunction& function,
                                     std::span<const Value> arguments) = 0;
-  // Returns the rows of a VirtualTableNode, with all of the relation's columns.
-  virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation) = 0;
+  // The same if it needs no suspension, which is much faster. Otherwise returns nullopt.
+  virtual std::optional<Value> try_call_function(const SessionFunction& /*function*/,
+                                                 std::span<const Value> /*arguments*/) {
+    return std::nullopt;
+  }
+  // Returns the rows of a VirtualTableNode, with all of the relation's columns. It can omit those
+  // that one of `lookups` does not select.
+  virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
+                                                        std::vector<ColumnLookup> lookups) = 0;
   // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
   // Checks the foreign keys and runs their actions, once a statement has made all of its changes.

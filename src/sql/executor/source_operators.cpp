@@ -68,7 +68,47 @@ class SourceOperator final : public Operator {
   bool has_more_input_ = true;
 };
 
+// Opens the table at the first read, when a join has stored its key sets.
+class VirtualTableSource final : public RowSource {
+ public:
+  VirtualTableSource(const VirtualTableNode& node, ExecutionContext& context)
+      : node_(node), context_(context) {}
+
+  Task<bool> read_rows(RowBatch& batch) override {
+    if (!source_)
+      source_ = context_.services->open_virtual_table(*node_.relation, evaluate_lookups());
+    return source_->read_rows(batch);
+  }
+
+ private:
+  std::vector<ColumnLookup> evaluate_lookups() {
+    std::vector<ColumnLookup> lookups;
+    for (const ExpressionPtr& condition : node_.lookup_conditions) {
+      ColumnLookup lookup{.column_index = condition->children[0]->index};
+      if (condition->kind == ExpressionKind::kInSubquery) {
+        const SubqueryResult& result = context_.subqueries[condition->index];
+        if (result.is_unrestricted || result.error) continue;
+        lookup.values = result.values;
+      }
+      for (const ExpressionPtr& value : std::span(condition->children).subspan(1)) {
+        lookup.values.push_back(evaluate_expression(*value, {}, context_));
+      }
+      lookups.push_back(std::move(lookup));
+    }
+    return lookups;
+  }
+
+  const VirtualTableNode& node_;
+  ExecutionContext& context_;
+  std::unique_ptr<RowSource> source_;
+};
+
 }  // namespace
+
+OperatorPtr create_virtual_table_operator(const VirtualTableNode& node, ExecutionContext& context) {
+  return create_source_operator(std::make_unique<VirtualTableSource>(node, context),
+                                node.relation->columns.size(), context);
+}
 
 OperatorPtr create_values_operator(const ValuesNode& node, ExecutionContext& context) {
   return std::make_unique<ValuesOperator>(node, context);

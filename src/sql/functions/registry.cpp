@@ -42,6 +42,7 @@ const RegistryBuilder& get_registry() {
     register_datetime_functions(builder);
     register_datetime_field_functions(builder);
     register_system_functions(builder);
+    register_introspection_functions(builder);
     builder.add_alias("@", "abs");
     builder.add_alias("^", "power");
     builder.add_alias("pow", "power");
@@ -103,6 +104,10 @@ void RegistryBuilder::add_alias(std::string_view alias, std::string_view name) {
     if (functions[index].name == name) functions.emplace_back(functions[index]).name = alias;
   }
 }
+
+std::span<const ScalarFunction> get_all_functions() { return get_registry().functions; }
+
+std::span<const AggregateFunction> get_all_aggregates() { return get_registry().aggregates; }
 
 const ScalarFunction* find_function_by_signature(std::string_view signature) {
   return find_by_signature(get_registry().functions, signature);

@@ -9,6 +9,10 @@
 // The binder uses sql/functions/resolution.h instead of choosing among overloads itself.
 namespace tessera {
 
+// Sorted by signature.
+std::span<const ScalarFunction> get_all_functions();
+std::span<const AggregateFunction> get_all_aggregates();
+
 // Look up FunctionSignature::signature. Return nullptr if there is no such entry.
 const ScalarFunction* find_function_by_signature(std::string_view signature);
 const AggregateFunction* find_aggregate_by_signature(std::string_view signature);

@@ -151,6 +151,7 @@ void register_string_functions(RegistryBuilder& builder);
 void register_pattern_functions(RegistryBuilder& builder);
 void register_datetime_functions(RegistryBuilder& builder);
 void register_datetime_field_functions(RegistryBuilder& builder);
+void register_introspection_functions(RegistryBuilder& builder);
 void register_system_functions(RegistryBuilder& builder);
 
 }  // namespace tessera

@@ -108,6 +108,23 @@ std::optional<size_t> find_tested_operand(const Expression& condition) {
   return std::nullopt;
 }
 
+ExpressionList list_lookup_conditions(const ExpressionPtr& condition) {
+  ExpressionList conjuncts;
+  append_conjuncts(condition, conjuncts);
+  ExpressionList lookups;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    const std::optional<size_t> side = find_tested_operand(*conjunct);
+    const Expression* column = side ? find_plain_column(*conjunct->children[*side]) : nullptr;
+    if (column == nullptr || needs_coordinator(*conjunct)) continue;
+    if (conjunct->kind == ExpressionKind::kCall && !is_equality_test(*conjunct)) continue;
+    Expression lookup = *conjunct;
+    std::swap(lookup.children[0], lookup.children[*side]);
+    lookup.children[0] = make_column(column->index, column->type);
+    lookups.push_back(make_expression(std::move(lookup)));
+  }
+  return lookups;
+}
+
 bool rejects_nulls(const Expression& condition, const BoundFromItem& item) {
   const ExpressionList& children = condition.children;
   const auto is_rejecting = [&](const ExpressionPtr& child) { return rejects_nulls(*child, item); };

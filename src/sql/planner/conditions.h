@@ -38,6 +38,8 @@ bool is_equality_test(const Expression& condition);
 // If `condition` compares its first operand, or its second, with row-independent values only,
 // returns the index of that operand.
 std::optional<size_t> find_tested_operand(const Expression& condition);
+// Returns the conjuncts of `condition` that qualify for VirtualTableNode::lookup_conditions.
+ExpressionList list_lookup_conditions(const ExpressionPtr& condition);
 // Whether `condition` cannot be TRUE if all columns of `item` are NULL.
 bool rejects_nulls(const Expression& condition, const BoundFromItem& item);
 

@@ -154,6 +154,7 @@ class SelectPlanner {
     }
     if (auto* table = std::get_if<VirtualTableNode>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a system view");
+      table->lookup_conditions = list_lookup_conditions(select.where);
       return Pipeline(std::move(*table));
     }
     // Computed rows have nothing to lock.

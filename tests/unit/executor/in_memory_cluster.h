@@ -154,7 +154,8 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
                             std::span<const Value> arguments) override {
     co_return function_handler(function, arguments);
   }
-  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& /*relation*/) override {
+  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& /*relation*/,
+                                                std::vector<ColumnLookup> /*lookups*/) override {
     return std::make_unique<Source>(source_rows);
   }
   std::unique_ptr<RowSource> open_copy_source() override {

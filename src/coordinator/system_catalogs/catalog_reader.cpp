@@ -1,0 +1,90 @@
+#include "coordinator/system_catalogs/catalog_reader.h"
+
+#include <absl/algorithm/container.h>
+
+#include "coordinator/session_context.h"
+#include "sql/functions/quoting.h"
+
+namespace tessera {
+
+CatalogReader::CatalogReader(const SessionContext& session,
+                             std::shared_ptr<const CatalogSnapshot> snapshot)
+    : session_(session), snapshot_(std::move(snapshot)) {
+  for (const std::string& name : session.catalog.get_search_path()) {
+    const SchemaObject* schema = snapshot_->find_schema(name);
+    if (schema != nullptr && !absl::c_linear_search(search_path_, schema->name)) {
+      search_path_.push_back(schema->name);
+    }
+  }
+  has_implicit_schema_ = !absl::c_linear_search(search_path_, kSystemSchemaName);
+  if (has_implicit_schema_) search_path_.insert(search_path_.begin(), kSystemSchemaName);
+}
+
+std::string_view CatalogReader::get_user_name() const { return session_.loop.options.user; }
+
+std::string_view CatalogReader::get_database_name() const {
+  return session_.catalog.get_database_name();
+}
+
+std::vector<std::string_view> CatalogReader::list_schemas(bool includes_implicit) const {
+  return {search_path_.begin() + (has_implicit_schema_ && !includes_implicit ? 1 : 0),
+          search_path_.end()};
+}
+
+BindingContext CatalogReader::create_binding_context() const {
+  return session_.create_binding_context(snapshot_->get_enum_entries());
+}
+
+std::shared_ptr<const SystemRows> CatalogReader::get_rows(const SystemTable& table) const {
+  // Sessions choose their search paths, so the number of those is not bounded.
+  constexpr size_t kMaxCachedTableCount = 256;
+  auto& cache = snapshot_->cached_rows;
+  // Only views show qualified names, and the name of the database.
+  const std::pair key(table.descriptor->id,
+                      table.is_view ? session_.catalog.get_scope_hash() : uint64_t{0});
+  if (const auto entry = cache.find(key); entry != cache.end()) return entry->second;
+  const auto rows = std::make_shared<SystemRows>(table);
+  table.write_catalog_rows(*this, *rows);
+  if (cache.size() == kMaxCachedTableCount) cache.clear();
+  return cache[key] = rows;
+}
+
+const RelationObject* CatalogReader::find_relation(std::string_view schema,
+                                                   std::string_view name) const {
+  if (!schema.empty()) return snapshot_->find_relation(schema, name);
+  for (const std::string_view candidate : search_path_) {
+    if (const auto* relation = snapshot_->find_relation(candidate, name)) return relation;
+  }
+  return nullptr;
+}
+
+const TypeObject* CatalogReader::find_type(std::string_view schema, std::string_view name) const {
+  if (!schema.empty()) return snapshot_->find_type(schema, name);
+  for (const std::string_view candidate : search_path_) {
+    if (const auto* type = snapshot_->find_type(candidate, name)) return type;
+  }
+  return nullptr;
+}
+
+std::string CatalogReader::format_relation(const RelationObject& relation) const {
+  return is_visible(relation) ? quote_identifier(relation.name)
+                              : format_with_schema(*relation.schema, relation.name);
+}
+
+std::string CatalogReader::format_type(DataType type) const {
+  if (is_array_type(type.id) && !is_vector_type(type.id)) {
+    return format_type({get_element_type(type.id), type.typmod}) + "[]";
+  }
+  // "character" would mean a length of 1.
+  if (type == TypeId::kBpchar) return "bpchar";
+  const TypeObject* object = find_object(snapshot_->types, get_type_oid(type.id));
+  if (object == nullptr || object->descriptor == nullptr) return format_type_name(type);
+  return is_visible(*object) ? quote_identifier(object->name)
+                             : format_with_schema(*object->schema, object->name);
+}
+
+std::string format_with_schema(const SchemaObject& schema, std::string_view name) {
+  return quote_identifier(schema.name) + '.' + quote_identifier(name);
+}
+
+}  // namespace tessera

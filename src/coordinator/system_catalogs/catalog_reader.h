@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/system_catalogs/catalog_snapshot.h"
+#include "sql/binder/binding_context.h"
+#include "sql/parser/ast.h"
+
+namespace tessera {
+
+// A snapshot as one session sees it through its search path. Lookups return null if there is no
+// such object.
+class CatalogReader {
+ public:
+  CatalogReader(const SessionContext& session, std::shared_ptr<const CatalogSnapshot> snapshot);
+
+  [[nodiscard]] const CatalogSnapshot& get_objects() const { return *snapshot_; }
+  [[nodiscard]] std::string_view get_user_name() const;
+  [[nodiscard]] std::string_view get_database_name() const;
+  // The existing schemas of search_path. `includes_implicit` adds pg_catalog if it is not listed.
+  [[nodiscard]] std::vector<std::string_view> list_schemas(bool includes_implicit) const;
+  // For stored expressions. The result refers to this object.
+  [[nodiscard]] BindingContext create_binding_context() const;
+  // Returns the rows of a table with a CatalogRowWriter.
+  [[nodiscard]] std::shared_ptr<const SystemRows> get_rows(const SystemTable& table) const;
+
+  // An empty `schema` stands for the search path.
+  [[nodiscard]] const RelationObject* find_relation(std::string_view schema,
+                                                    std::string_view name) const;
+  [[nodiscard]] const TypeObject* find_type(std::string_view schema, std::string_view name) const;
+  // Whether the unqualified name means this object.
+  [[nodiscard]] bool is_visible(const RelationObject& relation) const {
+    return find_relation({}, relation.name) == &relation;
+  }
+  [[nodiscard]] bool is_visible(const TypeObject& type) const {
+    return find_type({}, type.name) == &type;
+  }
+
+  // These return SQL text, with the schema unless the object is visible.
+  [[nodiscard]] std::string format_relation(const RelationObject& relation) const;
+  [[nodiscard]] std::string format_type(DataType type) const;
+
+ private:
+  const SessionContext& session_;
+  std::shared_ptr<const CatalogSnapshot> snapshot_;
+  std::vector<std::string_view> search_path_;
+  bool has_implicit_schema_ = false;
+};
+
+// Returns schema.name as SQL text.
+std::string format_with_schema(const SchemaObject& schema, std::string_view name);
+
+}  // namespace tessera

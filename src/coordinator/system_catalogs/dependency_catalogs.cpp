@@ -1,0 +1,176 @@
+// The catalogs that refer to objects of any kind. pg_dump orders its output by pg_depend.
+
+#include "coordinator/system_catalogs/object_definitions.h"
+#include "sql/binder/binder.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+// The values of pg_depend.deptype.
+constexpr char kNormal = 'n';
+constexpr char kAutomatic = 'a';
+constexpr char kInternal = 'i';
+
+struct ObjectAddress {
+  uint32_t catalog_oid = 0;
+  uint32_t oid = 0;
+  uint32_t column_number = 0;
+};
+
+ObjectAddress get_address(const RelationObject& relation) {
+  return {kRelationCatalogOid, relation.oid};
+}
+
+class DependencyWriter {
+ public:
+  DependencyWriter(const CatalogReader& catalog, SystemRows& rows)
+      : catalog_(catalog), objects_(catalog.get_objects()), rows_(rows) {}
+
+  void write_dependencies() {
+    for (const auto& [oid, type] : objects_.types) {
+      if (type.descriptor == nullptr) continue;
+      const ObjectAddress address{kTypeCatalogOid, oid};
+      add_row(address, {kSchemaCatalogOid, type.schema->oid}, kNormal);
+      add_row({kTypeCatalogOid, get_type_oid(get_array_type(type.id))}, address, kInternal);
+    }
+    for (const auto& [oid, relation] : objects_.relations) {
+      if (!relation.is_system()) add_relation(relation);
+    }
+    for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
+    for (const auto& [oid, table, column] : objects_.defaults) {
+      const ColumnDescriptor& definition = table->descriptor->columns[column];
+      const ObjectAddress address{kDefaultCatalogOid, oid};
+      add_columns(address, table->oid, {column}, definition.is_generated ? kInternal : kAutomatic);
+      for (const auto* sequence : list_used_sequences(catalog_, definition.default_expression)) {
+        add_row(address, get_address(*sequence), kNormal);
+      }
+    }
+  }
+
+ private:
+  void add_row(ObjectAddress dependent, ObjectAddress referenced, char kind) {
+    rows_.add_values({dependent.catalog_oid, dependent.oid, dependent.column_number,
+                      referenced.catalog_oid, referenced.oid, referenced.column_number, kind});
+  }
+
+  // Without `columns`, the dependency is on the whole relation.
+  void add_columns(ObjectAddress dependent, uint32_t relation_oid,
+                   const std::vector<uint32_t>& columns, char kind) {
+    if (columns.empty()) add_row(dependent, {kRelationCatalogOid, relation_oid}, kind);
+    for (const uint32_t column : columns) {
+      add_row(dependent, {kRelationCatalogOid, relation_oid, column + 1}, kind);
+    }
+  }
+
+  void add_relation(const RelationObject& relation) {
+    const RelationDescriptor& descriptor = *relation.descriptor;
+    if (const IndexDescriptor* index = relation.index) {
+      if (index->is_constraint) {
+        add_row(get_address(relation), {kConstraintCatalogOid, relation.oid + 1}, kInternal);
+      } else {
+        add_columns(get_address(relation), descriptor.oid, list_key_columns(*index), kAutomatic);
+      }
+      return;
+    }
+    add_row(get_address(relation), {kSchemaCatalogOid, relation.schema->oid}, kNormal);
+    if (relation.kind == RelationObject::Kind::kView) add_view(relation);
+    for (uint32_t index = 0; index < descriptor.columns.size(); ++index) {
+      const ColumnDescriptor& column = descriptor.columns[index];
+      if (column.is_dropped) continue;
+      if (is_defined_type(column.type.id)) {
+        add_row({kRelationCatalogOid, relation.oid, index + 1},
+                {kTypeCatalogOid, get_type_oid(column.type.id)}, kNormal);
+      }
+      if (const auto* sequence = objects_.find_owned_sequence(relation, column.name)) {
+        add_columns(get_address(*sequence), relation.oid, {index},
+                    column.identity == ColumnIdentity::kNone ? kAutomatic : kInternal);
+      }
+    }
+  }
+
+  void add_view(const RelationObject& view) {
+    const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
+    add_row(rule, get_address(view), kInternal);
+    for (const ViewSource& source : view.descriptor->view_sources) {
+      const auto* table = objects_.find_relation(source.relation.schema, source.relation.name);
+      if (table == nullptr) continue;
+      add_columns(rule, table->oid, source.used_columns, kNormal);
+      if (needs_primary_key(view, *table->descriptor)) {
+        add_row(rule, {kConstraintCatalogOid, table->descriptor->primary_key_oid + 1}, kNormal);
+      }
+    }
+  }
+
+  // Whether `view` groups by the primary key of `table` and uses its other columns.
+  bool needs_primary_key(const RelationObject& view, const RelationDescriptor& table) const {
+    const std::string& query = view.descriptor->view_query;
+    if (table.primary_key.empty() || query.find("GROUP BY") == std::string::npos) return false;
+    std::vector<DescriptorPtr> entries = objects_.get_entries();
+    const auto keyless_table = std::make_shared<RelationDescriptor>(table);
+    keyless_table->primary_key.clear();
+    *std::ranges::find(entries, &table, &DescriptorPtr::get) = keyless_table;
+    BindingContext context = catalog_.create_binding_context();
+    context.tables = entries;
+    context.stored_expression_cache = nullptr;
+    try {
+      bind_statement(parse_statements(query).at(0), context, {}, false);
+    } catch (const SqlError& error) {
+      return error.sqlstate == SqlState::kGroupingError;
+    }
+    return false;
+  }
+
+  void add_constraint(const ConstraintObject& constraint) {
+    const ObjectAddress address{kConstraintCatalogOid, constraint.oid};
+    add_columns(address, constraint.table->oid, list_constraint_columns(constraint), kAutomatic);
+    if (constraint.foreign_key == nullptr) return;
+    add_columns(address, constraint.referenced_table->oid,
+                constraint.foreign_key->referenced_columns, kNormal);
+    if (constraint.index != nullptr) add_row(address, get_address(*constraint.index), kNormal);
+  }
+
+  const CatalogReader& catalog_;
+  const CatalogSnapshot& objects_;
+  SystemRows& rows_;
+};
+
+void write_dependencies(const CatalogReader& catalog, SystemRows& rows) {
+  DependencyWriter(catalog, rows).write_dependencies();
+}
+
+void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
+  const CatalogSnapshot& objects = catalog.get_objects();
+  for (const DescriptorPtr& entry : objects.get_entries()) {
+    const bool is_schema = entry->kind == RelationKind::kSchema;
+    for (const auto& [oid, comment] : entry->comments) {
+      const uint32_t catalog_oid = is_schema                           ? kSchemaCatalogOid
+                                   : objects.types.contains(oid)       ? kTypeCatalogOid
+                                   : objects.constraints.contains(oid) ? kConstraintCatalogOid
+                                                                       : kRelationCatalogOid;
+      rows.add_values({oid, catalog_oid, 0, comment});
+    }
+    if (is_schema && entry->name == "public" && entry->comments.empty()) {
+      rows.add_values({entry->oid, kSchemaCatalogOid, 0, "standard public schema"});
+    }
+    for (size_t index = 0; index < entry->columns.size(); ++index) {
+      const ColumnDescriptor& column = entry->columns[index];
+      if (column.comment.empty() || column.is_dropped) continue;
+      rows.add_values({entry->oid, kRelationCatalogOid, index + 1, column.comment});
+    }
+  }
+}
+
+}  // namespace
+
+void add_dependency_catalogs(SystemTableList& list) {
+  list.add_catalog(
+      2608, "pg_depend",
+      "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, "
+      "deptype char",
+      write_dependencies);
+  list.add_catalog(2609, "pg_description",
+                   "objoid oid, classoid oid, objsubid int4, description text", write_descriptions);
+}
+
+}  // namespace tessera

@@ -1,0 +1,86 @@
+#include "coordinator/system_catalogs/function_list.h"
+
+#include <absl/strings/ascii.h>
+
+#include "coordinator/session_functions.h"
+#include "sql/functions/registry.h"
+
+namespace tessera {
+namespace {
+
+// pg_dump takes an OID from 16384 on for a user's object.
+constexpr uint32_t kFirstFunctionOid = 7000;
+
+class FunctionList {
+ public:
+  FunctionList() {
+    for (const ScalarFunction& function : get_all_functions()) {
+      if (!absl::ascii_isalpha(function.name[0]) && function.name[0] != '_') continue;
+      add_function({0, function, false, function.is_strict, function.volatility});
+    }
+    for (const AggregateFunction& function : get_all_aggregates()) {
+      add_function({0, function, true, false});
+    }
+    for (const SessionFunctionDefinition& function : get_session_functions()) {
+      add_function({0, function, false, function.is_strict, function.volatility});
+    }
+    for (const TypeInfo& type : get_all_types()) add_io_functions(type);
+    add_io_functions({.id = TypeId::kAnyEnum, .category = TypeCategory::kEnum});
+  }
+
+  ObjectMap<FunctionObject> functions;
+  absl::flat_hash_map<std::string_view, std::vector<const FunctionObject*>> overloads;
+
+ private:
+  void add_function(FunctionObject function) {
+    const uint32_t oid = function.oid = kFirstFunctionOid + functions.size();
+    const FunctionObject& stored = functions[oid] = std::move(function);
+    overloads[stored.signature.name].push_back(&stored);
+  }
+
+  void add_io_functions(const TypeInfo& type) {
+    for (const std::string_view suffix : {"in", "out", "recv", "send"}) {
+      std::string name = get_io_function_name(type, suffix);
+      if (overloads.contains(name)) continue;
+      const TypeId value_type = name.starts_with("array_") ? TypeId::kAnyArray : type.id;
+      const bool is_text = suffix == "in" || suffix == "out";
+      std::pair types(is_text ? TypeId::kText : TypeId::kBytea, value_type);
+      if (suffix == "out" || suffix == "send") std::swap(types.first, types.second);
+      add_function({.signature = {.name = std::move(name),
+                                  .argument_types = {types.first},
+                                  .result_type = types.second}});
+    }
+  }
+};
+
+const FunctionList& get_function_list() {
+  static const FunctionList kList;
+  return kList;
+}
+
+}  // namespace
+
+const ObjectMap<FunctionObject>& get_function_objects() { return get_function_list().functions; }
+
+std::span<const FunctionObject* const> find_function_objects(std::string_view name) {
+  const auto& overloads = get_function_list().overloads;
+  const auto entry = overloads.find(name);
+  if (entry == overloads.end()) return {};
+  return entry->second;
+}
+
+std::string get_io_function_name(const TypeInfo& type, std::string_view suffix) {
+  using enum TypeId;
+  using Category = TypeCategory;
+  if (type.category == Category::kEnum) return fmt::format("enum_{}", suffix);
+  if (type.element_type != kNone && !is_vector_type(type.id))
+    return fmt::format("array_{}", suffix);
+  const bool has_separator =
+      type.category == Category::kDatetime || type.category == Category::kTimespan ||
+      type.category == Category::kNetwork || type.category == Category::kPseudo ||
+      type.id == kNumeric || type.id == kUuid || type.id == kJson || type.id == kJsonb ||
+      type.id == kPgNodeTree;
+  return fmt::format("{}{}{}", type.name, has_separator ? "_" : "", suffix);
+}
+
+}  // namespace tessera

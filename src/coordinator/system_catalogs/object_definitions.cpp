@@ -1,0 +1,270 @@
+#include "coordinator/system_catalogs/object_definitions.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include "coordinator/catalog/session_catalog.h"
+#include "sql/binder/deparser.h"
+#include "sql/functions/quoting.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+// Separates the fields of a pg_node_tree: the target column's number or 0, then the expressions.
+constexpr char kTreeSeparator = '\n';
+
+const RelationObject* find_named_relation(const CatalogReader& catalog, std::string_view text) {
+  const ast::TableName name = parse_table_name(text);
+  return catalog.find_relation(name.schema, name.name);
+}
+
+DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDescriptor& table,
+                                std::string_view text, bool is_pretty,
+                                std::optional<DataType> target_type = std::nullopt) {
+  const DeparseOptions options{
+      .is_pretty = is_pretty,
+      .target_type = target_type,
+      .format_type = [&](DataType type) { return catalog.format_type(type); },
+      .format_relation =
+          [&](std::string_view name) {
+            const RelationObject* relation = find_named_relation(catalog, name);
+            return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
+          }};
+  return deparse_expression(catalog.create_binding_context(), table, text, options);
+}
+
+std::string format_columns(const RelationDescriptor& table, std::span<const uint32_t> columns) {
+  std::vector<std::string> names;
+  for (const uint32_t column : columns)
+    names.push_back(quote_identifier(table.columns[column].name));
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string format_included_columns(const RelationObject& index) {
+  const std::vector<uint32_t>& columns = index.index->included_columns;
+  return columns.empty() ? "" : " INCLUDE " + format_columns(*index.descriptor, columns);
+}
+
+std::string format_key_options(const IndexKey& key) {
+  std::string text = key.operator_class.empty() ? "" : ' ' + quote_identifier(key.operator_class);
+  if (key.is_descending) text += " DESC";
+  if (key.has_nulls_first != key.is_descending) {
+    text += key.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  }
+  return text;
+}
+
+std::string format_foreign_key(const CatalogReader& catalog, const ConstraintObject& constraint) {
+  const ForeignKey& key = *constraint.foreign_key;
+  const RelationDescriptor& table = *constraint.table->descriptor;
+  std::string text =
+      fmt::format("FOREIGN KEY {} REFERENCES {}{}", format_columns(table, key.columns),
+                  catalog.format_relation(*constraint.referenced_table),
+                  format_columns(*constraint.referenced_table->descriptor, key.referenced_columns));
+  if (key.is_match_full) text += " MATCH FULL";
+  for (const auto& [event, action] :
+       {std::pair("UPDATE", key.on_update), {"DELETE", key.on_delete}}) {
+    if (action == ReferentialAction::kNoAction) continue;
+    text += fmt::format(" ON {} {}", event, format_referential_action(action));
+  }
+  if (!key.delete_set_columns.empty()) text += ' ' + format_columns(table, key.delete_set_columns);
+  if (key.timing != ConstraintTiming::kNotDeferrable) text += " DEFERRABLE";
+  if (key.timing == ConstraintTiming::kDeferred) text += " INITIALLY DEFERRED";
+  return key.is_validated ? text : text + " NOT VALID";
+}
+
+std::vector<ColumnDescriptor> list_index_attributes(const CatalogReader& catalog,
+                                                    const RelationObject& index) {
+  const RelationDescriptor& table = *index.descriptor;
+  std::vector<ColumnDescriptor> columns;
+  const auto add_column = [&](const std::string& base_name, DataType type) {
+    std::string name = base_name;
+    for (int number = 1; std::ranges::count(columns, name, &ColumnDescriptor::name) > 0; ++number) {
+      name = base_name + std::to_string(number);
+    }
+    columns.push_back({.name = name, .type = type});
+  };
+  for (const IndexKey& key : index.index->keys) {
+    if (key.column) {
+      add_column(table.columns[*key.column].name, table.columns[*key.column].type);
+      continue;
+    }
+    const DeparsedExpression expression = deparse_text(catalog, table, key.expression, false);
+    add_column(expression.function_name.empty() ? "expr" : expression.function_name,
+               expression.type);
+  }
+  for (const uint32_t column : index.index->included_columns) {
+    add_column(table.columns[column].name, table.columns[column].type);
+  }
+  return columns;
+}
+
+void collect_columns(const RelationDescriptor& table, const ast::Expression& expression,
+                     std::vector<uint32_t>& columns) {
+  if (expression.kind == ast::ExpressionKind::kColumn) {
+    const std::optional<uint32_t> column = table.find_column(expression.text);
+    if (column && std::ranges::count(columns, *column) == 0) columns.push_back(*column);
+  }
+  for (const auto& argument : expression.arguments) collect_columns(table, argument, columns);
+}
+
+void collect_sequences(const CatalogReader& catalog, const ast::Expression& expression,
+                       std::vector<const RelationObject*>& sequences) {
+  if (const std::string* name = find_sequence_argument(expression)) {
+    if (const auto* sequence = find_named_relation(catalog, *name)) sequences.push_back(sequence);
+  }
+  for (const auto& argument : expression.arguments) collect_sequences(catalog, argument, sequences);
+}
+
+}  // namespace
+
+Value encode_expression_tree(const ExpressionTree& tree) {
+  if (tree.expressions.empty()) return {};
+  std::string text = std::to_string(tree.target_column ? *tree.target_column + 1 : 0);
+  for (const std::string& expression : tree.expressions) {
+    text += kTreeSeparator + absl::CEscape(expression);
+  }
+  return Value::from_string(text);
+}
+
+ExpressionTree decode_expression_tree(const Value& value) {
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(value.get_string()), kTreeSeparator);
+  ExpressionTree tree;
+  uint32_t column_number = 0;
+  bool is_valid = absl::SimpleAtoi(fields[0], &column_number);
+  if (column_number > 0) tree.target_column = column_number - 1;
+  for (const std::string& field : std::span(fields).subspan(1)) {
+    is_valid = is_valid && absl::CUnescape(field, &tree.expressions.emplace_back());
+  }
+  if (!is_valid) throw SqlError(SqlState::kInvalidParameterValue, "invalid pg_node_tree value");
+  return tree;
+}
+
+std::string format_expression_tree(const CatalogReader& catalog, const RelationDescriptor& table,
+                                   const ExpressionTree& tree, bool is_pretty) {
+  std::optional<DataType> target_type;
+  if (tree.target_column && *tree.target_column < table.columns.size()) {
+    target_type = table.columns[*tree.target_column].type;
+  }
+  std::vector<std::string> texts;
+  texts.reserve(tree.expressions.size());
+  for (const std::string& expression : tree.expressions) {
+    texts.push_back(deparse_text(catalog, table, expression, is_pretty, target_type).text);
+  }
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
+std::string format_column_default(const CatalogReader& catalog, const RelationDescriptor& table,
+                                  uint32_t column_index) {
+  const ColumnDescriptor& column = table.columns[column_index];
+  return deparse_text(catalog, table, column.default_expression, false, column.type).text;
+}
+
+std::vector<ColumnDescriptor> list_attributes(const CatalogReader& catalog,
+                                              const RelationObject& relation) {
+  if (relation.index != nullptr) return list_index_attributes(catalog, relation);
+  if (relation.kind == RelationObject::Kind::kSequence) {
+    return {{.name = "last_value", .type = TypeId::kInt8, .is_not_null = true},
+            {.name = "log_cnt", .type = TypeId::kInt8, .is_not_null = true},
+            {.name = "is_called", .type = TypeId::kBool, .is_not_null = true}};
+  }
+  const auto first_column = relation.descriptor->columns.begin();
+  return {first_column, first_column + relation.count_columns()};
+}
+
+std::vector<uint32_t> list_constraint_columns(const ConstraintObject& constraint) {
+  if (constraint.foreign_key != nullptr) return constraint.foreign_key->columns;
+  if (constraint.check == nullptr) return list_key_columns(*constraint.index->index);
+  std::vector<uint32_t> columns;
+  collect_columns(*constraint.table->descriptor, parse_expression(constraint.check->expression),
+                  columns);
+  return columns;
+}
+
+std::string format_index_column(const CatalogReader& catalog, const RelationObject& index,
+                                size_t number, bool is_pretty) {
+  const std::vector<IndexKey>& keys = index.index->keys;
+  const std::vector<uint32_t>& included_columns = index.index->included_columns;
+  if (number < 1 || number > keys.size() + included_columns.size()) return "";
+  const std::optional<uint32_t> column =
+      number > keys.size() ? included_columns[number - keys.size() - 1] : keys[number - 1].column;
+  if (column) return quote_identifier(index.descriptor->columns[*column].name);
+  const DeparsedExpression key =
+      deparse_text(catalog, *index.descriptor, keys[number - 1].expression, is_pretty);
+  return key.function_name.empty() ? '(' + key.text + ')' : key.text;
+}
+
+std::string format_index(const CatalogReader& catalog, const RelationObject& index,
+                         bool is_pretty) {
+  const IndexDescriptor& definition = *index.index;
+  const RelationObject& table = catalog.get_objects().relations.at(index.descriptor->oid);
+  std::vector<std::string> keys;
+  keys.reserve(definition.keys.size());
+  for (const IndexKey& key : definition.keys) {
+    keys.push_back(format_index_column(catalog, index, keys.size() + 1, is_pretty) +
+                   format_key_options(key));
+  }
+  std::string text = fmt::format(
+      "CREATE {}INDEX {} ON {} USING {} ({}){}", definition.is_unique ? "UNIQUE " : "",
+      quote_identifier(index.name),
+      is_pretty ? catalog.format_relation(table) : format_with_schema(*table.schema, table.name),
+      definition.is_hash ? "hash" : "btree", fmt::join(keys, ", "), format_included_columns(index));
+  if (definition.has_equal_nulls) text += " NULLS NOT DISTINCT";
+  if (definition.has_global_option) text += " WITH (global='true')";
+  if (definition.predicate.empty()) return text;
+  return text + " WHERE " +
+         deparse_text(catalog, *index.descriptor, definition.predicate, is_pretty).text;
+}
+
+std::string format_constraint(const CatalogReader& catalog, const ConstraintObject& constraint,
+                              bool is_pretty) {
+  const RelationDescriptor& table = *constraint.table->descriptor;
+  if (constraint.foreign_key != nullptr) return format_foreign_key(catalog, constraint);
+  if (const CheckConstraint* check = constraint.check) {
+    return fmt::format(
+        "CHECK ({}){}",
+        deparse_text(catalog, table, check->expression, is_pretty, TypeId::kBool).text,
+        check->is_validated ? "" : " NOT VALID");
+  }
+  const IndexDescriptor& index = *constraint.index->index;
+  return fmt::format("{}{} {}{}", constraint.index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
+                     index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
+                     format_columns(table, list_key_columns(index)),
+                     format_included_columns(*constraint.index));
+}
+
+std::string format_view(const RelationObject& view) {
+  std::string_view query = view.descriptor->view_query;
+  // The stored text is that of a subquery.
+  if (query.starts_with('(')) query = query.substr(1, query.size() - 2);
+  return fmt::format(" {};", remove_unneeded_quotes(query));
+}
+
+std::string_view format_referential_action(ReferentialAction action) {
+  switch (action) {
+    case ReferentialAction::kRestrict:
+      return "RESTRICT";
+    case ReferentialAction::kCascade:
+      return "CASCADE";
+    case ReferentialAction::kSetNull:
+      return "SET NULL";
+    case ReferentialAction::kSetDefault:
+      return "SET DEFAULT";
+    case ReferentialAction::kNoAction:
+      break;
+  }
+  return "NO ACTION";
+}
+
+std::vector<const RelationObject*> list_used_sequences(const CatalogReader& catalog,
+                                                       std::string_view text) {
+  std::vector<const RelationObject*> sequences;
+  collect_sequences(catalog, parse_expression(text), sequences);
+  return sequences;
+}
+
+}  // namespace tessera

@@ -1,0 +1,165 @@
+#include "coordinator/system_catalogs/oid_aliases.h"
+
+#include <fmt/ranges.h>
+
+#include "coordinator/catalog/session_catalog.h"
+#include "sql/binder/binder.h"
+#include "sql/functions/quoting.h"
+#include "sql/parser/parser.h"
+#include "types/oid_alias.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+// Parses a name with an optional schema, which must exist.
+ast::TableName parse_qualified_name(const CatalogReader& catalog, std::string_view text) {
+  ast::TableName name = parse_table_name(text);
+  if (!name.schema.empty() && catalog.get_objects().find_schema(name.schema) == nullptr) {
+    throw make_undefined_schema_error(name.schema);
+  }
+  return name;
+}
+
+std::string parse_plain_name(std::string_view text) {
+  ast::TableName name = parse_table_name(text);
+  if (!name.schema.empty()) throw SqlError(SqlState::kInvalidName, "invalid name syntax");
+  return std::move(name.name);
+}
+
+// Returns the types of a comma-separated list.
+std::vector<TypeId> parse_types(const CatalogReader& /*catalog*/, std::string_view text) {
+  std::vector<TypeId> types;
+  if (text.find_first_not_of(' ') == std::string_view::npos) return types;
+  try {
+    const auto statements = parse_statements(fmt::format("PREPARE p({}) AS SELECT", text));
+    if (const auto* rejected = std::get_if<ast::RejectedStatement>(&statements[0].node)) {
+      throw SqlError(rejected->error);
+    }
+    const auto* prepare = std::get_if<ast::PrepareStatement>(&statements[0].node);
+    if (prepare == nullptr || statements.size() > 1) return {};
+    for (const ast::TypeName& name : prepare->parameter_types) {
+      types.push_back(bind_type(name).id);
+    }
+  } catch (SqlError& error) {
+    // It is an offset in the text above.
+    error.position = 0;
+    throw;
+  }
+  return types;
+}
+
+uint32_t parse_function_name(const CatalogReader& catalog, TypeId type, std::string_view text) {
+  const size_t name_length = type == kRegproc ? text.size() : text.find('(');
+  if (type == kRegprocedure && (name_length == std::string_view::npos || !text.ends_with(')'))) {
+    throw SqlError(SqlState::kInvalidTextRepresentation, "expected a parenthesized argument list");
+  }
+  const ast::TableName name = parse_qualified_name(catalog, text.substr(0, name_length));
+  std::span<const FunctionObject* const> functions;
+  if (name.schema.empty() || name.schema == kSystemSchemaName) {
+    functions = find_function_objects(name.name);
+  }
+  if (type == kRegprocedure) {
+    const std::vector<TypeId> types =
+        parse_types(catalog, text.substr(name_length + 1, text.size() - name_length - 2));
+    for (const FunctionObject* function : functions) {
+      if (function->signature.argument_types == types) return function->oid;
+    }
+  } else if (functions.size() > 1) {
+    throw SqlError(SqlState::kAmbiguousFunction, R"(more than one function named "{}")", text);
+  } else if (!functions.empty()) {
+    return functions[0]->oid;
+  }
+  throw SqlError(SqlState::kUndefinedFunction, R"(function "{}" does not exist)", text);
+}
+
+SqlError make_unsupported_type_error(TypeId type) {
+  return {SqlState::kFeatureNotSupported, "type {} is not supported", format_type_name(type)};
+}
+
+}  // namespace
+
+uint32_t parse_object_name(const CatalogReader& catalog, TypeId type, std::string_view text) {
+  switch (type) {
+    case kRegclass: {
+      const ast::TableName name = parse_qualified_name(catalog, text);
+      if (const auto* relation = catalog.find_relation(name.schema, name.name))
+        return relation->oid;
+      throw make_undefined_table_error(name);
+    }
+    case kRegtype: {
+      const std::vector<TypeId> types = parse_types(catalog, text);
+      if (types.size() == 1) return get_type_oid(types[0]);
+      throw SqlError(SqlState::kSyntaxError, R"(invalid type name "{}")", text);
+    }
+    case kRegnamespace: {
+      const std::string name = parse_plain_name(text);
+      if (const auto* schema = catalog.get_objects().find_schema(name)) return schema->oid;
+      throw make_undefined_schema_error(name);
+    }
+    case kRegrole: {
+      const std::string name = parse_plain_name(text);
+      if (name == catalog.get_user_name()) return kRoleOid;
+      if (name == kDatabaseOwnerName) return kDatabaseOwnerOid;
+      throw SqlError(SqlState::kUndefinedObject, R"(role "{}" does not exist)", name);
+    }
+    case kRegproc:
+    case kRegprocedure:
+      return parse_function_name(catalog, type, text);
+    default:
+      throw make_unsupported_type_error(type);
+  }
+}
+
+std::string format_object_name(const CatalogReader& catalog, TypeId type, uint32_t oid) {
+  const CatalogSnapshot& objects = catalog.get_objects();
+  switch (type) {
+    case kRegclass: {
+      const RelationObject* relation = find_object(objects.relations, oid);
+      return relation == nullptr ? "" : catalog.format_relation(*relation);
+    }
+    case kRegtype: {
+      const TypeObject* object = find_object(objects.types, oid);
+      if (object == nullptr) return "";
+      return object->descriptor == nullptr && !is_defined_type(object->id)
+                 ? format_type_name(object->id)
+                 : catalog.format_type(object->id);
+    }
+    case kRegnamespace: {
+      const SchemaObject* schema = find_object(objects.schemas, oid);
+      return schema == nullptr ? "" : quote_identifier(schema->name);
+    }
+    case kRegrole:
+      if (oid == kDatabaseOwnerOid) return std::string(kDatabaseOwnerName);
+      return oid == kRoleOid ? quote_identifier(catalog.get_user_name()) : "";
+    case kRegproc:
+    case kRegprocedure: {
+      const FunctionObject* function = find_object(get_function_objects(), oid);
+      if (function == nullptr) return "";
+      const std::string name = quote_identifier(function->signature.name);
+      if (type == kRegprocedure)
+        return fmt::format("{}({})", name, format_argument_types(*function, ","));
+      return find_function_objects(function->signature.name).size() > 1 ? "pg_catalog." + name
+                                                                        : name;
+    }
+    default:
+      return "";
+  }
+}
+
+Value resolve_oid_alias(const CatalogReader& catalog, TypeId type, const Value& alias) {
+  uint32_t oid = get_alias_oid(alias);
+  const std::string_view name = get_alias_name(alias);
+  if (oid == 0 && !name.empty()) oid = parse_object_name(catalog, type, name);
+  return make_oid_alias(oid, format_object_name(catalog, type, oid));
+}
+
+std::string format_argument_types(const FunctionObject& function, std::string_view separator) {
+  std::vector<std::string> names;
+  for (const TypeId type : function.signature.argument_types)
+    names.push_back(format_type_name(type));
+  return fmt::format("{}", fmt::join(names, separator));
+}
+
+}  // namespace tessera

@@ -1,0 +1,98 @@
+// The catalogs and views of roles, databases and settings.
+
+#include <absl/strings/numbers.h>
+
+#include "coordinator/session_context.h"
+#include "coordinator/system_catalogs/catalog_reader.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kDefaultTablespaceOid = 1663;
+
+void write_roles(const CatalogReader& catalog, SystemRows& rows) {
+  rows.add_row({{"oid", kRoleOid}, {"rolname", catalog.get_user_name()}});
+  for (const std::string_view attribute : {"rolsuper", "rolcreaterole", "rolcreatedb",
+                                           "rolcanlogin", "rolreplication", "rolbypassrls"}) {
+    rows.set_fields({{attribute, true}});
+  }
+  rows.add_row({{"oid", kDatabaseOwnerOid}, {"rolname", kDatabaseOwnerName}});
+}
+
+void write_users(const CatalogReader& catalog, SystemRows& rows) {
+  rows.add_values({catalog.get_user_name(), kRoleOid, true, true, true, true, "********"});
+}
+
+void write_tablespaces(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  rows.add_values({kDefaultTablespaceOid, "pg_default", kRoleOid});
+}
+
+Task<> write_databases(SessionContext& session, SystemRows& rows) {
+  for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
+    rows.add_values({database->oid, database->name});
+  }
+}
+
+std::string_view get_setting_type(const SettingDefinition& definition) {
+  if (definition.default_text == "on" || definition.default_text == "off") return "bool";
+  int64_t number = 0;
+  return absl::SimpleAtoi(std::string(definition.default_text), &number) ? "integer" : "string";
+}
+
+Task<> write_settings(SessionContext& session, SystemRows& rows) {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    const std::string text = session.settings.get_setting(definition.name);
+    const auto [setting, unit] = convert_to_base_unit(definition, text);
+    const std::string default_setting =
+        convert_to_base_unit(definition, definition.default_text).first;
+    rows.add_row({{"name", definition.name},
+                  {"setting", setting},
+                  {"unit", make_optional_text(unit)},
+                  {"short_desc", definition.description},
+                  {"context", definition.parse_value == nullptr ? "internal" : "user"},
+                  {"vartype", unit.empty() ? get_setting_type(definition) : "integer"},
+                  {"source", text == definition.default_text ? "default" : "session"},
+                  {"boot_val", default_setting},
+                  {"reset_val", default_setting}});
+  }
+  co_return;
+}
+
+}  // namespace
+
+void add_server_catalogs(SystemTableList& list) {
+  list.add_catalog(1260, "pg_authid",
+                   "oid oid, rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, "
+                   "rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool, "
+                   "rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz",
+                   write_roles);
+  list.add_view(
+      kSystemSchemaName, "pg_roles",
+      "rolname name, rolsuper bool=f, rolinherit bool=t, rolcreaterole bool=f, "
+      "rolcreatedb bool=f, rolcanlogin bool=f, rolreplication bool=f, rolconnlimit int4=-1, "
+      "rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, "
+      "rolconfig _text, oid oid",
+      write_roles);
+  list.add_view(kSystemSchemaName, "pg_user",
+                "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, "
+                "usebypassrls bool, passwd text, valuntil timestamptz, useconfig _text",
+                write_users);
+  list.add_catalog(1213, "pg_tablespace",
+                   "oid oid, spcname name, spcowner oid, spcacl _aclitem, spcoptions _text",
+                   write_tablespaces);
+  list.add_catalog(
+      1262, "pg_database",
+      "oid oid, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, "
+      "datistemplate bool, datallowconn bool=t, datconnlimit int4=-1, datfrozenxid xid, "
+      "datminmxid xid, dattablespace oid=1663, datcollate text=C, datctype text=C, "
+      "daticulocale text, datcollversion text, datacl _aclitem");
+  list.tables.back().write_session_rows = write_databases;
+  list.add_session_view(
+      "pg_settings",
+      "name text, setting text, unit text, category text, short_desc text, extra_desc text, "
+      "context text, vartype text, source text, min_val text, max_val text, enumvals _text, "
+      "boot_val text, reset_val text, sourcefile text, sourceline int4, pending_restart bool=f",
+      write_settings);
+}
+
+}  // namespace tessera

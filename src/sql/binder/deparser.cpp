@@ -1,0 +1,360 @@
+#include "sql/binder/deparser.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include "sql/binder/binder.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/functions/quoting.h"
+#include "sql/functions/registry.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+
+// What decides whether an expression needs parentheses as the operand of another.
+enum class Form : uint8_t {
+  // A name, a constant, a call, or anything else that is delimited.
+  kPrimary,
+  // As a parent only.
+  kCast,
+  kSum,
+  kProduct,
+  // Other operators, and the tests that start with IS.
+  kOperator,
+  kArrayOperator,
+  kNot,
+  kAnd,
+  kOr,
+};
+
+struct Term {
+  // Without outer parentheses.
+  std::string text;
+  Form form = Form::kPrimary;
+};
+
+bool is_connective(Form form) { return form >= Form::kNot; }
+
+// PostgreSQL's pretty printer relies on fewer precedence rules than its grammar has.
+bool needs_parentheses(Form operand, Form parent, bool is_first_operand) {
+  if (operand == Form::kPrimary) return false;
+  if (parent == Form::kPrimary) return operand == Form::kArrayOperator;
+  if (operand == Form::kArrayOperator) return true;
+  if (is_connective(operand)) {
+    return parent < Form::kAnd || (operand == Form::kOr && parent == Form::kAnd);
+  }
+  if (is_connective(parent)) return false;
+  if (operand == Form::kProduct && parent == Form::kSum) return false;
+  return operand != parent || operand == Form::kOperator || !is_first_operand;
+}
+
+std::string quote_string(std::string_view text) {
+  return '\'' + absl::StrReplaceAll(std::string(text), {{"'", "''"}}) + '\'';
+}
+
+std::string to_upper_case(const std::string& text) { return absl::AsciiStrToUpper(text); }
+
+class Deparser {
+ public:
+  Deparser(const BindingContext& context, const RelationDescriptor& table,
+           const DeparseOptions& options)
+      : state_(context), options_(options) {
+    scope_.add_table(table);
+  }
+
+  DeparsedExpression deparse_root(const ast::Expression& root) {
+    const DataType type = get_type(root);
+    const bool has_target = type.id == TypeId::kUnknown && options_.target_type;
+    const Term term = has_target ? print_as(root, options_.target_type->id) : print_term(root);
+    const bool is_call = root.kind == Syntax::kFunction || find_call_keyword(root.kind) != nullptr;
+    return {term.form == Form::kPrimary || options_.is_pretty ? term.text : '(' + term.text + ')',
+            type, is_call ? absl::AsciiStrToLower(term.text.substr(0, term.text.find('('))) : ""};
+  }
+
+ private:
+  static const char* find_call_keyword(Syntax kind) {
+    switch (kind) {
+      case Syntax::kCoalesce:
+        return "COALESCE";
+      case Syntax::kNullIf:
+        return "NULLIF";
+      case Syntax::kGreatest:
+        return "GREATEST";
+      case Syntax::kLeast:
+        return "LEAST";
+      default:
+        return nullptr;
+    }
+  }
+
+  ExpressionPtr bind_expression(const ast::Expression& expression) {
+    return ExpressionBinder(state_, scope_, {.name = "stored expression"})
+        .bind_expression(expression);
+  }
+  DataType get_type(const ast::Expression& expression) { return bind_expression(expression)->type; }
+  TypeList list_argument_types(std::span<const ast::Expression> arguments) {
+    TypeList types;
+    for (const ast::Expression& argument : arguments) types.push_back(get_type(argument).id);
+    return types;
+  }
+
+  [[nodiscard]] std::string enclose(const Term& term, Form parent, bool is_first = false) const {
+    const bool has_parentheses = options_.is_pretty ? needs_parentheses(term.form, parent, is_first)
+                                                    : term.form != Form::kPrimary;
+    return has_parentheses ? '(' + term.text + ')' : term.text;
+  }
+
+  [[nodiscard]] Term print_constant(const Value& value, DataType type) const {
+    if (value.is_null()) return {"NULL::" + options_.format_type(type)};
+    if (type.id == TypeId::kBool) return {value.get_bool() ? "true" : "false"};
+    const std::string text = format_value(value, type.id, state_.context.format_context);
+    const bool is_self_typed = absl::ascii_isdigit(text[0]) &&
+                               (type.id == TypeId::kInt4 ||
+                                (type == TypeId::kNumeric && text.find('.') != std::string::npos));
+    return {is_self_typed ? text : quote_string(text) + "::" + options_.format_type(type)};
+  }
+
+  // Prints `expression`, converted to `target` if it has another type.
+  Term print_as(const ast::Expression& expression, DataType target) {
+    const ExpressionPtr bound = bind_expression(expression);
+    if (bound->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
+      if (target.id == TypeId::kAny) return print_term(expression);
+      const ExpressionPtr constant = state_.builder.coerce(bound, target, CastContext::kExplicit);
+      if (constant->kind == ExpressionKind::kConstant)
+        return print_constant(constant->value, target);
+      return {quote_string(expression.text) + "::" + options_.format_type(target)};
+    }
+    const Term term = print_term(expression);
+    if (target.id == TypeId::kAny || bound->type == target || target == bound->type.id) return term;
+    const std::string operand =
+        options_.is_pretty ? enclose(term, Form::kCast) : '(' + enclose(term, Form::kCast) + ')';
+    return {operand + "::" + options_.format_type(target)};
+  }
+
+  // `types` has one element for each argument, or one for all.
+  std::string print_list(std::span<const ast::Expression> arguments,
+                         std::span<const TypeId> types) {
+    std::vector<std::string> texts;
+    for (const ast::Expression& argument : arguments) {
+      const TypeId type = types[std::min(texts.size(), types.size() - 1)];
+      texts.push_back(enclose(print_as(argument, type), Form::kPrimary));
+    }
+    return fmt::format("{}", fmt::join(texts, ", "));
+  }
+
+  Term print_operator(std::string_view symbol, const ast::Expression& left,
+                      const ast::Expression& right, std::string_view keyword = {}) {
+    const auto types =
+        resolve_operator(symbol, get_type(left).id, get_type(right).id).argument_types;
+    const Form form = symbol == "+" || symbol == "-"                    ? Form::kSum
+                      : symbol == "*" || symbol == "/" || symbol == "%" ? Form::kProduct
+                                                                        : Form::kOperator;
+    return {
+        fmt::format("{} {} {}", enclose(print_as(left, types[0]), form, /*is_first=*/true),
+                    keyword.empty() ? symbol : keyword, enclose(print_as(right, types[1]), form)),
+        form};
+  }
+
+  [[nodiscard]] Term join_terms(Form form, const std::vector<Term>& terms) const {
+    std::vector<std::string> texts;
+    texts.reserve(terms.size());
+    for (const Term& term : terms) texts.push_back(enclose(term, form));
+    return {fmt::format("{}", fmt::join(texts, form == Form::kAnd ? " AND " : " OR ")), form};
+  }
+
+  [[nodiscard]] Term negate_term(const Term& term) const {
+    return {"NOT " + enclose(term, Form::kNot), Form::kNot};
+  }
+
+  Term print_test(const ast::Expression& test, std::string_view keyword) {
+    return {fmt::format("{} IS {}{}", enclose(print_term(test.arguments[0]), Form::kOperator),
+                        test.is_negated ? "NOT " : "", keyword),
+            Form::kOperator};
+  }
+
+  Term print_in_list(const ast::Expression& list) {
+    const ast::Expression& value = list.arguments[0];
+    const auto elements = std::span(list.arguments).subspan(1);
+    const std::string_view symbol = list.is_negated ? "<>" : "=";
+    std::vector<DataType> types;
+    for (const ast::Expression& argument : list.arguments) types.push_back(get_type(argument));
+    const std::optional<DataType> common_type = find_common_type(types);
+    const bool has_column = std::ranges::any_of(elements, [&](const ast::Expression& element) {
+      return bind_expression(element)->contains_kind(ExpressionKind::kColumn);
+    });
+    if (elements.size() == 1) return print_operator(symbol, value, elements[0]);
+    if (!common_type || has_column || is_array_type(common_type->id)) {
+      std::vector<Term> terms;
+      for (const auto& element : elements) terms.push_back(print_operator(symbol, value, element));
+      return join_terms(list.is_negated ? Form::kAnd : Form::kOr, terms);
+    }
+    const auto operand_types =
+        resolve_operator(symbol, types[0].id, common_type->id).argument_types;
+    std::string array = fmt::format("ARRAY[{}]", print_list(elements, {&common_type->id, 1}));
+    if (operand_types[1] != common_type->id) {
+      array = fmt::format("{}::{}[]", options_.is_pretty ? array : '(' + array + ')',
+                          options_.format_type(operand_types[1]));
+    }
+    return {
+        fmt::format("{} {} {} ({})", enclose(print_as(value, operand_types[0]), Form::kOperator),
+                    symbol, list.is_negated ? "ALL" : "ANY", array),
+        Form::kArrayOperator};
+  }
+
+  Term print_call(const ast::Expression& call) {
+    const std::string name = quote_identifier(call.text);
+    if (const std::string* sequence = find_sequence_argument(call);
+        call.arguments.size() == 1 && sequence != nullptr) {
+      return {
+          fmt::format("{}({}::regclass)", name, quote_string(options_.format_relation(*sequence)))};
+    }
+    if (get_function_overloads(call.text).empty()) return print_verbatim(call);
+    const auto types =
+        resolve_function(call.text, list_argument_types(call.arguments)).argument_types;
+    return {fmt::format("{}({})", name, print_list(call.arguments, types))};
+  }
+
+  static Term print_verbatim(const ast::Expression& expression) {
+    return {remove_unneeded_quotes(format_expression(expression))};
+  }
+
+  Term print_term(const ast::Expression& expression) {
+    const std::vector<ast::Expression>& arguments = expression.arguments;
+    if (std::ranges::count(arguments, Syntax::kRow, &ast::Expression::kind) > 0) {
+      return print_verbatim(expression);
+    }
+    switch (expression.kind) {
+      case Syntax::kBoolean:
+      case Syntax::kInteger:
+      case Syntax::kNumber: {
+        const ExpressionPtr constant = bind_expression(expression);
+        return print_constant(constant->value, constant->type);
+      }
+      case Syntax::kColumn:
+        return {quote_identifier(expression.text)};
+      case Syntax::kValueFunction:
+        return {to_upper_case(format_expression(expression))};
+      case Syntax::kCast:
+        // Only the cast gives an empty array its type.
+        if (arguments[0].kind == Syntax::kArray && arguments[0].arguments.empty()) {
+          return {"ARRAY[]::" + options_.format_type(get_type(expression))};
+        }
+        if (arguments[0].kind == Syntax::kArray)
+          return print_array(arguments[0], get_type(expression));
+        return print_as(arguments[0], get_type(expression));
+      case Syntax::kArray:
+        return print_array(expression, get_type(expression).id);
+      case Syntax::kOperator:
+        if (arguments.size() == 2)
+          return print_operator(expression.text, arguments[0], arguments[1]);
+        return {expression.text + ' ' + enclose(print_term(arguments[0]), Form::kOperator),
+                Form::kOperator};
+      case Syntax::kFunction:
+        return print_call(expression);
+      case Syntax::kInList:
+        return print_in_list(expression);
+      default:
+        return print_predicate(expression);
+    }
+  }
+
+  Term print_array(const ast::Expression& array, DataType type) {
+    const auto is_nested = [&](const ast::Expression& element) {
+      return element.kind == Syntax::kArray || is_array_type(get_type(element).id);
+    };
+    const bool is_plain = is_array_type(type.id) && type.typmod == kNoTypmod &&
+                          std::ranges::none_of(array.arguments, is_nested);
+    if (!is_plain) return {print_verbatim(array).text + "::" + options_.format_type(type)};
+    const TypeId element_type = get_element_type(type.id);
+    return {fmt::format("ARRAY[{}]", print_list(array.arguments, {&element_type, 1}))};
+  }
+
+  Term print_predicate(const ast::Expression& expression) {
+    const std::vector<ast::Expression>& arguments = expression.arguments;
+    const bool is_negated = expression.is_negated;
+    switch (expression.kind) {
+      case Syntax::kAnd:
+      case Syntax::kOr: {
+        std::vector<Term> terms;
+        terms.reserve(arguments.size());
+        for (const auto& argument : arguments) terms.push_back(print_as(argument, TypeId::kBool));
+        return join_terms(expression.kind == Syntax::kAnd ? Form::kAnd : Form::kOr, terms);
+      }
+      case Syntax::kNot:
+        return negate_term(print_as(arguments[0], TypeId::kBool));
+      case Syntax::kIsNull:
+        return print_test(expression, "NULL");
+      case Syntax::kIsTrue:
+        return print_test(expression, "TRUE");
+      case Syntax::kIsFalse:
+        return print_test(expression, "FALSE");
+      case Syntax::kIsUnknown:
+        return print_test(expression, "UNKNOWN");
+      case Syntax::kIsDistinctFrom: {
+        const Term test = print_operator("=", arguments[0], arguments[1], "IS DISTINCT FROM");
+        return is_negated ? negate_term(test) : test;
+      }
+      case Syntax::kBetween:
+        if (expression.integer != 0) break;
+        return join_terms(is_negated ? Form::kOr : Form::kAnd,
+                          {print_operator(is_negated ? "<" : ">=", arguments[0], arguments[1]),
+                           print_operator(is_negated ? ">" : "<=", arguments[0], arguments[2])});
+      case Syntax::kCoalesce:
+      case Syntax::kGreatest:
+      case Syntax::kLeast: {
+        const TypeId type = get_type(expression).id;
+        return {fmt::format("{}({})", find_call_keyword(expression.kind),
+                            print_list(arguments, {&type, 1}))};
+      }
+      default:
+        break;
+    }
+    return print_verbatim(expression);
+  }
+
+  StatementState state_;
+  Scope scope_;
+  const DeparseOptions& options_;
+};
+
+}  // namespace
+
+DeparsedExpression deparse_expression(const BindingContext& context,
+                                      const RelationDescriptor& table, std::string_view text,
+                                      const DeparseOptions& options) {
+  return Deparser(context, table, options).deparse_root(parse_expression(text));
+}
+
+std::string remove_unneeded_quotes(std::string_view text) {
+  std::string result;
+  for (size_t start = 0; (start = text.find_first_of("'\"")) != std::string_view::npos;) {
+    const char quote = text[start];
+    size_t end = start;
+    // A doubled quote stands for itself.
+    while (end < text.size() && text[end] == quote) {
+      end = std::min(text.find(quote, end + 1), text.size() - 1) + 1;
+    }
+    const std::string_view token = text.substr(start, end - start);
+    const std::string_view content = token.substr(1, token.size() - 2);
+    result += text.substr(0, start);
+    result += quote == '"' && quote_identifier(content) == content ? content : token;
+    text.remove_prefix(end);
+  }
+  return result.append(text);
+}
+
+const std::string* find_sequence_argument(const ast::Expression& call) {
+  if (call.kind != Syntax::kFunction || call.arguments.empty() ||
+      (call.text != "nextval" && call.text != "currval" && call.text != "setval")) {
+    return nullptr;
+  }
+  const ast::Expression* argument = call.arguments.data();
+  while (argument->kind == Syntax::kCast) argument = argument->arguments.data();
+  return argument->kind == Syntax::kString ? &argument->text : nullptr;
+}
+
+}  // namespace tessera

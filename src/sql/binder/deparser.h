@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/binder/binding_context.h"
+#include "sql/parser/ast.h"
+
+// Prints stored expressions as PostgreSQL's pg_get_expr does, which is the form that ORMs parse:
+// with the types of literals and with implicit casts.
+namespace tessera {
+
+struct DeparseOptions {
+  // Omits the parentheses that operator precedence makes unnecessary.
+  bool is_pretty = false;
+  // The type that the expression is converted to, which a string literal gets.
+  std::optional<DataType> target_type;
+  std::function<std::string(DataType)> format_type;
+  // Returns the name to print for the first argument of a sequence function.
+  std::function<std::string(std::string_view)> format_relation;
+};
+
+struct DeparsedExpression {
+  std::string text;
+  DataType type;
+  // Set if the expression has the syntax of a function call.
+  std::string function_name;
+};
+
+// `text` is a result of format_expression over the columns of `table`. Throws SqlError.
+DeparsedExpression deparse_expression(const BindingContext& context,
+                                      const RelationDescriptor& table, std::string_view text,
+                                      const DeparseOptions& options);
+
+// Returns a result of format_expression with only those names in quotes that need them.
+std::string remove_unneeded_quotes(std::string_view text);
+
+// If `call` is nextval, currval or setval of a literal, returns the literal. Otherwise returns
+// null.
+const std::string* find_sequence_argument(const ast::Expression& call);
+
+}  // namespace tessera

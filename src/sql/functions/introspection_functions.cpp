@@ -1,0 +1,98 @@
+// The functions of catalog queries that need no catalog.
+
+#include <fmt/format.h>
+
+#include "sql/functions/casts.h"
+#include "sql/functions/quoting.h"
+#include "sql/functions/registry_builder.h"
+#include "types/array.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+constexpr int64_t kUtf8Encoding = 6;
+
+// Chooses the unit that gives less than five digits, or little more, and rounds half away from
+// zero.
+std::string format_size(int64_t size) {
+  constexpr int64_t kLimit = int64_t{10} * 1024;
+  constexpr std::string_view kUnits[] = {"kB", "MB", "GB", "TB", "PB"};
+  if (size > -kLimit && size < kLimit) return fmt::format("{} bytes", size);
+  int64_t half_unit_count = size / 512;
+  size_t unit = 0;
+  for (; std::abs(half_unit_count) >= 2 * kLimit - 1 && unit + 1 < std::size(kUnits); ++unit) {
+    half_unit_count /= 1024;
+  }
+  return fmt::format("{} {}", (half_unit_count + (size < 0 ? -1 : 1)) / 2, kUnits[unit]);
+}
+
+std::string_view describe_category(Keyword::Category category) {
+  switch (category) {
+    case Keyword::Category::kColumnName:
+      return "unreserved (cannot be function or type name)";
+    case Keyword::Category::kTypeOrFunctionName:
+      return "reserved (can be function or type name)";
+    case Keyword::Category::kReserved:
+      return "reserved";
+    case Keyword::Category::kUnreserved:
+      break;
+  }
+  return "unreserved";
+}
+
+Value list_keywords() {
+  ArrayBuilder rows;
+  for (const Keyword& keyword : get_keywords()) {
+    const Value fields[] = {
+        Value::from_string(keyword.word),
+        Value::from_string(std::string(1, static_cast<char>(keyword.category))),
+        Value::from_bool(keyword.is_bare_label),
+        Value::from_string(describe_category(keyword.category)),
+        Value::from_string(keyword.is_bare_label ? "can be bare label" : "requires AS")};
+    rows.append_element(make_array(fields));
+  }
+  return rows.build_array();
+}
+
+// For functions that describe a kind of object that does not exist here.
+Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*context*/) { return {}; }
+
+}  // namespace
+
+void register_introspection_functions(RegistryBuilder& builder) {
+  builder.add_function("pg_size_pretty", {kInt8}, kText, kFunction<format_size>);
+  builder.add_function(
+      "pg_size_pretty", {kNumeric}, kText, [](const Value& size, FunctionContext& context) {
+        return format_size(
+            apply_cast(*find_cast(kNumeric, kInt8, CastContext::kExplicit), size, context)
+                .get_integer());
+      });
+  builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](int64_t encoding) {
+    return encoding == kUtf8Encoding ? "UTF8" : encoding == 0 ? "SQL_ASCII" : "";
+  });
+  builder.add_function("getdatabaseencoding", {}, kName, [] { return "UTF8"; });
+  builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; });
+  builder.add_function("pg_relation_is_publishable", {kRegclass}, kBool,
+                       [](const Value& /*relation*/) { return false; });
+  builder.add_set_function("pg_get_keywords", {}, kRecord, kFunction<list_keywords>)
+      .result_fields = {{"word", kText},
+                        {"catcode", kChar},
+                        {"barelabel", kBool},
+                        {"catdesc", kText},
+                        {"baredesc", kText}};
+  builder
+      .add_set_function("pg_partition_ancestors", {kRegclass}, kRegclass,
+                        [](const Value& /*relation*/) { return Value(); })
+      .result_fields = {{"relid", kRegclass}};
+  for (const char* name : {"pg_get_triggerdef", "pg_get_statisticsobjdef", "pg_get_partkeydef",
+                           "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"}) {
+    builder.add_implementation(name, {kOid}, kText, return_null);
+  }
+  builder.add_implementation("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
+  builder.add_implementation("shobj_description", {kOid, kName}, kText, return_null);
+  builder.add_function("pg_tablespace_location", {kOid}, kText, [](int64_t /*oid*/) { return ""; });
+}
+
+}  // namespace tessera
