@@ -162,7 +162,10 @@ void run_benchmark(const std::string& directory, size_t memory_budget) {
   TESSERA_CHECK(!std::filesystem::exists(directory), "directory {} exists", directory);
   const auto runtime =
       create_process_runtime({.loop_count = kLoopCount, .should_handle_signals = false});
-  const auto key_value_store = open_rocksdb_store(directory, {.memory_budget = memory_budget});
+  const auto key_value_store =
+      open_rocksdb_store(directory, {.block_cache_budget = memory_budget / 4,
+                                     .write_buffer_budget = memory_budget / 4,
+                                     .row_cache_budget = memory_budget / 2});
   const auto engine = create_storage_engine(*runtime, *key_value_store);
   std::vector<Client> clients;
   for (size_t index = 0; index < kLoopCount; ++index) {

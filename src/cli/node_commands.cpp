@@ -142,7 +142,9 @@ void serve_shards(const NodeArguments& arguments) {
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
   const auto store = open_rocksdb_store(
       arguments.data_directory + "/rocksdb",
-      {.memory_budget = arguments.cache_size_mib << 20,
+      {.block_cache_budget = (arguments.cache_size_mib << 20) / 4,
+       .write_buffer_budget = (arguments.cache_size_mib << 20) / 4,
+       .row_cache_budget = (arguments.cache_size_mib << 20) / 2,
        .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
                                            RocksDbOptions().background_thread_count)});
   const Worker worker(*runtime, *store,

@@ -90,8 +90,15 @@ inline void append_timestamp(std::string& key, Timestamp timestamp) {
 // Replaces `version_key`, reusing its capacity.
 inline void assign_version_key(std::string& version_key, TableShard table, std::string_view row_key,
                                Timestamp timestamp) {
-  version_key.assign(make_table_prefix(table)).append(row_key);
-  append_timestamp(version_key, timestamp);
+  using namespace key_format_internal;  // NOLINT(google-build-using-namespace)
+  version_key.resize(kTablePrefixSize + row_key.size() + kTimestampSize);
+  auto* bytes = reinterpret_cast<unsigned char*>(version_key.data());
+  bytes[0] = kShardSpace;
+  boost::endian::store_big_u32(bytes + 1, table.shard_id);
+  bytes[kKindOffset] = kVersionKind;
+  boost::endian::store_big_u64(bytes + kKindOffset + 1, table.relation_id);
+  row_key.copy(version_key.data() + kTablePrefixSize, row_key.size());
+  boost::endian::store_big_u64(bytes + kTablePrefixSize + row_key.size(), ~timestamp);
 }
 
 inline bool is_version_key(std::string_view key) {

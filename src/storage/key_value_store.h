@@ -77,6 +77,8 @@ class KeyValueStore {
   [[nodiscard]] virtual bool has_compaction_backlog() const = 0;
   // Returns the bytes of the memory budget that are reserved for the write buffers of all loops.
   [[nodiscard]] virtual size_t get_write_buffer_budget() const = 0;
+  // The same for the row caches.
+  [[nodiscard]] virtual size_t get_row_cache_budget() const = 0;
 };
 
 }  // namespace tessera

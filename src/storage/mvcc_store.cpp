@@ -1,14 +1,15 @@
 #include "storage/mvcc_store.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <map>
 #include <stdexcept>
 #include <vector>
 
-#include "common/sql_error.h"
 #include "storage/engine_context.h"
 #include "storage/key_format.h"
-#include "storage/range_scan.h"
+#include "storage/row_reader.h"
 #include "storage/shard_copy.h"
 #include "storage/shard_snapshot.h"
 #include "storage/storage.pb.h"
@@ -17,60 +18,11 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kMaxScanByteCount = size_t{256} << 10;
-// A scan reads this many stored keys on the event loop, and the rest on another thread.
-constexpr size_t kMaxLoopScanKeyCount = 64;
-constexpr size_t kMaxPoolScanKeyCount = 8192;
-// An open cursor keeps compacted files on the disk.
-constexpr Duration kCursorLifetime = 1s;
 constexpr Duration kOverloadPollInterval = 10ms;
 // Copying this much of a write buffer occupies the loop for a few milliseconds.
 constexpr size_t kMaxCopiedBufferSize = size_t{2} << 20;
 // Clearing a larger shard is worth a flush, after which its files can be removed unread.
 constexpr uint64_t kMinDiscardedSize = uint64_t{64} << 20;
-
-// Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
-std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
-  cursor.seek_key(version_key);
-  if (!cursor.is_valid()) return std::nullopt;
-  const std::string_view key = cursor.get_key();
-  if (key.size() != version_key.size() || !key.starts_with(remove_timestamp(version_key))) {
-    return std::nullopt;
-  }
-  return RowVersion{get_timestamp(key),
-                    std::optional<std::string>(get_payload(cursor.get_value()))};
-}
-
-// Returns what the chain from `oldest_buffer` says about the row, or nothing if the store decides.
-// Versions are written in timestamp order, so the newest source with a visible version has the
-// newest visible version.
-std::optional<RowVersion> find_buffered_version(const WriteBuffer& oldest_buffer,
-                                                std::string_view version_key) {
-  std::optional<RowVersion> version;
-  for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
-       buffer = buffer->newer_buffer.get()) {
-    WriteBuffer::Cursor cursor(*buffer);
-    if (std::optional<RowVersion> newer_version = find_version(cursor, version_key)) {
-      version = std::move(newer_version);
-    } else if (buffer->has_deleted_prefix(version_key)) {
-      version = RowVersion{};
-    }
-  }
-  return version;
-}
-
-// Applies the chain from `oldest_buffer` to the store's `result` for `range`.
-void merge_buffers(const WriteBuffer& oldest_buffer, ScanRange range, const ScanLimits& limits,
-                   ScanResult& result) {
-  const std::string_view range_end = range.end;
-  for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
-       buffer = buffer->newer_buffer.get()) {
-    if (buffer->has_deleted_prefix(range.prefix)) result = {};
-    range.end = result.resume_key ? *result.resume_key : range_end;
-    WriteBuffer::Cursor cursor(*buffer);
-    merge_newer_result(result, scan_cursor(cursor, range, limits));
-  }
-}
 
 class BufferedMvccStore final : public MvccStore {
  public:
@@ -78,28 +30,25 @@ class BufferedMvccStore final : public MvccStore {
       : context_(context),
         loop_(context.runtime.get_loop(loop_index)),
         loop_index_(loop_index),
-        pipeline_(context, loop_index, [this] { close_loop_cursors(); }) {}
+        pipeline_(context, loop_index, [this] { version_reader_.close_loop_cursors(); }),
+        version_reader_(context, loop_index, pipeline_),
+        row_reader_(context, loop_index, version_reader_) {}
 
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                      std::optional<std::string_view> value) override {
     assign_version_key(scratch_key_, table, key, commit_timestamp);
+    row_reader_.record_write(table, key, commit_timestamp, value);
     pipeline_.get_active_buffer().write_entry(scratch_key_, value);
     pipeline_.seal_if_full();
   }
 
-  void drop_table(TableShard table) override { delete_prefix(make_table_prefix(table)); }
+  void drop_table(TableShard table) override {
+    row_reader_.invalidate_table(table);
+    delete_prefix(make_table_prefix(table));
+  }
 
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) override {
-    assign_version_key(scratch_key_, table, key, snapshot);
-    std::optional<RowVersion> version =
-        find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
-    if (!version && !try_read_on_loop(/*is_point_lookup=*/true, [&](KeyValueCursor& cursor) {
-          version = find_version(cursor, scratch_key_);
-        })) {
-      version = co_await read_row_on_pool(scratch_key_);
-    }
-    check_snapshot(snapshot, context_.horizon);
-    co_return std::move(version).value_or(RowVersion{});
+    return row_reader_.read_row(table, key, snapshot);
   }
 
   Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
@@ -108,7 +57,7 @@ class BufferedMvccStore final : public MvccStore {
     if (range.is_single_key && max_row_count > 0) {
       return scan_single_row(table, range.start, snapshot, rows);
     }
-    return scan_range(make_table_prefix(table), range, snapshot, max_row_count, rows);
+    return row_reader_.scan_rows(table, range, snapshot, max_row_count, rows, nullptr);
   }
 
   void write_record(RecordSpace space, ShardId shard_id, std::string_view key,
@@ -121,7 +70,7 @@ class BufferedMvccStore final : public MvccStore {
   Task<std::optional<std::string>> scan_records(RecordSpace space, ShardId shard_id,
                                                 const KeyRange& range,
                                                 RowBuffer& records) override {
-    return scan_range(make_record_prefix(space, shard_id), range, std::nullopt, SIZE_MAX, records);
+    return row_reader_.scan_records(make_record_prefix(space, shard_id), range, records);
   }
 
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
@@ -153,8 +102,7 @@ class BufferedMvccStore final : public MvccStore {
                                                        TableShard table, const KeyRange& range,
                                                        Timestamp snapshot, size_t max_row_count,
                                                        RowBuffer& rows) override {
-    return scan_range(make_table_prefix(table), range, snapshot, max_row_count, rows,
-                      &shard_snapshot);
+    return row_reader_.scan_rows(table, range, snapshot, max_row_count, rows, &shard_snapshot);
   }
 
   Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) override {
@@ -184,9 +132,10 @@ class BufferedMvccStore final : public MvccStore {
     ShardImporter& importer =
         importers_.try_emplace(shard_id, context_, loop_index_, pipeline_, shard_id).first->second;
     co_await importer.write_chunk(chunk);
+    row_reader_.invalidate_shard(shard_id);
     if (importer.is_finished()) {
       importers_.erase(shard_id);
-      close_loop_cursors();
+      version_reader_.close_loop_cursors();
     }
     while (is_overloaded()) co_await loop_.sleep_for(kOverloadPollInterval);
   }
@@ -198,7 +147,7 @@ class BufferedMvccStore final : public MvccStore {
     KeyValueStore& store = context_.key_value_store;
     bool is_empty = count_buffered_bytes(shard_id) == 0;
     uint64_t stored_size = 0;
-    co_await read_on_pool({.end_key = end_key}, [&](KeyValueCursor& cursor) {
+    co_await version_reader_.read_on_pool({.end_key = end_key}, [&](KeyValueCursor& cursor) {
       cursor.seek_key(prefix);
       is_empty &= !cursor.is_valid() || !cursor.get_key().starts_with(prefix);
       stored_size = store.estimate_size(prefix, end_key);
@@ -211,6 +160,7 @@ class BufferedMvccStore final : public MvccStore {
         context_.access_store([&] { store.discard_range(prefix, end_key); });
       });
     }
+    row_reader_.invalidate_shard(shard_id);
     delete_prefix(prefix);
   }
 
@@ -229,59 +179,6 @@ class BufferedMvccStore final : public MvccStore {
     pipeline_.seal_if_full();
   }
 
-  static void check_snapshot(Timestamp snapshot, Timestamp horizon) {
-    if (snapshot >= horizon) return;
-    throw SqlError(SqlState::kSnapshotTooOld, "snapshot too old")
-        .with_detail(fmt::format("The snapshot is {}, and the garbage collection horizon is {}.",
-                                 snapshot, horizon));
-  }
-
-  // Calls `read` with a non-blocking cursor, and returns false if that became incomplete. Cursors
-  // are reused: only this loop's commits change the entries that it reads.
-  template <typename Function>
-  bool try_read_on_loop(bool is_point_lookup, const Function& read) {
-    std::unique_ptr<KeyValueCursor>& cursor = is_point_lookup ? point_cursor_ : scan_cursor_;
-    if (!cursor) {
-      cursor = context_.key_value_store.open_cursor({.may_block = false,
-                                                     .is_point_lookup = is_point_lookup,
-                                                     .end_key = kKeySpaceEnd,
-                                                     .writer_id = loop_index_});
-      if (!std::exchange(has_cursor_timer_, true)) {
-        loop_.start_timer(loop_.get_time() + kCursorLifetime, [this] {
-          has_cursor_timer_ = false;
-          close_loop_cursors();
-        });
-      }
-    }
-    context_.access_store([&] { read(*cursor); });
-    if (cursor->is_incomplete()) cursor.reset();
-    return cursor != nullptr;
-  }
-
-  void close_loop_cursors() {
-    point_cursor_.reset();
-    scan_cursor_.reset();
-  }
-
-  // Calls `read` with a new cursor on a thread that may block.
-  template <typename Function>
-  Task<> read_on_pool(CursorOptions options, Function read) {
-    options.writer_id = loop_index_;
-    return loop_.run_blocking(BlockingPool::kRead, [&context = context_, options, read] {
-      context.access_store([&] { read(*context.key_value_store.open_cursor(options)); });
-    });
-  }
-
-  Task<std::optional<RowVersion>> read_row_on_pool(std::string version_key) {
-    const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
-    std::optional<RowVersion> stored_version;
-    co_await read_on_pool({.is_point_lookup = true}, [&](KeyValueCursor& cursor) {
-      stored_version = find_version(cursor, version_key);
-    });
-    std::optional<RowVersion> version = find_buffered_version(*oldest_buffer, version_key);
-    co_return version ? std::move(version) : std::move(stored_version);
-  }
-
   Task<std::optional<std::string>> scan_single_row(TableShard table, std::string_view key,
                                                    Timestamp snapshot, RowBuffer& rows) {
     const RowVersion version = co_await read_row(table, key, snapshot);
@@ -289,87 +186,13 @@ class BufferedMvccStore final : public MvccStore {
     co_return std::nullopt;
   }
 
-  // Reads the start of `range` from the store and the buffers. A round is bounded in time and size.
-  Task<ScanResult> scan_round(const ScanRange& range, ScanLimits limits, bool is_first_round) {
-    const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
-    ScanResult result;
-    // Without a bound, the move past the last key would visit every range tombstone up to the next
-    // entry, and a dropped table leaves one for each shard.
-    const std::string end_key = get_prefix_end(range.prefix);
-    const auto scan_store = [&](KeyValueCursor& cursor) {
-      cursor.set_end_key(end_key);
-      result = scan_cursor(cursor, range, limits);
-    };
-    if (is_first_round) limits.max_key_count = std::min(limits.max_key_count, kMaxLoopScanKeyCount);
-    if (!is_first_round || !try_read_on_loop(/*is_point_lookup=*/false, scan_store)) {
-      co_await read_on_pool({.end_key = end_key}, scan_store);
-    }
-    if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
-    merge_buffers(*oldest_buffer, range, limits, result);
-    co_return result;
-  }
-
-  Task<ScanResult> scan_snapshot_round(ShardSnapshot& source, const ScanRange& range,
-                                       ScanLimits limits) {
-    if (range.snapshot) check_snapshot(*range.snapshot, source.horizon);
-    ScanResult result;
-    if (source.store_cursor) {
-      co_await loop_.run_blocking(BlockingPool::kRead, [&] {
-        const std::lock_guard lock(source.cursor_mutex);
-        result =
-            context_.access_store([&] { return scan_cursor(*source.store_cursor, range, limits); });
-      });
-    }
-    merge_buffers(source.buffered_writes, range, limits, result);
-    co_return result;
-  }
-
-  // Reads from `source` if it is not null.
-  Task<std::optional<std::string>> scan_range(std::string prefix, const KeyRange& range,
-                                              std::optional<Timestamp> snapshot,
-                                              size_t max_row_count, RowBuffer& rows,
-                                              ShardSnapshot* source = nullptr) {
-    const std::string single_key_end = range.is_single_key ? range.start + '\0' : "";
-    ScanRange remainder{prefix, range.start, range.is_single_key ? single_key_end : range.end,
-                        snapshot};
-    std::string resume_key;
-    size_t row_count = 0;
-    size_t byte_count = 0;
-    for (size_t round_index = 0;; ++round_index) {
-      // A long run of tombstones must not take one round for every `max_row_count` of them.
-      const size_t min_key_count = round_index == 0 ? 1 : kMaxLoopScanKeyCount * round_index;
-      const ScanLimits limits{
-          std::min(std::max(max_row_count - row_count, min_key_count), kMaxPoolScanKeyCount),
-          kMaxScanByteCount - byte_count};
-      ScanResult result =
-          co_await (source == nullptr ? scan_round(remainder, limits, round_index == 0)
-                                      : scan_snapshot_round(*source, remainder, limits));
-      for (size_t index = 0; index < result.entries.get_row_count(); ++index) {
-        const std::optional<std::string_view> value = get_payload(result.entries.get_value(index));
-        if (!value) continue;
-        const std::string_view key = result.entries.get_key(index);
-        if (row_count == max_row_count) co_return std::string(key);
-        rows.append_row(key, *value);
-        ++row_count;
-        byte_count += key.size() + value->size();
-      }
-      // Stopping at half the size avoids a last round for a few bytes.
-      if (!result.resume_key || row_count == max_row_count || byte_count > kMaxScanByteCount / 2) {
-        co_return std::move(result.resume_key);
-      }
-      resume_key = std::move(*result.resume_key);
-      remainder.start = resume_key;
-    }
-  }
-
   EngineContext& context_;
   EventLoop& loop_;
   const size_t loop_index_;
   WritePipeline pipeline_;
+  VersionReader version_reader_;
+  RowReader row_reader_;
   std::map<ShardId, ShardImporter> importers_;
-  std::unique_ptr<KeyValueCursor> point_cursor_;
-  std::unique_ptr<KeyValueCursor> scan_cursor_;
-  bool has_cursor_timer_ = false;
   // Avoids an allocation per operation. Its contents do not survive a suspension.
   std::string scratch_key_;
 };

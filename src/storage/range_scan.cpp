@@ -50,12 +50,14 @@ ScanResult scan_cursor(KeyValueCursor& cursor, const ScanRange& range, const Sca
     ++key_count;
     if (!range.snapshot) {
       result.entries.append_row(key, cursor.get_value());
+      result.timestamps.push_back(0);
       cursor.move_next();
       continue;
     }
     skip_versions(cursor, row, range.snapshot);
     if (cursor.is_valid() && cursor.get_key().starts_with(row)) {
       result.entries.append_row(key, cursor.get_value());
+      result.timestamps.push_back(get_timestamp(cursor.get_key()));
       skip_versions(cursor, row, std::nullopt);
     }
   }
@@ -70,7 +72,7 @@ void merge_newer_result(ScanResult& result, const ScanResult& newer_result) {
       (!result.resume_key || *newer_result.resume_key < *result.resume_key)) {
     result.resume_key = newer_result.resume_key;
   }
-  RowBuffer merged;
+  ScanResult merged;
   size_t older_index = 0;
   size_t newer_index = 0;
   while (older_index < older.get_row_count() || newer_index < newer.get_row_count()) {
@@ -78,14 +80,16 @@ void merge_newer_result(ScanResult& result, const ScanResult& newer_result) {
     if (older_index < older.get_row_count() && newer_index < newer.get_row_count()) {
       order = older.get_key(older_index).compare(newer.get_key(newer_index));
     }
-    const RowBuffer& source = order < 0 ? older : newer;
+    const ScanResult& source = order < 0 ? result : newer_result;
     const size_t index = order < 0 ? older_index : newer_index;
-    if (result.resume_key && source.get_key(index) >= *result.resume_key) break;
-    merged.append_row(source.get_key(index), source.get_value(index));
+    if (result.resume_key && source.entries.get_key(index) >= *result.resume_key) break;
+    merged.entries.append_row(source.entries.get_key(index), source.entries.get_value(index));
+    merged.timestamps.push_back(source.timestamps[index]);
     if (order <= 0) ++older_index;
     if (order >= 0) ++newer_index;
   }
-  result.entries = std::move(merged);
+  result.entries = std::move(merged.entries);
+  result.timestamps = std::move(merged.timestamps);
 }
 
 }  // namespace tessera

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -29,6 +31,8 @@ struct ScanLimits {
 struct ScanResult {
   // Keys without prefix and timestamp, and values in the stored format, tombstones included.
   RowBuffer entries;
+  // The commit timestamp of each entry; 0 for records.
+  absl::InlinedVector<Timestamp, 8> timestamps;
   // The start of the unread remainder of the range, which is after all of `entries`.
   std::optional<std::string> resume_key;
 };

@@ -148,11 +148,9 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   mutable VersionFilter filter_;
 };
 
-rocksdb::Options make_database_options(const RocksDbOptions& store_options,
-                                       size_t write_buffer_budget) {
+rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache =
-      rocksdb::NewLRUCache(store_options.memory_budget - write_buffer_budget);
+  table_options.block_cache = rocksdb::NewLRUCache(store_options.block_cache_budget);
   table_options.checksum = rocksdb::kXXH3;
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table_options.whole_key_filtering = false;
@@ -169,7 +167,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   // Any four batches, however small, cause a rewrite of the base level, so it must not be large.
-  options.max_bytes_for_level_base = std::max<uint64_t>(write_buffer_budget / 2, 64 << 20);
+  options.max_bytes_for_level_base =
+      std::max<uint64_t>(store_options.write_buffer_budget / 2, 64 << 20);
   options.max_background_compactions = store_options.background_thread_count;
   options.max_background_flushes = 1;
   options.bytes_per_sync = 1 << 20;
@@ -192,9 +191,10 @@ class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(const std::string& directory, const RocksDbOptions& store_options)
       : staging_directory_(std::filesystem::path(directory) / "staging"),
-        write_buffer_budget_(store_options.memory_budget / 2),
+        write_buffer_budget_(store_options.write_buffer_budget),
+        row_cache_budget_(store_options.row_cache_budget),
         environment_(rocksdb::NewCompositeEnv(create_nonblocking_file_system())),
-        options_(make_database_options(store_options, write_buffer_budget_)) {
+        options_(make_database_options(store_options)) {
     options_.env = environment_.get();
     options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
     options_.listeners.push_back(std::make_shared<Listener>(*this));
@@ -250,6 +250,7 @@ class RocksDbStore final : public KeyValueStore {
   }
   [[nodiscard]] bool has_compaction_backlog() const override { return has_backlog_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
+  [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
 
  private:
   class Batch final : public KeyValueBatch {
@@ -374,6 +375,7 @@ class RocksDbStore final : public KeyValueStore {
 
   const std::filesystem::path staging_directory_;
   const size_t write_buffer_budget_;
+  const size_t row_cache_budget_;
   std::string session_id_;
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<uint64_t> batch_count_ = 0;

@@ -9,8 +9,10 @@
 namespace tessera {
 
 struct RocksDbOptions {
-  // Bytes for the block cache and the write buffers together. Memory is allocated on demand.
-  size_t memory_budget = size_t{1} << 30;
+  // In bytes. Memory is allocated on demand.
+  size_t block_cache_budget = size_t{128} << 20;
+  size_t write_buffer_budget = size_t{256} << 20;
+  size_t row_cache_budget = size_t{512} << 20;
   // The maximum number of concurrent compactions.
   int background_thread_count = 2;
 };

@@ -1,7 +1,10 @@
 #include "storage/write_buffer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <cstring>
+#include <functional>
+#include <utility>
 
 #include "storage/key_format.h"
 #include "storage/version_filter.h"
@@ -9,69 +12,116 @@
 namespace tessera {
 namespace {
 
-// The share of a partly filled tree node.
-constexpr size_t kEntryOverhead = 64;
+// A Write, and the share of a partly filled tree node.
+constexpr size_t kEntryOverhead = 80;
+// Bounds the delay of a cursor that updates an index, to about a millisecond.
+constexpr size_t kMaxUnindexedCount = 4096;
+
+size_t get_partition_index(std::string_view key) {
+  const std::optional<ShardId> shard_id = find_shard_id(key);
+  return shard_id ? *shard_id + 1 : 0;
+}
+
+// In `prefixes`, no element is a prefix of another.
+bool contains_prefix(const absl::btree_set<std::string>& prefixes, std::string_view key) {
+  if (prefixes.empty()) return false;
+  const auto position = prefixes.upper_bound(absl::string_view(key.data(), key.size()));
+  return position != prefixes.begin() && key.starts_with(*std::prev(position));
+}
+
+void add_prefix(absl::btree_set<std::string>& prefixes, const std::string& prefix) {
+  if (contains_prefix(prefixes, prefix)) return;
+  prefixes.erase(prefixes.lower_bound(prefix), prefixes.lower_bound(get_prefix_end(prefix)));
+  prefixes.insert(prefix);
+}
 
 }  // namespace
 
-WriteBuffer::Entry::Entry(std::string_view key)
-    : key_words{}, data(key.data()), key_size(key.size()), value_size(0) {
-  std::memcpy(key_words.data(), key.data(), std::min(key.size(), sizeof(key_words)));
-  for (uint64_t& word : key_words) boost::endian::big_to_native_inplace(word);
+bool WriteBuffer::Entry::operator<(const Entry& other) const {
+  const std::strong_ordering order = head.compare_to(other.head);
+  return std::is_eq(order) ? get_key() < other.get_key() : std::is_lt(order);
 }
 
-bool WriteBuffer::Entry::operator<(const Entry& other) const {
-  for (size_t index = 0; index < key_words.size(); ++index) {
-    if (key_words[index] != other.key_words[index]) {
-      return key_words[index] < other.key_words[index];
-    }
+void WriteBuffer::Partition::update_index() const {
+  if (unindexed_count == 0) return;
+  if (!index) index = std::make_unique<EntrySet>();
+  absl::InlinedVector<const Write*, 16> writes;
+  for (const Write* write = last_write; unindexed_count > 0; --unindexed_count) {
+    writes.push_back(std::exchange(write, write->previous));
   }
-  return get_key() < other.get_key();
+  for (; !writes.empty(); writes.pop_back()) {
+    const Entry entry(writes.back()->get_key(), writes.back()->value_size);
+    if (entry.value_size == kPrefixDeletion) {
+      const std::string end_key = get_prefix_end(entry.get_key());
+      index->erase(index->lower_bound(entry), index->lower_bound(Entry(end_key)));
+      continue;
+    }
+    const auto position = index->insert(entry).first;
+    position->data = entry.data;
+    position->value_size = entry.value_size;
+  }
 }
 
 void WriteBuffer::Cursor::seek_key(std::string_view key) {
-  position_ = entries_.lower_bound(Entry(key));
+  entries_ = nullptr;
+  const size_t partition_index = get_partition_index(key);
+  if (partition_index >= buffer_.partitions_.size()) return;
+  const Partition& partition = buffer_.partitions_[partition_index];
+  partition.update_index();
+  entries_ = partition.index.get();
+  if (entries_ != nullptr) position_ = entries_->lower_bound(Entry(key));
+}
+
+char* WriteBuffer::append_write(std::string_view key, uint32_t value_size) {
+  const size_t partition_index = get_partition_index(key);
+  if (partition_index >= partitions_.size()) partitions_.resize(partition_index + 1);
+  Partition& partition = partitions_[partition_index];
+  if (partition.unindexed_count >= kMaxUnindexedCount) partition.update_index();
+  const size_t size = key.size() + (value_size == kPrefixDeletion ? 0 : value_size);
+  auto* write = new (arena_.allocate(sizeof(Write) + size, alignof(Write)))
+      Write{partition.last_write, static_cast<uint32_t>(key.size()), value_size};
+  partition.last_write = write;
+  ++partition.unindexed_count;
+  partition.byte_count += size + kEntryOverhead;
+  byte_count_ += size + kEntryOverhead;
+  return std::ranges::copy(key, reinterpret_cast<char*>(write + 1)).out;
 }
 
 void WriteBuffer::write_entry(std::string_view key, std::optional<std::string_view> payload) {
-  Entry entry(key);
-  entry.value_size = payload ? 1 + payload->size() : 0;
-  auto* data = static_cast<char*>(arena_.allocate(key.size() + entry.value_size, 1));
-  entry.data = data;
-  data = std::ranges::copy(key, data).out;
-  if (payload) {
-    *data = kValueTag;
-    std::ranges::copy(*payload, data + 1);
-  }
-  const auto position = entries_.insert(entry).first;
-  position->data = entry.data;
-  position->value_size = entry.value_size;
-  const size_t size = key.size() + entry.value_size + kEntryOverhead;
-  byte_count_ += size;
-  if (const std::optional<ShardId> shard_id = find_shard_id(key)) {
-    if (*shard_id >= shard_byte_counts_.size()) shard_byte_counts_.resize(*shard_id + 1);
-    shard_byte_counts_[*shard_id] += size;
-  }
+  char* value = append_write(key, payload ? 1 + payload->size() : 0);
+  if (!payload) return;
+  *value = kValueTag;
+  std::ranges::copy(*payload, value + 1);
 }
 
 void WriteBuffer::delete_prefix(const std::string& prefix) {
-  const std::string end_key = get_prefix_end(prefix);
-  entries_.erase(entries_.lower_bound(Entry(prefix)), entries_.lower_bound(Entry(end_key)));
+  append_write(prefix, kPrefixDeletion);
   const std::optional<ShardId> shard_id = find_shard_id(prefix);
-  if (shard_id && *shard_id < shard_byte_counts_.size() && prefix == make_shard_prefix(*shard_id)) {
-    shard_byte_counts_[*shard_id] = 0;
+  if (shard_id && prefix == make_shard_prefix(*shard_id)) {
+    partitions_[get_partition_index(prefix)].byte_count = 0;
   }
-  if (has_deleted_prefix(prefix)) return;
-  deleted_prefixes_.erase(deleted_prefixes_.lower_bound(prefix),
-                          deleted_prefixes_.lower_bound(end_key));
-  deleted_prefixes_.insert(prefix);
-  byte_count_ += kEntryOverhead;
+  add_prefix(deleted_prefixes_, prefix);
 }
 
 bool WriteBuffer::has_deleted_prefix(std::string_view key) const {
-  if (deleted_prefixes_.empty()) return false;
-  const auto position = deleted_prefixes_.upper_bound(absl::string_view(key.data(), key.size()));
-  return position != deleted_prefixes_.begin() && key.starts_with(*std::prev(position));
+  return contains_prefix(deleted_prefixes_, key);
+}
+
+std::vector<std::pair<WriteBuffer::Entry, size_t>> WriteBuffer::sort_writes(
+    const Partition& partition) {
+  std::vector<std::pair<Entry, size_t>> writes;
+  // The deletions that followed the current write.
+  absl::btree_set<std::string> deleted_prefixes;
+  for (const Write* write = partition.last_write; write != nullptr; write = write->previous) {
+    const std::string_view key = write->get_key();
+    if (write->value_size == kPrefixDeletion) {
+      add_prefix(deleted_prefixes, std::string(key));
+    } else if (!contains_prefix(deleted_prefixes, key)) {
+      writes.emplace_back(Entry(key, write->value_size), writes.size());
+    }
+  }
+  std::ranges::sort(writes, std::less<>());
+  return writes;
 }
 
 void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon) const {
@@ -79,13 +129,18 @@ void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon) const {
     batch.delete_range(prefix, get_prefix_end(prefix));
   }
   VersionFilter filter(horizon, nullptr);
-  for (const Entry& entry : entries_) {
-    const std::string_view key = entry.get_key();
-    const std::string_view value(entry.data + entry.key_size, entry.value_size);
-    if (value.empty() && !is_version_key(key)) {
-      batch.write_entry(key, std::nullopt);
-    } else if (!filter.is_garbage(key, value)) {
-      batch.write_entry(key, value);
+  std::optional<std::string_view> previous_key;
+  for (const Partition& partition : partitions_) {
+    for (const auto& [entry, position] : sort_writes(partition)) {
+      const std::string_view key = entry.get_key();
+      // The newest write of a key is the first one.
+      if (std::exchange(previous_key, key) == key) continue;
+      const std::string_view value = entry.get_value();
+      if (value.empty() && !is_version_key(key)) {
+        batch.write_entry(key, std::nullopt);
+      } else if (!filter.is_garbage(key, value)) {
+        batch.write_entry(key, value);
+      }
     }
   }
 }

@@ -2,61 +2,88 @@
 
 #include <absl/container/btree_set.h>
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <memory_resource>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "storage/key_head.h"
 #include "storage/key_value_store.h"
 
 namespace tessera {
 
-// The sorted writes of one event loop that the KeyValueStore does not have yet. It takes the place
-// of RocksDB's memtable (journal/storage-engine.md). Once it is no longer written, any thread may
-// read it.
+// The writes of one event loop that the KeyValueStore does not have yet. It takes the place of
+// RocksDB's memtable (journal/storage-engine.md). A write only appends to its shard's list, which
+// is sorted when a cursor or a flush needs it; followers and cached rows need no cursor.
+//
+// Not thread-safe, except that fill_batch can run beside cursors once the writes have ended.
 class WriteBuffer {
+  // The key and the value follow it in memory.
+  struct Write {
+    const Write* previous;
+    uint32_t key_size;
+    // kPrefixDeletion if the key is an argument of delete_prefix.
+    uint32_t value_size;
+
+    [[nodiscard]] std::string_view get_key() const {
+      return {reinterpret_cast<const char*>(this + 1), key_size};
+    }
+  };
   struct Entry {
-    // The first bytes of the key, zero-padded, so that most comparisons stay in the tree node.
-    std::array<uint64_t, 3> key_words;
+    KeyHead<3> head;
     // The value follows the key in memory. Mutable because an overwrite keeps the order.
     mutable const char* data;
     uint32_t key_size;
     mutable uint32_t value_size;
 
-    explicit Entry(std::string_view key);
+    explicit Entry(std::string_view key, uint32_t value_size = 0)
+        : head(key), data(key.data()), key_size(key.size()), value_size(value_size) {}
     [[nodiscard]] std::string_view get_key() const { return {data, key_size}; }
+    [[nodiscard]] std::string_view get_value() const { return {data + key_size, value_size}; }
     bool operator<(const Entry& other) const;
   };
   using EntrySet = absl::btree_set<Entry>;
+  // The rows and kShardState records of one shard, or all other entries.
+  struct Partition {
+    const Write* last_write = nullptr;
+    size_t byte_count = 0;
+    mutable size_t unindexed_count = 0;
+    mutable std::unique_ptr<EntrySet> index;
+
+    // Adds the unindexed writes to `index`.
+    void update_index() const;
+  };
 
  public:
-  // Tombstones are entries with an empty value. A write to the buffer invalidates the position.
+  // Visits the entries of the seek key's partition. Tombstones have an empty value. A write to the
+  // buffer invalidates the position.
   class Cursor final : public KeyValueCursor {
    public:
-    explicit Cursor(const WriteBuffer& buffer)
-        : entries_(buffer.entries_), position_(entries_.end()) {}
+    explicit Cursor(const WriteBuffer& buffer) : buffer_(buffer) {}
 
     void seek_key(std::string_view key) override;
     void move_next() override { ++position_; }
-    [[nodiscard]] bool is_valid() const override { return position_ != entries_.end(); }
+    [[nodiscard]] bool is_valid() const override {
+      return entries_ != nullptr && position_ != entries_->end();
+    }
     [[nodiscard]] bool is_incomplete() const override { return false; }
     [[nodiscard]] std::string_view get_key() const override { return position_->get_key(); }
-    [[nodiscard]] std::string_view get_value() const override {
-      return {position_->data + position_->key_size, position_->value_size};
-    }
+    [[nodiscard]] std::string_view get_value() const override { return position_->get_value(); }
 
    private:
-    const EntrySet& entries_;
+    const WriteBuffer& buffer_;
+    const EntrySet* entries_ = nullptr;
     EntrySet::const_iterator position_;
   };
 
   // Stores kValueTag and `payload` under `key`, or a tombstone if `payload` is empty.
   void write_entry(std::string_view key, std::optional<std::string_view> payload);
-  // Deletes the entries that start with `prefix`: here, in older buffers and in the store.
+  // Deletes the entries that start with `prefix`, which names a shard: here, in older buffers and
+  // in the store.
   void delete_prefix(const std::string& prefix);
   // True if delete_prefix has deleted `key` from older buffers and the store.
   [[nodiscard]] bool has_deleted_prefix(std::string_view key) const;
@@ -75,7 +102,7 @@ class WriteBuffer {
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   // Returns the part of it that the rows and kShardState records of `shard_id` have caused.
   [[nodiscard]] size_t get_shard_byte_count(ShardId shard_id) const {
-    return shard_id < shard_byte_counts_.size() ? shard_byte_counts_[shard_id] : 0;
+    return shard_id + 1 < partitions_.size() ? partitions_[shard_id + 1].byte_count : 0;
   }
 
   // The buffer that took the writes after this one. A reader that holds a buffer therefore reaches
@@ -83,12 +110,20 @@ class WriteBuffer {
   std::shared_ptr<WriteBuffer> newer_buffer;
 
  private:
+  static constexpr uint32_t kPrefixDeletion = UINT32_MAX;
+
+  // Returns the space for the value.
+  char* append_write(std::string_view key, uint32_t value_size);
+  // Returns the writes of `partition` that no deletion has followed, with their positions from the
+  // end of its list, sorted.
+  static std::vector<std::pair<Entry, size_t>> sort_writes(const Partition& partition);
+
   std::pmr::monotonic_buffer_resource arena_{std::pmr::new_delete_resource()};
-  EntrySet entries_;
+  // In key order: the entries of no shard, then one element per shard.
+  std::vector<Partition> partitions_;
   // No element is a prefix of another.
   absl::btree_set<std::string> deleted_prefixes_;
   size_t byte_count_ = 0;
-  std::vector<size_t> shard_byte_counts_;
 };
 
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "simulation/storage/simulated_key_value_store.h"
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -97,6 +98,7 @@ class SimulatedKeyValueStore::Batch final : public KeyValueBatch {
 SimulatedKeyValueStore::SimulatedKeyValueStore(uint64_t seed)
     : random_(seed),
       write_buffer_budget_(size_t{8192} << (random_() % 8)),
+      row_cache_budget_(std::array<size_t, 5>{0, 2048, 8192, 32768, 1 << 20}[seed % 5]),
       cache_miss_percent_(random_() % 20) {}
 
 std::unique_ptr<KeyValueCursor> SimulatedKeyValueStore::open_cursor(const CursorOptions& options) {

@@ -15,9 +15,9 @@ namespace tessera {
 //
 // Keep it across the worker's restarts. A crash or power loss needs no call: committed batches are
 // durable, and the writes still buffered in the destroyed StorageEngine are lost. The seed selects
-// the buffer size, and so the surviving prefix of unflushed writes; also the cache misses and the
-// entries that each partial compaction sees. Copy the store to save a disk image, and assign the
-// copy back while the worker is down to model an old disk.
+// the buffer size, and so the surviving prefix of unflushed writes; also the size of the row cache,
+// the cache misses and the entries that each partial compaction sees. Copy the store to save a disk
+// image, and assign the copy back while the worker is down to model an old disk.
 class SimulatedKeyValueStore final : public KeyValueStore {
  public:
   using EntryMap = std::map<std::string, std::string, std::less<>>;
@@ -33,6 +33,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
   [[nodiscard]] bool has_compaction_backlog() const override { return is_overloaded_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
+  [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   // While the store is full, commit_batch throws without any effect.
@@ -52,6 +53,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   std::mt19937_64 random_;
   std::shared_ptr<EntryMap> entries_ = std::make_shared<EntryMap>();
   size_t write_buffer_budget_;
+  size_t row_cache_budget_;
   uint64_t cache_miss_percent_;
   Timestamp horizon_ = 0;
   bool is_overloaded_ = false;

@@ -87,7 +87,8 @@ class ModelChecker {
   Timestamp generate_snapshot() { return horizon_ + random_() % (clock_ - horizon_ + 1); }
   std::optional<std::string> generate_value() {
     if (random_() % 3 == 0) return std::nullopt;
-    return generate_bytes(random_() % 6);
+    // A few values are too large for the pages of a small row cache.
+    return generate_bytes(random_() % (random_() % 16 == 0 ? 200 : 6));
   }
 
   void append_to_log(std::function<void(MvccStore&)> write) {

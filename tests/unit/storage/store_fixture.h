@@ -23,7 +23,10 @@ using RowList = std::vector<std::pair<std::string, std::string>>;
 class StoreFixture {
  public:
   StoreFixture(StoreKind kind, uint64_t seed, size_t write_buffer_budget)
-      : kind_(kind), write_buffer_budget_(write_buffer_budget), simulator_(seed) {
+      : kind_(kind),
+        write_buffer_budget_(write_buffer_budget),
+        row_cache_budget_(SimulatedKeyValueStore(seed).get_row_cache_budget()),
+        simulator_(seed) {
     if (kind == StoreKind::kSimulated) {
       auto store = std::make_unique<SimulatedKeyValueStore>(seed);
       store->set_write_buffer_budget(write_buffer_budget);
@@ -51,7 +54,9 @@ class StoreFixture {
     if (kind_ == StoreKind::kRocksDb) {
       key_value_store_.reset();
       key_value_store_ =
-          open_rocksdb_store(directory_, {.memory_budget = 2 * write_buffer_budget_});
+          open_rocksdb_store(directory_, {.block_cache_budget = write_buffer_budget_,
+                                          .write_buffer_budget = write_buffer_budget_,
+                                          .row_cache_budget = row_cache_budget_});
     }
     engine_ = create_storage_engine(process_, *key_value_store_);
   }
@@ -107,6 +112,7 @@ class StoreFixture {
 
   StoreKind kind_;
   size_t write_buffer_budget_;
+  size_t row_cache_budget_;
   std::string directory_;
   Simulator simulator_;
   SimulatedProcess& process_ = simulator_.add_process("worker", 2);

@@ -1,0 +1,140 @@
+#include "storage/row_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/key_format.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMinPageSize = 128;
+constexpr size_t kMaxPageSize = size_t{12} << 10;
+// A small cache has smaller pages, so that it can hold this many.
+constexpr size_t kMinPageCount = 256;
+
+bool is_before_end(std::string_view key, std::string_view end_key) {
+  return end_key.empty() || key < end_key;
+}
+
+}  // namespace
+
+RowCache::RowCache(size_t capacity, const std::atomic<Timestamp>& horizon)
+    : capacity_(capacity),
+      page_size_(std::clamp(capacity / kMinPageCount, kMinPageSize, kMaxPageSize)),
+      horizon_(horizon) {}
+
+RowCache::PageIndex* RowCache::find_index(TableShard table) {
+  if (table.shard_id >= shards_.size() || shards_[table.shard_id].empty()) return nullptr;
+  const auto position = shards_[table.shard_id].find(table.relation_id);
+  return position == shards_[table.shard_id].end() ? nullptr : &position->second;
+}
+
+CachePage* RowCache::find_mutable_page(TableShard table, std::string_view key) {
+  const PageIndex* index = find_index(table);
+  if (index == nullptr) return nullptr;
+  const auto next = index->upper_bound(SearchKey{KeyHead<2>(key), key});
+  if (next == index->begin()) return nullptr;
+  CachePage* page = std::prev(next)->page.get();
+  return is_before_end(key, page->end_key) ? page : nullptr;
+}
+
+const CachePage* RowCache::find_page(TableShard table, std::string_view key) {
+  CachePage* page = find_mutable_page(table, key);
+  if (page != nullptr) page->is_referenced = true;
+  return page;
+}
+
+KeyRange RowCache::find_gap(TableShard table, std::string_view key) {
+  KeyRange gap;
+  const PageIndex* index = find_index(table);
+  if (index == nullptr) return gap;
+  const auto next = index->upper_bound(SearchKey{KeyHead<2>(key), key});
+  if (next != index->begin()) gap.start = std::prev(next)->page->end_key;
+  if (next != index->end()) gap.end = next->page->start_key;
+  return gap;
+}
+
+CachedRow RowCache::make_row(std::string_view key, Timestamp commit_timestamp,
+                             std::optional<std::string_view> value) const {
+  const bool is_value_omitted = value && value->size() > page_size_;
+  return {key, commit_timestamp, is_value_omitted ? std::nullopt : value, is_value_omitted};
+}
+
+void RowCache::insert_range(TableShard table, std::string_view start_key, std::string_view end_key,
+                            const ScanResult& result) {
+  if (find_mutable_page(table, start_key) != nullptr) return;
+  if (result.resume_key) end_key = *result.resume_key;
+  const KeyRange gap = find_gap(table, start_key);
+  if (!gap.end.empty() && is_before_end(gap.end, end_key)) end_key = gap.end;
+
+  auto page = std::make_unique<CachePage>(table, std::string(start_key), std::string(end_key));
+  for (size_t index = 0; index < result.entries.get_row_count(); ++index) {
+    const std::string_view key = result.entries.get_key(index);
+    if (!is_before_end(key, end_key)) break;
+    if (page->get_record_byte_count() >= page_size_ + page_size_ / 2) {
+      page->end_key = key;
+      page->compact_records(horizon_, 0);
+      add_page(std::exchange(
+          page, std::make_unique<CachePage>(table, std::string(key), std::string(end_key))));
+    }
+    page->append_row(
+        make_row(key, result.timestamps[index], get_payload(result.entries.get_value(index))));
+  }
+  page->compact_records(horizon_, 0);
+  add_page(std::move(page));
+  evict_pages();
+}
+
+void RowCache::write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                             std::optional<std::string_view> value) {
+  CachePage* page = find_mutable_page(table, key);
+  if (page == nullptr) return;
+  byte_count_ -= page->get_memory_size();
+  page->write_row(make_row(key, commit_timestamp, value), horizon_);
+  if (page->get_record_byte_count() > 2 * page_size_ && page->get_row_count() > 1) {
+    add_page(page->split_page(page->get_row_count() / 2, horizon_));
+  }
+  byte_count_ += page->get_memory_size();
+  evict_pages();
+}
+
+void RowCache::add_page(std::unique_ptr<CachePage> page) {
+  const TableShard table = page->table;
+  if (table.shard_id >= shards_.size()) shards_.resize(table.shard_id + 1);
+  byte_count_ += page->get_memory_size();
+  clock_.push_back(*page);
+  const KeyHead<2> head(page->start_key);
+  shards_[table.shard_id][table.relation_id].insert(IndexEntry{head, std::move(page)});
+}
+
+void RowCache::evict_pages() {
+  while (byte_count_ > capacity_) {
+    CachePage& page = clock_.front();
+    clock_.pop_front();
+    if (std::exchange(page.is_referenced, false)) {
+      clock_.push_back(page);
+      continue;
+    }
+    byte_count_ -= page.get_memory_size();
+    const TableShard table = page.table;
+    PageIndex& index = shards_[table.shard_id][table.relation_id];
+    index.erase(index.find(SearchKey{KeyHead<2>(page.start_key), page.start_key}));
+    if (index.empty()) shards_[table.shard_id].erase(table.relation_id);
+  }
+}
+
+void RowCache::erase_table(TableShard table) {
+  const PageIndex* index = find_index(table);
+  if (index == nullptr) return;
+  for (const IndexEntry& entry : *index) byte_count_ -= entry.page->get_memory_size();
+  shards_[table.shard_id].erase(table.relation_id);
+}
+
+void RowCache::erase_shard(ShardId shard_id) {
+  while (shard_id < shards_.size() && !shards_[shard_id].empty()) {
+    erase_table({shards_[shard_id].begin()->first, shard_id});
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <boost/intrusive/list.hpp>
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/cache_page.h"
+#include "storage/range_scan.h"
+
+namespace tessera {
+
+// One event loop's cache of the newest row versions. It holds whole key ranges, so it also answers
+// reads of absent rows and scans. Writes update the ranges that it holds, and add none. Pages are
+// evicted by the CLOCK algorithm. See journal/storage-engine.md.
+class RowCache {
+ public:
+  // `horizon` is the garbage collection horizon.
+  RowCache(size_t capacity, const std::atomic<Timestamp>& horizon);
+
+  // Returns the page whose range contains `key`, or null.
+  const CachePage* find_page(TableShard table, std::string_view key);
+  // Returns the largest uncached range that contains `key`, which no page contains.
+  [[nodiscard]] KeyRange find_gap(TableShard table, std::string_view key);
+  // Caches `result`, the current newest versions from `start_key` to its resume key, or else to
+  // `end_key`. It stops at the first key that is already cached.
+  void insert_range(TableShard table, std::string_view start_key, std::string_view end_key,
+                    const ScanResult& result);
+  void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                     std::optional<std::string_view> value);
+  void erase_table(TableShard table);
+  void erase_shard(ShardId shard_id);
+
+  [[nodiscard]] bool is_enabled() const { return capacity_ > 0; }
+  // True if ranges can be added without evicting others soon.
+  [[nodiscard]] bool has_free_space() const { return byte_count_ < capacity_ - capacity_ / 8; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  // Returns the nominal size of the rows of a page, which is split at twice that.
+  [[nodiscard]] size_t get_page_size() const { return page_size_; }
+
+ private:
+  struct SearchKey {
+    KeyHead<2> head;
+    std::string_view key;
+  };
+  struct IndexEntry {
+    KeyHead<2> head;
+    std::unique_ptr<CachePage> page;
+  };
+  // Orders pages by their start keys.
+  struct PageOrder {
+    using is_transparent = void;
+    static std::string_view get_key(const SearchKey& search_key) { return search_key.key; }
+    static std::string_view get_key(const IndexEntry& entry) { return entry.page->start_key; }
+    bool operator()(const auto& left, const auto& right) const {
+      const std::strong_ordering order = left.head.compare_to(right.head);
+      return std::is_eq(order) ? get_key(left) < get_key(right) : std::is_lt(order);
+    }
+  };
+  // The pages of one table on one shard. Their ranges are disjoint.
+  using PageIndex = absl::btree_set<IndexEntry, PageOrder>;
+
+  PageIndex* find_index(TableShard table);
+  CachePage* find_mutable_page(TableShard table, std::string_view key);
+  [[nodiscard]] CachedRow make_row(std::string_view key, Timestamp commit_timestamp,
+                                   std::optional<std::string_view> value) const;
+  void add_page(std::unique_ptr<CachePage> page);
+  void evict_pages();
+
+  const size_t capacity_;
+  const size_t page_size_;
+  const std::atomic<Timestamp>& horizon_;
+  size_t byte_count_ = 0;
+  // The next candidate for eviction is at the front.
+  boost::intrusive::list<CachePage, boost::intrusive::constant_time_size<false>> clock_;
+  // Indexed by ShardId.
+  std::vector<absl::flat_hash_map<RelationId, PageIndex>> shards_;
+};
+
+}  // namespace tessera

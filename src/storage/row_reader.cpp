@@ -1,0 +1,219 @@
+#include "storage/row_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/key_format.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxScanByteCount = size_t{256} << 10;
+// A scan reads this many stored keys on the event loop, and the rest on another thread.
+constexpr size_t kMaxLoopScanKeyCount = 64;
+constexpr size_t kMaxPoolScanKeyCount = 8192;
+// A scan lets the loop's other work run after this many cached pages.
+constexpr size_t kMaxPageCountPerSlice = 64;
+constexpr size_t kFillKeyCount = 128;
+// A full cache takes a few rows on one in kAdmissionInterval misses. Frequently read rows enter it
+// soon, and reads that are spread over much more data than it holds pay little for it.
+constexpr uint64_t kAdmissionInterval = 32;
+constexpr size_t kAdmittedKeyCount = 8;
+
+}  // namespace
+
+// The position and the limits of one call that scans.
+class RowReader::Scan {
+ public:
+  Scan(const KeyRange& range, std::optional<Timestamp> snapshot, size_t max_row_count,
+       RowBuffer& rows)
+      : snapshot(snapshot),
+        start(range.start),
+        end(range.is_single_key ? range.start + '\0' : range.end),
+        remaining_row_count(max_row_count),
+        rows_(rows) {}
+
+  // Takes the rows of `page`, which contains `start`. Returns false if it has stopped at a row
+  // whose visible version is not cached.
+  bool take_page(const CachePage& page, Timestamp page_snapshot) {
+    const bool is_last_page = page.end_key.empty() || (!end.empty() && end <= page.end_key);
+    for (size_t index = page.find_lower_bound(start); index < page.get_row_count(); ++index) {
+      const CachedRow row = page.get_row(index);
+      if (is_last_page && !end.empty() && row.key >= end) break;
+      if (!row.can_answer(page_snapshot)) {
+        start = row.key;
+        return false;
+      }
+      if (row.value && !take_row(row.key, *row.value)) return true;
+    }
+    advance_to(is_last_page ? std::nullopt : std::optional(page.end_key));
+    return true;
+  }
+
+  void take_result(ScanResult result) {
+    for (size_t index = 0; index < result.entries.get_row_count(); ++index) {
+      const std::optional<std::string_view> value = get_payload(result.entries.get_value(index));
+      if (value && !take_row(result.entries.get_key(index), *value)) return;
+    }
+    advance_to(std::move(result.resume_key));
+  }
+
+  // Returns the limits of the next read without the cache.
+  ScanLimits start_round() {
+    // A long run of tombstones must not take one round for every `max_row_count` of them.
+    const size_t min_key_count = std::max<size_t>(1, kMaxLoopScanKeyCount * round_count);
+    const size_t max_key_count = round_count++ == 0 ? kMaxLoopScanKeyCount : kMaxPoolScanKeyCount;
+    return {std::min(std::max(remaining_row_count, min_key_count), max_key_count),
+            kMaxScanByteCount - byte_count_};
+  }
+
+  [[nodiscard]] bool is_done() const { return is_finished_ || is_full_; }
+  std::optional<std::string> take_remainder() {
+    return is_finished_ ? std::nullopt : std::optional(std::move(start));
+  }
+
+  // Empty for records.
+  const std::optional<Timestamp> snapshot;
+  std::string start;
+  const std::string end;
+  size_t remaining_row_count;
+  size_t round_count = 0;
+
+ private:
+  // Returns false, and ends the call before the row, if the row limit has been reached.
+  bool take_row(std::string_view key, std::string_view value) {
+    if (remaining_row_count == 0) {
+      start = key;
+      is_full_ = true;
+      return false;
+    }
+    rows_.append_row(key, value);
+    --remaining_row_count;
+    byte_count_ += key.size() + value.size();
+    return true;
+  }
+
+  void advance_to(std::optional<std::string> resume_key) {
+    is_finished_ = !resume_key;
+    if (resume_key) start = std::move(*resume_key);
+    // Stopping at half the size avoids a last round for a few bytes.
+    is_full_ = remaining_row_count == 0 || byte_count_ > kMaxScanByteCount / 2;
+  }
+
+  RowBuffer& rows_;
+  size_t byte_count_ = 0;
+  bool is_finished_ = false;
+  bool is_full_ = false;
+};
+
+RowReader::RowReader(EngineContext& context, size_t loop_index, VersionReader& version_reader)
+    : context_(context),
+      loop_(context.runtime.get_loop(loop_index)),
+      version_reader_(version_reader),
+      cache_(context.key_value_store.get_row_cache_budget() / context.runtime.get_loop_count(),
+             context.horizon) {}
+
+Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Timestamp snapshot) {
+  const CachePage* page = cache_.find_page(table, key);
+  if (page == nullptr && should_fill_cache()) {
+    co_await fill_cache_near(table, key);
+    page = cache_.find_page(table, key);
+  }
+  if (page != nullptr) {
+    check_snapshot(snapshot, context_.horizon);
+    const size_t index = page->find_lower_bound(key);
+    if (index == page->get_row_count()) co_return RowVersion{};
+    const CachedRow row = page->get_row(index);
+    if (row.key != key) co_return RowVersion{};
+    if (row.can_answer(snapshot)) {
+      co_return RowVersion{row.commit_timestamp, std::optional<std::string>(row.value)};
+    }
+  }
+  co_return co_await version_reader_.read_row(table, key, snapshot);
+}
+
+Task<std::optional<std::string>> RowReader::scan_rows(TableShard table, const KeyRange& range,
+                                                      Timestamp snapshot, size_t max_row_count,
+                                                      RowBuffer& rows, ShardSnapshot* source) {
+  Scan scan(range, snapshot, max_row_count, rows);
+  for (size_t step_count = 1, fill_count = 0; !scan.is_done(); ++step_count) {
+    if (step_count % kMaxPageCountPerSlice == 0) co_await loop_.yield_thread();
+    const CachePage* page = source == nullptr ? cache_.find_page(table, scan.start) : nullptr;
+    if (page == nullptr && source == nullptr && should_fill_cache()) {
+      if (fill_count++ < 2 || !cache_.has_free_space()) {
+        co_await fill_cache_near(table, scan.start);
+      } else {
+        co_await fill_cache(table, {scan.start, scan.end},
+                            {kMaxPoolScanKeyCount, kMaxScanByteCount}, /*is_short=*/false);
+      }
+      page = cache_.find_page(table, scan.start);
+    }
+    if (page != nullptr) {
+      check_snapshot(snapshot, context_.horizon);
+      if (scan.take_page(*page, snapshot)) {
+        scan.round_count = 0;
+        continue;
+      }
+    }
+    co_await run_uncached_round(scan, make_table_prefix(table), source);
+  }
+  co_return scan.take_remainder();
+}
+
+Task<std::optional<std::string>> RowReader::scan_records(std::string prefix, const KeyRange& range,
+                                                         RowBuffer& records) {
+  Scan scan(range, std::nullopt, SIZE_MAX, records);
+  while (!scan.is_done()) co_await run_uncached_round(scan, prefix, nullptr);
+  co_return scan.take_remainder();
+}
+
+Task<> RowReader::run_uncached_round(Scan& scan, std::string_view prefix, ShardSnapshot* source) {
+  const ScanRange range{prefix, scan.start, scan.end, scan.snapshot};
+  const bool is_short = scan.round_count == 0;
+  const ScanLimits limits = scan.start_round();
+  scan.take_result(co_await (source == nullptr
+                                 ? version_reader_.scan_range(range, limits, is_short)
+                                 : version_reader_.scan_shard_snapshot(*source, range, limits)));
+}
+
+bool RowReader::should_fill_cache() {
+  return cache_.has_free_space() ||
+         (cache_.is_enabled() && loop_.generate_random() % kAdmissionInterval == 0);
+}
+
+Task<> RowReader::fill_cache_near(TableShard table, std::string_view key) {
+  const bool has_free_space = cache_.has_free_space();
+  const ScanLimits limits{has_free_space ? kFillKeyCount : kAdmittedKeyCount,
+                          cache_.get_page_size()};
+  KeyRange gap = cache_.find_gap(table, key);
+  // Fills that all start at their missing key would leave many small gaps before them.
+  if (has_free_space) {
+    co_await fill_cache(table, gap, limits, /*is_short=*/true);
+    if (cache_.find_page(table, key) != nullptr) co_return;
+  }
+  gap.start = key;
+  co_await fill_cache(table, std::move(gap), limits, /*is_short=*/true);
+}
+
+Task<> RowReader::fill_cache(TableShard table, KeyRange range, ScanLimits limits, bool is_short) {
+  if (!range.contains_key(range.start)) co_return;
+  const uint64_t invalidation_count = invalidation_count_;
+  const std::string prefix = make_table_prefix(table);
+  const ScanResult result = co_await version_reader_.scan_range(
+      {prefix, range.start, range.end, kMaxTimestamp}, limits, is_short);
+  if (invalidation_count == invalidation_count_) {
+    cache_.insert_range(table, range.start, range.end, result);
+  }
+}
+
+void RowReader::invalidate_table(TableShard table) {
+  ++invalidation_count_;
+  cache_.erase_table(table);
+}
+
+void RowReader::invalidate_shard(ShardId shard_id) {
+  ++invalidation_count_;
+  cache_.erase_shard(shard_id);
+}
+
+}  // namespace tessera

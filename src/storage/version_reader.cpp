@@ -1,0 +1,159 @@
+#include "storage/version_reader.h"
+
+#include <utility>
+
+#include "common/sql_error.h"
+#include "storage/key_format.h"
+
+namespace tessera {
+namespace {
+
+// An open cursor keeps compacted files on the disk.
+constexpr Duration kCursorLifetime = 1s;
+
+// Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
+std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
+  cursor.seek_key(version_key);
+  if (!cursor.is_valid()) return std::nullopt;
+  const std::string_view key = cursor.get_key();
+  if (key.size() != version_key.size() || !key.starts_with(remove_timestamp(version_key))) {
+    return std::nullopt;
+  }
+  return RowVersion{get_timestamp(key),
+                    std::optional<std::string>(get_payload(cursor.get_value()))};
+}
+
+// Returns what the chain from `oldest_buffer` says about the row, or nothing if the store decides.
+// Versions are written in timestamp order, so the newest source with a visible version has the
+// newest visible version.
+std::optional<RowVersion> find_buffered_version(const WriteBuffer& oldest_buffer,
+                                                std::string_view version_key) {
+  std::optional<RowVersion> version;
+  for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
+       buffer = buffer->newer_buffer.get()) {
+    WriteBuffer::Cursor cursor(*buffer);
+    if (std::optional<RowVersion> newer_version = find_version(cursor, version_key)) {
+      version = std::move(newer_version);
+    } else if (buffer->has_deleted_prefix(version_key)) {
+      version = RowVersion{};
+    }
+  }
+  return version;
+}
+
+// Applies the chain from `oldest_buffer` to the store's `result` for `range`.
+void merge_buffers(const WriteBuffer& oldest_buffer, ScanRange range, const ScanLimits& limits,
+                   ScanResult& result) {
+  const std::string_view range_end = range.end;
+  for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
+       buffer = buffer->newer_buffer.get()) {
+    if (buffer->has_deleted_prefix(range.prefix)) result = {};
+    range.end = result.resume_key ? *result.resume_key : range_end;
+    WriteBuffer::Cursor cursor(*buffer);
+    merge_newer_result(result, scan_cursor(cursor, range, limits));
+  }
+}
+
+}  // namespace
+
+void check_snapshot(Timestamp snapshot, Timestamp horizon) {
+  if (snapshot >= horizon) return;
+  throw SqlError(SqlState::kSnapshotTooOld, "snapshot too old")
+      .with_detail(fmt::format("The snapshot is {}, and the garbage collection horizon is {}.",
+                               snapshot, horizon));
+}
+
+// Cursors are reused: only this loop's commits change the entries that it reads.
+template <typename Function>
+bool VersionReader::try_read_on_loop(bool is_point_lookup, const Function& read) {
+  std::unique_ptr<KeyValueCursor>& cursor = is_point_lookup ? point_cursor_ : scan_cursor_;
+  if (!cursor) {
+    cursor = context_.key_value_store.open_cursor({.may_block = false,
+                                                   .is_point_lookup = is_point_lookup,
+                                                   .end_key = kKeySpaceEnd,
+                                                   .writer_id = loop_index_});
+    if (!std::exchange(has_cursor_timer_, true)) {
+      loop_.start_timer(loop_.get_time() + kCursorLifetime, [this] {
+        has_cursor_timer_ = false;
+        close_loop_cursors();
+      });
+    }
+  }
+  context_.access_store([&] { read(*cursor); });
+  if (cursor->is_incomplete()) cursor.reset();
+  return cursor != nullptr;
+}
+
+void VersionReader::close_loop_cursors() {
+  point_cursor_.reset();
+  scan_cursor_.reset();
+}
+
+Task<> VersionReader::read_on_pool(CursorOptions options,
+                                   std::function<void(KeyValueCursor&)> read) {
+  options.writer_id = loop_index_;
+  return loop_.run_blocking(
+      BlockingPool::kRead, [&context = context_, options, read = std::move(read)] {
+        context.access_store([&] { read(*context.key_value_store.open_cursor(options)); });
+      });
+}
+
+Task<RowVersion> VersionReader::read_row(TableShard table, std::string_view key,
+                                         Timestamp snapshot) {
+  assign_version_key(scratch_key_, table, key, snapshot);
+  std::optional<RowVersion> version =
+      find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
+  if (!version && !try_read_on_loop(/*is_point_lookup=*/true, [&](KeyValueCursor& cursor) {
+        version = find_version(cursor, scratch_key_);
+      })) {
+    version = co_await read_row_on_pool(scratch_key_);
+  }
+  check_snapshot(snapshot, context_.horizon);
+  co_return std::move(version).value_or(RowVersion{});
+}
+
+Task<std::optional<RowVersion>> VersionReader::read_row_on_pool(std::string version_key) {
+  const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
+  std::optional<RowVersion> stored_version;
+  co_await read_on_pool({.is_point_lookup = true}, [&](KeyValueCursor& cursor) {
+    stored_version = find_version(cursor, version_key);
+  });
+  std::optional<RowVersion> version = find_buffered_version(*oldest_buffer, version_key);
+  co_return version ? std::move(version) : std::move(stored_version);
+}
+
+Task<ScanResult> VersionReader::scan_range(const ScanRange& range, ScanLimits limits,
+                                           bool is_short) {
+  const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
+  ScanResult result;
+  // Without a bound, the move past the last key would visit every range tombstone up to the next
+  // entry, and a dropped table leaves one for each shard.
+  const std::string end_key = get_prefix_end(range.prefix);
+  const auto scan_store = [&](KeyValueCursor& cursor) {
+    cursor.set_end_key(end_key);
+    result = scan_cursor(cursor, range, limits);
+  };
+  if (!is_short || !try_read_on_loop(/*is_point_lookup=*/false, scan_store)) {
+    co_await read_on_pool({.end_key = end_key}, scan_store);
+  }
+  if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
+  merge_buffers(*oldest_buffer, range, limits, result);
+  co_return result;
+}
+
+Task<ScanResult> VersionReader::scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
+                                                    ScanLimits limits) {
+  if (range.snapshot) check_snapshot(*range.snapshot, source.horizon);
+  ScanResult result;
+  if (source.store_cursor) {
+    co_await loop_.run_blocking(BlockingPool::kRead, [&] {
+      const std::lock_guard lock(source.cursor_mutex);
+      result =
+          context_.access_store([&] { return scan_cursor(*source.store_cursor, range, limits); });
+    });
+  }
+  merge_buffers(source.buffered_writes, range, limits, result);
+  co_return result;
+}
+
+}  // namespace tessera

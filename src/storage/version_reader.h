@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "storage/engine_context.h"
+#include "storage/mvcc_store.h"
+#include "storage/range_scan.h"
+#include "storage/shard_snapshot.h"
+#include "storage/write_pipeline.h"
+
+namespace tessera {
+
+// Throws SqlError 72000 if `snapshot` is below `horizon`.
+void check_snapshot(Timestamp snapshot, Timestamp horizon);
+
+// Reads one event loop's write buffers and the KeyValueStore as one source. A result includes all
+// writes up to the time at which it is returned.
+class VersionReader {
+ public:
+  VersionReader(EngineContext& context, size_t loop_index, const WritePipeline& pipeline)
+      : context_(context),
+        loop_(context.runtime.get_loop(loop_index)),
+        loop_index_(loop_index),
+        pipeline_(pipeline) {}
+
+  // See MvccStore::read_row.
+  Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot);
+  // Reads the start of `range`. If `is_short`, it first tries that on the event loop.
+  Task<ScanResult> scan_range(const ScanRange& range, ScanLimits limits, bool is_short);
+  Task<ScanResult> scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
+                                       ScanLimits limits);
+  // Calls `read` with a new cursor of the store, on a thread that may block.
+  Task<> read_on_pool(CursorOptions options, std::function<void(KeyValueCursor&)> read);
+  // Call it after every change of the store's entries of this loop.
+  void close_loop_cursors();
+
+ private:
+  // Calls `read` with a non-blocking cursor, and returns false if that became incomplete.
+  template <typename Function>
+  bool try_read_on_loop(bool is_point_lookup, const Function& read);
+  Task<std::optional<RowVersion>> read_row_on_pool(std::string version_key);
+
+  EngineContext& context_;
+  EventLoop& loop_;
+  const size_t loop_index_;
+  const WritePipeline& pipeline_;
+  std::unique_ptr<KeyValueCursor> point_cursor_;
+  std::unique_ptr<KeyValueCursor> scan_cursor_;
+  bool has_cursor_timer_ = false;
+  // Avoids an allocation per read. Its contents do not survive a suspension.
+  std::string scratch_key_;
+};
+
+}  // namespace tessera
