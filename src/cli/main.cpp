@@ -6,10 +6,12 @@
 #include "cli/admin_command.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster/cluster_command.h"
+#include "cli/huge_pages.h"
 #include "cli/node_commands.h"
 
 int main(int argc, char** argv) try {
   std::signal(SIGPIPE, SIG_IGN);
+  tessera::set_huge_pages_enabled(false);
   CLI::App app("Tessera: a sharded SQL database that speaks PostgreSQL's protocol", "tessera");
   app.set_version_flag("--version", "tessera " TESSERA_VERSION);
   app.require_subcommand(1);

@@ -11,6 +11,7 @@
 
 #include "cli/config_file.h"
 #include "cli/health_server.h"
+#include "cli/huge_pages.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
 #include "cli/worker_repair.h"
@@ -27,6 +28,7 @@ namespace tessera {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
+constexpr uint64_t kMinHugePageCacheSizeMib = 512;
 constexpr const char* kDefaultControllerAddress = "127.0.0.1:7400";
 
 struct NodeArguments {
@@ -123,6 +125,7 @@ void run_controller(const NodeArguments& arguments) {
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
   check_advertised_address(arguments.node);
+  set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.password = read_password_file(arguments.password_path);
@@ -158,6 +161,7 @@ void run_worker(const NodeArguments& arguments) {
   require_setting(arguments.data_directory, "--data-dir");
   check_advertised_address(arguments.node);
   check_directory_identity(arguments);
+  set_huge_pages_enabled(arguments.cache_size_mib >= kMinHugePageCacheSizeMib);
   try {
     serve_shards(arguments);
   } catch (const CorruptionError& error) {
@@ -262,6 +266,9 @@ void add_worker_command(CLI::App& app) {
   auto [command, arguments] =
       add_role_command(app, "worker", "Run a worker, which stores shards", 7420, run_worker);
   add_member_flags(command, arguments);
+  // The log thread, compactions and network interrupts need the other cores.
+  arguments.thread_count -= arguments.thread_count / 4;
+  command.get_option("--threads")->capture_default_str();
   arguments.cache_size_mib = get_available_memory_mib() / 4;
   command
       .add_option("--cache-mib", arguments.cache_size_mib,

@@ -80,11 +80,13 @@ void PeerLink::add_appends(SentRequest& sent) {
 void PeerLink::handle_tick(TimePoint now) {
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
-  if (is_heartbeat_in_flight_ || (is_reachable_ && !is_congested_ && now < next_heartbeat_time_)) {
+  const Duration interval = loop_.is_idle(now) ? kIdleLeaseRenewalInterval : kLeaseRenewalInterval;
+  if (is_heartbeat_in_flight_ ||
+      (is_reachable_ && !is_congested_ && now - interval < heartbeat_time_)) {
     return;
   }
   is_heartbeat_in_flight_ = true;
-  next_heartbeat_time_ = now + kLeaseRenewalInterval;
+  heartbeat_time_ = now;
   send_request({.is_heartbeat = true});
 }
 

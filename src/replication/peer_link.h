@@ -90,7 +90,7 @@ class PeerLink {
   bool is_congested_ = false;
   bool is_heartbeat_in_flight_ = false;
   int remaining_used_ticks_ = 0;
-  TimePoint next_heartbeat_time_ = TimePoint::min();
+  TimePoint heartbeat_time_ = TimePoint::min();
 
   TimePoint lease_expiry_ = TimePoint::min();
   Timestamp sent_ceiling_ = 0;

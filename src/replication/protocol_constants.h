@@ -13,6 +13,8 @@ inline constexpr uint32_t kReplicationProtocolVersion = 1;
 // The period of each loop's timer, which drives retries, heartbeats and commit notices.
 inline constexpr Duration kReplicationTickInterval = 100ms;
 inline constexpr Duration kLeaseRenewalInterval = 200ms;
+// For a loop that has served nothing for kCeilingIdleTimeout.
+inline constexpr Duration kIdleLeaseRenewalInterval = 600ms;
 
 // A grantor honors a lease for kLeaseGrantDuration from the arrival of a request. The holder uses
 // it for kLeaseHoldDuration from sending the request. The difference, and the equal margin in

@@ -199,7 +199,7 @@ void ReplicationLoop::use_ceiling(Timestamp timestamp, TimePoint now) {
 void ReplicationLoop::handle_tick() {
   const TimePoint now = get_time();
   event_loop_.start_timer(now + kReplicationTickInterval, [this] { handle_tick(); });
-  if (now - kCeilingIdleTimeout < last_ceiling_use_time_) {
+  if (!is_idle(now)) {
     const Timestamp timestamp =
         std::max(highest_used_timestamp_, context_.clock.generate_timestamp());
     if (timestamp + kCeilingHeadroom > requested_ceiling_) {

@@ -45,6 +45,10 @@ class ReplicationLoop final : public SharedLogListener {
   PeerLink* find_link(NodeId node_id, ShardId shard_id);
   uint64_t allocate_stream_id() { return ++last_stream_id_; }
 
+  // True if this loop has served no timestamp for kCeilingIdleTimeout.
+  [[nodiscard]] bool is_idle(TimePoint now) const {
+    return now - kCeilingIdleTimeout >= last_ceiling_use_time_;
+  }
   [[nodiscard]] size_t get_loop_index() const { return loop_index_; }
   [[nodiscard]] TimePoint get_time() const { return event_loop_.get_time(); }
   [[nodiscard]] NodeId get_local_node_id() const { return get_view().get_local_node_id(); }

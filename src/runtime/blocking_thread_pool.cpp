@@ -12,8 +12,11 @@ void set_current_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
-BlockingThreadPool::BlockingThreadPool(std::string thread_name, size_t max_thread_count)
-    : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {
+BlockingThreadPool::BlockingThreadPool(std::string thread_name, size_t max_thread_count,
+                                       ThreadPriority priority)
+    : thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count),
+      priority_(priority) {
   TESSERA_CHECK(max_thread_count > 0, "max_thread_count of pool {} is 0", thread_name_);
 }
 
@@ -42,6 +45,7 @@ void BlockingThreadPool::stop_threads() {
 
 void BlockingThreadPool::run_thread() {
   set_current_thread_name(thread_name_);
+  set_current_thread_priority(priority_);
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

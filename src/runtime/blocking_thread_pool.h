@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "runtime/thread_priority.h"
 
 namespace tessera {
 
@@ -18,7 +19,8 @@ void set_current_thread_name(const std::string& name);
 // Runs callbacks in FIFO order on up to `max_thread_count` threads, which start on demand.
 class BlockingThreadPool {
  public:
-  BlockingThreadPool(std::string thread_name, size_t max_thread_count);
+  BlockingThreadPool(std::string thread_name, size_t max_thread_count,
+                     ThreadPriority priority = ThreadPriority::kNormal);
   ~BlockingThreadPool() { stop_threads(); }
 
   // Thread-safe. Does nothing after stop_threads.
@@ -31,6 +33,7 @@ class BlockingThreadPool {
 
   const std::string thread_name_;
   const size_t max_thread_count_;
+  const ThreadPriority priority_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Callback> callbacks_;

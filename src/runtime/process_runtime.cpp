@@ -32,9 +32,9 @@ class AsioRuntime : public ProcessRuntime {
   explicit AsioRuntime(const ProcessRuntimeOptions& options)
       : thread_name_(options.thread_name),
         corruption_handler_(options.corruption_handler),
-        pools_{{{"pool-log", options.log_thread_count},
+        pools_{{{"pool-log", options.log_thread_count, ThreadPriority::kLowLatency},
                 {"pool-read", options.read_thread_count},
-                {"pool-background", options.background_thread_count}}},
+                {"pool-background", options.background_thread_count, ThreadPriority::kBackground}}},
         signals_(main_context_) {
     TESSERA_CHECK(options.loop_count > 0, "loop_count is 0");
     raise_descriptor_limit();

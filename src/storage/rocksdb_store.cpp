@@ -321,6 +321,11 @@ class RocksDbStore final : public KeyValueStore {
    public:
     explicit Listener(RocksDbStore& store) : store_(store) {}
 
+    // Runs on the thread of the compaction.
+    void OnCompactionBegin(rocksdb::DB* /*database*/,
+                           const rocksdb::CompactionJobInfo& /*info*/) override {
+      set_current_thread_priority(ThreadPriority::kBackground);
+    }
     void OnCompactionCompleted(rocksdb::DB* database,
                                const rocksdb::CompactionJobInfo& /*info*/) override {
       store_.update_overload(*database);

@@ -72,11 +72,14 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
   validate_bootstrap_options(size);
   const uint32_t coordinator_count = settings.coordinator_count.value_or(kDefaultCoordinatorCount);
 
-  // One event loop per core: at most 5/8 of them on workers, and the rest on coordinators.
+  // About half of the cores get a worker's loop, and an eighth is left to logs and compactions.
+  // More loops would only make the batches smaller (journal/cpu-per-transaction.md).
   const uint32_t core_count = count_available_cores();
-  const uint32_t worker_thread_count = std::max(core_count * 5 / 8 / size.worker_count, 1U);
+  const uint32_t worker_thread_count = std::max(core_count * 9 / 16 / size.worker_count, 1U);
+  const uint32_t worker_core_count = std::min(core_count, worker_thread_count * size.worker_count);
   const uint32_t remaining_core_count =
-      core_count - std::min(core_count, worker_thread_count * size.worker_count);
+      std::min(worker_core_count,
+               core_count - std::min(core_count, worker_core_count + core_count / 16 * 2));
   ClusterLayout layout{
       .directory = fs::absolute(directory).lexically_normal(),
       .cluster_name = "local-" + generate_random_hex(4),
