@@ -154,6 +154,9 @@ void serve_shards(const NodeArguments& arguments) {
                       {.node = arguments.node,
                        .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
                        .decision_retention = arguments.decision_retention_seconds * 1s});
+  if (arguments.cache_size_mib >= kMinHugePageCacheSizeMib) {
+    runtime->get_loop(0).spawn_task(enable_huge_pages_after_growth(runtime->get_loop(0)));
+  }
   serve_requests(*runtime, arguments);
 }
 
@@ -161,7 +164,6 @@ void run_worker(const NodeArguments& arguments) {
   require_setting(arguments.data_directory, "--data-dir");
   check_advertised_address(arguments.node);
   check_directory_identity(arguments);
-  set_huge_pages_enabled(arguments.cache_size_mib >= kMinHugePageCacheSizeMib);
   try {
     serve_shards(arguments);
   } catch (const CorruptionError& error) {

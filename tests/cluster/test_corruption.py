@@ -8,7 +8,8 @@ import pytest
 
 from local_cluster import wait_until
 
-ROW_COUNT = 3000
+# More than the row cache holds, so that a scan reads the table files.
+ROW_COUNT = 9000
 SUMMARY_QUERY = "SELECT count(*), sum(id) FROM documents WHERE body = repeat(md5(id::text), 8)"
 EXPECTED_SUMMARY = (ROW_COUNT, ROW_COUNT * (ROW_COUNT + 1) // 2)
 
