@@ -44,7 +44,6 @@ class MovePlanner {
     });
     for (ShardMove* move : moves) {
       proto::ClusterShardRecord& shard = state_.shards[move->shard_id()];
-      record_progress(*move, shard);
       if (advance_move(*move, shard)) {
         finish_move(change_, shard.id());
       } else if (move->phase() == ShardMove::COPYING || move->phase() == ShardMove::TRANSFERRING) {
@@ -69,13 +68,6 @@ class MovePlanner {
       move.set_error("the metadata store has lost the move's record");
       enqueue_move(change_, std::move(move));
     }
-  }
-
-  // Progress alone does not cause a write.
-  void record_progress(ShardMove& move, const proto::ClusterShardRecord& shard) const {
-    const auto* progress = change_.monitor.find_progress(change_.get_node(shard.primary()), shard);
-    if (progress == nullptr || move.phase() == ShardMove::QUEUED) return;
-    move.set_copied_byte_count(std::max(move.copied_byte_count(), progress->copied_byte_count()));
   }
 
   // Returns true if the move has ended.
@@ -255,6 +247,15 @@ class MovePlanner {
 };
 
 }  // namespace
+
+void record_move_progress(StateChange& change) {
+  for (auto& [shard_id, move] : change.next.active_moves) {
+    const proto::ClusterShardRecord& shard = change.next.shards[shard_id];
+    const auto* progress = change.monitor.find_progress(change.get_node(shard.primary()), shard);
+    if (progress == nullptr || shard.added_replica_count() == 0) continue;
+    move.set_copied_byte_count(std::max(move.copied_byte_count(), progress->copied_byte_count()));
+  }
+}
 
 void advance_moves(StateChange& change) { MovePlanner(change).advance_moves(); }
 

@@ -27,4 +27,8 @@ inline const auto& get_final_replicas(const proto::ShardMove& move) {
 NodeId choose_move_primary(const StateChange& change, const proto::ShardMove& move,
                            const proto::ClusterShardRecord& shard);
 
+// Copies the primaries' reports into the moves, without causing a write. An appointment outdates
+// the reports, so this has to come first.
+void record_move_progress(StateChange& change);
+
 }  // namespace tessera

@@ -31,6 +31,7 @@ class StatePlanner {
     if (next_.shards.empty()) {
       place_initial_shards(options.bootstrap);
     } else {
+      record_move_progress(change_);
       appoint_primaries();
     }
     for (PendingOperation& operation : operations) start_operation(change_, operation);

@@ -36,7 +36,7 @@ void CatchUpTracker::record_copy(NodeId node_id, LogIndex base_index, uint64_t b
   if (is_new || byte_count == 0) receiver = {.copy_start_time = now};
   receiver.needed_index = base_index;
   receiver.progress_time = now;
-  receiver.copied_byte_count = byte_count;
+  copied_byte_counts_[node_id] = byte_count;
   receiver.copy_progress = progress;
 }
 
@@ -107,8 +107,8 @@ std::optional<LogIndex> CatchUpTracker::find_needed_index() const {
 }
 
 uint64_t CatchUpTracker::get_copied_byte_count(NodeId node_id) const {
-  const auto receiver = receivers_.find(node_id);
-  return receiver == receivers_.end() ? 0 : receiver->second.copied_byte_count;
+  const auto entry = copied_byte_counts_.find(node_id);
+  return entry == copied_byte_counts_.end() ? 0 : entry->second;
 }
 
 bool CatchUpTracker::is_lag_small(NodeId node_id, LogIndex match_index) const {

@@ -29,7 +29,10 @@ class CatchUpTracker {
   // it has caught up.
   void record_match(NodeId node_id, LogIndex match_index, bool is_move_target, TimePoint now);
   void remove_receiver(NodeId node_id);
-  void remove_all_receivers() { receivers_.clear(); }
+  void remove_all_receivers() {
+    receivers_.clear();
+    copied_byte_counts_.clear();
+  }
   // Removes the replicas without progress, and recomputes the limit. The backlog may grow by
   // `free_byte_count` more.
   void handle_tick(TimePoint now, size_t free_byte_count,
@@ -37,7 +40,9 @@ class CatchUpTracker {
 
   // Returns the index after which all entries must be kept, or nothing.
   [[nodiscard]] std::optional<LogIndex> find_needed_index() const;
+  // Of the node's latest copy. It stays available after the node has caught up.
   [[nodiscard]] uint64_t get_copied_byte_count(NodeId node_id) const;
+  void forget_copy(NodeId node_id) { copied_byte_counts_.erase(node_id); }
   // True if `node_id` would get the entries after `match_index` within a few milliseconds.
   [[nodiscard]] bool is_lag_small(NodeId node_id, LogIndex match_index) const;
 
@@ -50,7 +55,6 @@ class CatchUpTracker {
   struct Receiver {
     LogIndex needed_index = 0;
     TimePoint progress_time;
-    uint64_t copied_byte_count = 0;
     double copy_progress = 0;
     TimePoint copy_start_time;
     // The current measurement window. It starts with the first record_match.
@@ -67,6 +71,7 @@ class CatchUpTracker {
 
   const ShardLog& log_;
   std::map<NodeId, Receiver> receivers_;
+  std::map<NodeId, uint64_t> copied_byte_counts_;
   // The average time between two entries that the limit allows, or 0.
   Duration entry_interval_{};
   TimePoint next_entry_time_ = TimePoint::min();

@@ -69,6 +69,7 @@ void ShardPrimary::update_followers() {
     if (std::ranges::find(followers_, previous.stream_id, &Follower::stream_id) ==
         followers_.end()) {
       replica_.get_catch_up_tracker().remove_receiver(previous.node_id);
+      replica_.get_catch_up_tracker().forget_copy(previous.node_id);
     }
   }
   update_transfer_target();

@@ -105,6 +105,9 @@ def test_move_under_writes_and_back(cluster: LocalCluster) -> None:
         (source, target, "done", True), (target, source, "done", True),
         (source, followers[0], "done", True),
     ]
+    assert connection.execute(
+        "SELECT copied_bytes > 0 FROM tessera_moves ORDER BY move_id"
+    ).fetchall() == [(True,), (True,), (False,)]
     assert len(run_admin(cluster, "moves").stdout.splitlines()) == 4
 
 
