@@ -77,8 +77,9 @@ enum class IndexState : uint8_t {
   kValid = 0,
   // Writers maintain it, but entries of older rows can be missing.
   kBuilding = 1,
-  // A concurrent build has failed. Nothing reads or writes it.
-  kFailed = 2,
+  // Writers only delete its entries: the first state of a concurrent build, and that of a failed
+  // one.
+  kDeleteOnly = 2,
 };
 
 // A secondary index. It is in its table's schema.

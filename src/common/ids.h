@@ -40,4 +40,12 @@ struct RelationVersion {
   bool operator==(const RelationVersion&) const = default;
 };
 
+// Set in the version that a shard stores while it also runs the plans for the version before.
+inline constexpr uint64_t kAcceptsPreviousVersion = uint64_t{1} << 63;
+
+constexpr bool is_version_accepted(uint64_t stored_version, uint64_t plan_version) {
+  return (stored_version & ~kAcceptsPreviousVersion) == plan_version ||
+         stored_version == ((plan_version + 1) | kAcceptsPreviousVersion);
+}
+
 }  // namespace tessera

@@ -23,6 +23,9 @@ inline constexpr LockMode kShareLock = LockMode::kShare;
 inline constexpr LockMode kNoKeyUpdateLock = LockMode::kExclusive;
 inline constexpr LockMode kUpdateLock = LockMode::kAccessExclusive;
 
+// The table lock of a change of its version that lets writers continue.
+inline constexpr LockMode kOnlineChangeLock = LockMode::kShareUpdateExclusive;
+
 // A set with one bit for each LockMode.
 using LockModes = uint8_t;
 

@@ -120,6 +120,7 @@ enum class SqlState : uint32_t {
   kSnapshotTooOld = encode_sqlstate("72000"),
   kInternalError = encode_sqlstate("XX000"),
   kDataCorrupted = encode_sqlstate("XX001"),
+  kIndexCorrupted = encode_sqlstate("XX002"),
 
   // Internal codes, which never reach a client.
   // The plan was made for another version of a relation: plan again.

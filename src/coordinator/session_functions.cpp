@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/distribution.h"
+#include "coordinator/indexes/index_storage.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/system_catalogs/catalog_functions.h"
@@ -81,6 +82,18 @@ Task<Value> create_reference_table(Call call) {
   reject_statement_with_tables(call.session, "create_reference_table");
   co_await mark_reference_table(call.session, parse_table_name(call.get_text(0)));
   co_return make_void();
+}
+
+Task<Value> check_table_indexes(Call call) {
+  if (call.session.statement_uses_tables) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "tessera_check_indexes() in a statement that uses a table is not supported");
+  }
+  const ast::TableName name = parse_table_name(call.get_text(0));
+  const DescriptorPtr table =
+      co_await call.session.catalog.find_table(name, SessionCatalog::Source::kCatalog);
+  if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
+  co_return Value::from_integer(co_await check_indexes(call.session, table));
 }
 
 Task<Value> get_current_transaction_id(Call call) {
@@ -283,6 +296,7 @@ FunctionTable::FunctionTable() {
                  reserve_transaction_id);
   }
 
+  add_function("tessera_check_indexes", {kText}, kInt8, kVolatile, check_table_indexes);
   add_function("tessera_next_xact_id", {}, kInt8, kVolatile, reserve_transaction_id);
   add_function("pg_current_xact_id", {}, kXid8, kStable, get_current_transaction_id);
   add_function("txid_current", {}, kInt8, kStable, get_current_transaction_id);

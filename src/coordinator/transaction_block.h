@@ -25,6 +25,9 @@ class TransactionBlock {
   void admit_statement(const ast::Statement* syntax);
   // Records that the transaction has other statements than the next one.
   void mark_several_statements() { has_several_statements_ = true; }
+  [[nodiscard]] bool has_single_statement() const {
+    return status_ == BlockStatus::kIdle && !has_several_statements_;
+  }
   // For a statement that has no effect outside a block.
   void warn_outside_block(std::string_view command);
   // Throws 25P01 if the statement is alone in its transaction.

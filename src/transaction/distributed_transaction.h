@@ -35,6 +35,8 @@ struct RelationChange {
   uint64_t old_version = 0;
   // 0 drops the relation and its rows. Equal to `old_version`: only takes the lock.
   uint64_t new_version = 0;
+  // Takes kOnlineChangeLock instead of the exclusive lock.
+  bool is_online = false;
 };
 
 // The coordinator's side of the successive transactions of one session. A transaction starts with

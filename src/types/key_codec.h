@@ -13,6 +13,10 @@ namespace tessera {
 // too. No encoding is a prefix of another of the same type, so a composite key is a concatenation.
 void append_key_value(const Value& value, std::string& key, bool is_descending = false);
 
+// Without this many last bytes, the encoding of a kString is a prefix of the encodings of exactly
+// the strings that start with it.
+inline constexpr size_t kKeyStringTerminatorSize = 2;
+
 // Returns the smallest string that exceeds every string that starts with `prefix`, or an empty
 // string (an unbounded KeyRange end) if there is none.
 std::string get_prefix_successor(std::string_view prefix);

@@ -42,7 +42,6 @@ Task<> add_table_primary_key(SessionContext& session,
     RelationDescriptor changed = *table;
     bind_constraints(statement.constraints, session.create_binding_context({}), changed);
     co_await name_primary_key(session, statement.constraints, changed);
-    check_distribution_column(changed);
     table = co_await rewrite_table(session, table, std::move(changed), "adding a primary key to");
   }
   co_await add_enforcing_constraints(session, table, statement.constraints);

@@ -34,16 +34,6 @@ Task<DescriptorPtr> lock_undistributed_table(SessionContext& session, const ast:
 
 }  // namespace
 
-void check_distribution_column(const RelationDescriptor& table) {
-  if (!table.is_hash_distributed()) return;
-  const uint32_t column_index = table.placement.distribution_column;
-  if (table.primary_key.empty() || std::ranges::count(table.primary_key, column_index) > 0) return;
-  throw SqlError(SqlState::kFeatureNotSupported, R"(cannot distribute table "{}" by column "{}")",
-                 table.name, table.columns[column_index].name)
-      .with_detail("A primary key that does not contain the distribution column is not supported.")
-      .with_hint("Add the column to the primary key, or distribute by a column of the key.");
-}
-
 void assign_single_shard(const SessionContext& session, RelationDescriptor& table) {
   table.placement = {.shard_id = get_shard_for_value(Value::from_string(table.name),
                                                      session.loop.cluster_view.get_shard_count())};
@@ -58,7 +48,6 @@ Task<> distribute_table(SessionContext& session, ast::TableName name, std::strin
   RelationDescriptor changed = *table;
   changed.placement = {.kind = RelationPlacement::Kind::kHashDistributed,
                        .distribution_column = *column_index};
-  check_distribution_column(changed);
   if (colocated_table) check_colocation(*table, *column_index, *colocated_table);
   co_await rewrite_table(session, table, std::move(changed), "distributing");
 }

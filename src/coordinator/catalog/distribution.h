@@ -4,8 +4,6 @@
 
 namespace tessera {
 
-// Throws 0A000 if the primary key of `table` does not contain its distribution column.
-void check_distribution_column(const RelationDescriptor& table);
 // Puts a table that is not distributed on the shard that its name hashes to.
 void assign_single_shard(const SessionContext& session, RelationDescriptor& table);
 

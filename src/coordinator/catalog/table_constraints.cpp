@@ -1,6 +1,7 @@
 #include "coordinator/catalog/table_constraints.h"
 
 #include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/indexes/index_ddl.h"
 
 namespace tessera {
 
@@ -15,6 +16,8 @@ Task<> name_primary_key(SessionContext& session, const ast::TableConstraints& co
 
 Task<DescriptorPtr> add_enforcing_constraints(SessionContext& session, DescriptorPtr table,
                                               const ast::TableConstraints& constraints) {
+  table = co_await add_unique_constraints(session, table, constraints.unique_constraints,
+                                          constraints.primary_key.has_value());
   for (const ast::ForeignKeyConstraint& key : constraints.foreign_keys) {
     table = co_await add_foreign_key(session, table, key);
   }

@@ -44,7 +44,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indnullsnotdistinct", index.has_equal_nulls},
                 {"indisprimary", relation.is_primary_key()},
                 {"indisvalid", index.state == IndexState::kValid},
-                {"indisready", index.state != IndexState::kFailed},
+                {"indisready", index.state != IndexState::kDeleteOnly},
                 {"indkey", make_array(column_numbers, 0)},
                 {"indcollation", make_array(collations, 0)},
                 {"indclass", make_array(Row(index.keys.size(), Value::from_integer(0)), 0)},

@@ -1,12 +1,15 @@
 #pragma once
 
-#include "catalog/relation_descriptor.h"
-#include "sql/parser/ast.h"
+#include <vector>
+
+#include "sql/binder/statement_state.h"
 
 namespace tessera {
 
-// Throws unless `clause` has no conflict target, or one that names the primary key of `relation`.
-void validate_conflict_target(const RelationDescriptor& relation,
-                              const ast::OnConflictClause& clause);
+// Returns the BoundIndex::position of each of `indexes` that the conflict target of `clause`
+// selects. Throws if it has a target that selects none. `scope` has only `relation`.
+std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
+                                     const RelationDescriptor& relation, const IndexList& indexes,
+                                     const ast::OnConflictClause& clause);
 
 }  // namespace tessera

@@ -250,14 +250,12 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
                                                    const RelationDescriptor& relation,
                                                    const StoredExpressions& stored,
                                                    const ast::OnConflictClause& clause) {
-  // The primary key satisfies every index predicate, so it is bound only for its errors.
-  bind_where(state, table_scope, clause.index_predicate);
   Scope scope = table_scope;
   scope.add_table(relation, "excluded");
   ConflictAction action{bind_assignments(state, scope, relation, stored, clause.assignments),
                         bind_where(state, scope, clause.where)};
-  validate_conflict_target(relation, clause);
-  if (relation.primary_key.empty()) return std::nullopt;
+  action.arbiters = infer_arbiters(state, table_scope, relation, stored.indexes, clause);
+  if (action.arbiters.empty()) return std::nullopt;
   return action;
 }
 

@@ -1,6 +1,7 @@
 #include "sql/binder/stored_expressions.h"
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/index_definition.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
@@ -24,10 +25,30 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
   for (const CheckConstraint& check : relation.check_constraints) {
     expressions->checks.push_back(bind_check(state, relation, parse_expression(check.expression)));
   }
+  if (!relation.primary_key.empty()) {
+    expressions->indexes.push_back(bind_table_index(relation, BoundIndex::kPrimaryKey, context));
+  }
+  for (uint32_t position = 0; position < relation.indexes.size(); ++position) {
+    expressions->indexes.push_back(bind_table_index(relation, position, context));
+  }
   return expressions;
 }
 
+void replace_literals(const absl::btree_map<int, std::string>& literals,
+                      ast::Expression& expression) {
+  if (expression.kind == ast::ExpressionKind::kString) {
+    const auto literal = literals.find(expression.position);
+    if (literal != literals.end()) expression.text = literal->second;
+  }
+  for (ast::Expression& argument : expression.arguments) replace_literals(literals, argument);
+}
+
 }  // namespace
+
+std::string format_stored_expression(StatementState& state, ast::Expression expression) {
+  replace_literals(state.builder.get_datetime_literals(), expression);
+  return format_expression(expression);
+}
 
 ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column,
                            const ast::Expression& expression) {

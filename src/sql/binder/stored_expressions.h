@@ -6,8 +6,12 @@
 
 #include "sql/binder/statement_state.h"
 
-// The DEFAULT and CHECK expressions of a table. All functions throw SqlError.
+// The DEFAULT, CHECK and index expressions of a table. All functions throw SqlError.
 namespace tessera {
+
+// Returns the text to store for `expression`, which has been bound with `state`. Its date and time
+// literals keep the value that they have now, in this session's time zone.
+std::string format_stored_expression(StatementState& state, ast::Expression expression);
 
 // Returns `expression` as a value of `column`.
 ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column,
@@ -22,6 +26,8 @@ struct StoredExpressions {
   ExpressionList defaults;
   // Parallel to RelationDescriptor::check_constraints.
   ExpressionList checks;
+  // The primary key, if there is one, followed by all other indexes.
+  IndexList indexes;
 };
 
 // The StoredExpressions of recently modified tables. Not thread-safe: use one for each event loop,

@@ -36,22 +36,6 @@ std::string choose_constraint_name(std::string_view table, std::string_view colu
   return name;
 }
 
-void replace_literals(const absl::btree_map<int, std::string>& literals,
-                      ast::Expression& expression) {
-  if (expression.kind == ast::ExpressionKind::kString) {
-    const auto literal = literals.find(expression.position);
-    if (literal != literals.end()) expression.text = literal->second;
-  }
-  for (ast::Expression& argument : expression.arguments) replace_literals(literals, argument);
-}
-
-// Returns the text to store for `expression`, which has been bound with `state`. Its date and time
-// literals keep the value that they have now, in this session's time zone.
-std::string format_stored_expression(StatementState& state, ast::Expression expression) {
-  replace_literals(state.builder.get_datetime_literals(), expression);
-  return format_expression(expression);
-}
-
 void add_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
   const std::string& name = definition.name.name;
   if (relation.find_column(name)) {

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/table_indexes.h"
 #include "sql/executor/shard_access.h"
 #include "types/key_codec.h"
 #include "types/utf8.h"
@@ -86,19 +87,26 @@ void encode_primary_key(const RelationDescriptor& relation, std::span<const Valu
 
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,
                                   const FormatContext& context) {
-  std::vector<std::string> names;
   std::vector<std::string> texts;
   for (const uint32_t index : relation.primary_key) {
-    names.push_back(quote_column_name(relation.columns[index].name));
     texts.push_back(format_value(row[index], relation.columns[index].type.id, context));
   }
+  return make_duplicate_key_error(relation, make_primary_key_index(relation), texts);
+}
+
+SqlError make_duplicate_key_error(const RelationDescriptor& relation, const IndexDescriptor& index,
+                                  std::span<const std::string> texts) {
+  std::vector<std::string> names;
+  for (const IndexKey& key : index.keys) {
+    names.push_back(key.column ? quote_column_name(relation.columns[*key.column].name)
+                               : key.expression);
+  }
   SqlError error(SqlState::kUniqueViolation,
-                 "duplicate key value violates unique constraint \"{}\"",
-                 relation.primary_key_name);
+                 "duplicate key value violates unique constraint \"{}\"", index.name);
   error.detail = fmt::format("Key ({})=({}) already exists.", absl::StrJoin(names, ", "),
                              absl::StrJoin(texts, ", "));
   error.table_name = relation.name;
-  error.constraint_name = relation.primary_key_name;
+  error.constraint_name = index.name;
   return error;
 }
 

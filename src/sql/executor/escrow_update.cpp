@@ -47,8 +47,8 @@ std::optional<EscrowUpdate::Change> analyze_assignment(const Assignment& assignm
 
 std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& update,
                                                           const ScanNode& scan) {
-  // Its parameters change from row to row.
-  if (scan.reads_input_keys) return nullptr;
+  // Index entries are computed from a row's exact values.
+  if (!update.indexes.empty()) return nullptr;
   const RelationDescriptor& relation = *scan.relation;
   if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_escrow)) return nullptr;
   // The coordinator may have used escrow columns to select the keys.

@@ -32,6 +32,9 @@ struct ExecutionContext : EvaluationContext {
   // On a worker: since the last batch. On a coordinator: the sum of the batches received.
   uint64_t affected_row_count = 0;
 
+  // Encoded GlobalEntryOperations that have not been sent on.
+  std::string global_entry_changes;
+
   // Workers only.
   ShardAccess* access = nullptr;
   std::span<const std::string_view> inputs;
@@ -47,6 +50,8 @@ struct ExecutionContext : EvaluationContext {
   PlanStatistics* statistics = nullptr;
   // The rows of each WorkTableNode, which its recursive union sets.
   std::vector<const RowBatch*> work_tables;
+  // From GlobalEntryOperation::Kind::kRetryRow.
+  std::vector<int64_t> retried_ordinals;
   // Cleared by the first request.
   bool allows_whole_statement = false;
 

@@ -188,6 +188,16 @@ class NodeDescriber {
   }
   std::string operator()(const ScanNode& node) {
     columns_ = list_scan_columns(*node.relation);
+    const char* direction = node.is_backward ? " Backward" : "";
+    add_expression("Rows per Shard", node.shard_row_limit);
+    if (node.index) {
+      const ExpressionList& keys = node.index->index.keys;
+      add_expressions("Key Columns",
+                      {keys.begin(), keys.begin() + std::ssize(node.index->restrictions)});
+      add_expression("Filter", node.filter);
+      return fmt::format("Index Scan{} using {} on {}", direction,
+                         node.index->index.descriptor.name, node.relation->name);
+    }
     Texts key_columns;
     size_t equality_count = 0;
     for (const uint32_t index : node.relation->primary_key) {
@@ -203,7 +213,7 @@ class NodeDescriber {
     const char* method = key_columns.empty()                                   ? "Seq Scan"
                          : equality_count == node.relation->primary_key.size() ? "Key Lookup"
                                                                                : "Key Range Scan";
-    return fmt::format("{} on {}", method, node.relation->name);
+    return fmt::format("{}{} on {}", method, direction, node.relation->name);
   }
   std::string operator()(const FilterNode& node) {
     add_expression("Condition", node.condition);
@@ -276,6 +286,8 @@ class NodeDescriber {
   std::string operator()(const InsertNode& node) {
     return describe_write("Insert", *node.relation, node.returning);
   }
+  std::string operator()(const IndexTaskNode& /*node*/) { return "Index Task"; }
+  std::string operator()(const GlobalEntriesNode& /*node*/) { return "Global Index Entries"; }
   std::string operator()(const RelocateNode& /*node*/) { return "Move Rows Between Shards"; }
   std::string operator()(const RoutedInsertNode& node) {
     const std::string_view name = !node.on_conflict ? "Routed Insert"
@@ -295,6 +307,9 @@ class NodeDescriber {
     std::string shards = "all";
     if (is_single_shard_scan(scan)) {
       shards = "1 of";
+    } else if (scan.shard_lookup) {
+      shards =
+          fmt::format("selected by global index {} from", scan.shard_lookup->index.descriptor.name);
     } else if (is_equality(restriction)) {
       const size_t value_count = restriction->equal_values.size();
       shards = restriction->equal_array && value_count == 0 ? "selected by an array from"

@@ -65,7 +65,8 @@ class FragmentDecoder {
     }
     std::vector<PlanNodePtr> stack;
     for (const Message::Operation& message : program_.operations()) {
-      const bool is_source = message.has_scan() || message.has_insert_rows();
+      const bool is_source =
+          message.has_scan() || message.has_insert_rows() || message.has_global_entries();
       const size_t input_count = is_source ? 0 : message.has_join() ? 2 : 1;
       check_field(stack.size() >= input_count, "order of operations");
       PlanNodePtr node = make_plan_node(decode_operation(message));
@@ -166,7 +167,16 @@ class FragmentDecoder {
       case Message::Operation::kUpdateRows:
         return decode_update(message.update_rows());
       case Message::Operation::kDeleteRows:
-        return DeleteNode{get_expressions(message.delete_rows().returning())};
+        return DeleteNode{get_expressions(message.delete_rows().returning()),
+                          decode_indexes(message.delete_rows())};
+      case Message::Operation::kIndexTask:
+        return IndexTaskNode{
+            decode_enum(message.index_task().kind(), IndexTaskNode::Kind::kCheck, "index task"),
+            decode_indexes(message.index_task())};
+      case Message::Operation::kGlobalEntries:
+        return GlobalEntriesNode{relation_,
+                                 decode_index(message.global_entries().index(), *relation_),
+                                 message.global_entries().takes_locks()};
       default:
         check_field(message.has_insert_rows(), "operation kind");
         return decode_insert(message.insert_rows());
@@ -184,7 +194,42 @@ class FragmentDecoder {
       check_field(index < program_.parameter_count(), "parameter index");
       node.input_variables.push_back(index);
     }
-    for (const Message::Restriction& message : scan.restrictions()) {
+    node.restrictions = decode_restrictions(scan.restrictions());
+    if (scan.has_index()) {
+      node.index = {decode_index(scan.index(), *node.relation),
+                    decode_restrictions(scan.index_restrictions())};
+    }
+    node.is_ordered = scan.is_ordered();
+    node.is_backward = scan.is_backward();
+    node.shard_row_limit = find_expression(scan.shard_row_limit());
+    node.shard_row_offset = find_expression(scan.shard_row_offset());
+    node.input_use = decode_enum(scan.input_use(), ScanNode::InputUse::kStartKey, "input use");
+    return node;
+  }
+
+  [[nodiscard]] BoundIndex decode_index(const Message::Index& message,
+                                        const RelationDescriptor& table) const {
+    check_field(
+        message.position() < table.indexes.size() || message.position() == BoundIndex::kPrimaryKey,
+        "index position");
+    BoundIndex index(table, message.position(), get_expressions(message.keys()),
+                     find_expression(message.predicate()));
+    check_field(index.keys.size() == index.descriptor.keys.size(), "index key count");
+    return index;
+  }
+
+  template <typename Parent>
+  [[nodiscard]] IndexList decode_indexes(const Parent& message) const {
+    IndexList indexes;
+    for (const Message::Index& index : message.indexes())
+      indexes.push_back(decode_index(index, *relation_));
+    return indexes;
+  }
+
+  [[nodiscard]] std::vector<ColumnRestriction> decode_restrictions(
+      const google::protobuf::RepeatedPtrField<Message::Restriction>& messages) const {
+    std::vector<ColumnRestriction> restrictions;
+    for (const Message::Restriction& message : messages) {
       ColumnRestriction restriction{.column_index = message.column_index(),
                                     .equal_values = get_expressions(message.equal_values()),
                                     .equal_array = find_expression(message.equal_array()),
@@ -197,9 +242,11 @@ class FragmentDecoder {
         restriction.subquery_index = message.subquery_index();
         restriction.subquery_type = decode_type(message.subquery_type()).id;
       }
-      node.restrictions.push_back(std::move(restriction));
+      restriction.like_pattern = find_expression(message.like_pattern());
+      restriction.is_null = message.is_null();
+      restrictions.push_back(std::move(restriction));
     }
-    return node;
+    return restrictions;
   }
 
   [[nodiscard]] JoinNode decode_join(const Message::Join& join) const {
@@ -246,13 +293,17 @@ class FragmentDecoder {
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
             .returning = get_expressions(write.returning()),
-            .is_relocating = write.is_relocating()};
+            .is_relocating = write.is_relocating(),
+            .indexes = decode_indexes(write)};
   }
 
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {
     InsertNode node{relation_, decode_check_constraints(write), get_expressions(write.returning())};
+    node.indexes = decode_indexes(write);
     if (write.has_conflict_condition()) {
-      node.on_conflict = {decode_assignments(write), find_expression(write.conflict_condition())};
+      node.on_conflict = {decode_assignments(write),
+                          find_expression(write.conflict_condition()),
+                          {write.arbiters().begin(), write.arbiters().end()}};
     }
     return node;
   }

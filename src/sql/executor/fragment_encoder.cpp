@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/executor/fragment.pb.h"
 #include "sql/executor/fragment_codec.h"
+#include "sql/executor/plan_traversal.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -55,7 +56,9 @@ class FragmentEncoder {
             .program = program_.SerializeAsString(),
             .parameter_indexes = std::move(parameters_.original_indexes),
             .subquery_indexes = std::move(subqueries_.original_indexes),
-            .takes_locks = takes_locks_};
+            .takes_locks = takes_locks_,
+            .index_ids = std::move(index_ids_),
+            .changes_global_indexes = changes_global_indexes(root.operation)};
   }
 
  private:
@@ -124,8 +127,53 @@ class FragmentEncoder {
     for (const uint32_t index : node.input_variables) {
       scan.add_input_parameters(parameters_.map_index(index | Fragment::kVariableFlag));
     }
-    for (const ColumnRestriction& restriction : node.restrictions) {
-      Message::Restriction& message = *scan.add_restrictions();
+    encode_restrictions(node.restrictions, *scan.mutable_restrictions());
+    if (node.index) {
+      index_ids_.push_back(node.index->index.descriptor.id);
+      encode_index(node.index->index, *scan.mutable_index());
+      encode_restrictions(node.index->restrictions, *scan.mutable_index_restrictions());
+    }
+    scan.set_is_ordered(node.is_ordered);
+    scan.set_is_backward(node.is_backward);
+    scan.set_shard_row_limit(encode_expression(node.shard_row_limit));
+    scan.set_shard_row_offset(encode_expression(node.shard_row_offset));
+    scan.set_input_use(static_cast<uint32_t>(node.input_use));
+  }
+
+  void encode_index(const BoundIndex& index, Message::Index& message) {
+    message.set_position(index.position);
+    encode_expressions(index.keys, *message.mutable_keys());
+    message.set_predicate(encode_expression(index.predicate));
+  }
+
+  template <typename Parent>
+  void encode_indexes(const IndexList& indexes, Parent& message) {
+    for (const BoundIndex& index : indexes) encode_index(index, *message.add_indexes());
+  }
+
+  void encode_operation(const IndexTaskNode& node, Message::Operation& operation) {
+    operation.mutable_index_task()->set_kind(static_cast<uint32_t>(node.kind));
+    encode_indexes(node.indexes, *operation.mutable_index_task());
+    if (node.kind != IndexTaskNode::Kind::kCheck) {
+      takes_locks_ = true;
+      return;
+    }
+    for (const BoundIndex& index : node.indexes) index_ids_.push_back(index.descriptor.id);
+  }
+
+  void encode_operation(const GlobalEntriesNode& node, Message::Operation& operation) {
+    encode_index(node.index, *operation.mutable_global_entries()->mutable_index());
+    operation.mutable_global_entries()->set_takes_locks(node.takes_locks);
+    takes_locks_ = node.takes_locks;
+    if (!node.takes_locks) index_ids_.push_back(node.index.descriptor.id);
+  }
+
+  void encode_restrictions(const std::vector<ColumnRestriction>& restrictions,
+                           google::protobuf::RepeatedPtrField<Message::Restriction>& messages) {
+    for (const ColumnRestriction& restriction : restrictions) {
+      Message::Restriction& message = *messages.Add();
+      message.set_like_pattern(encode_expression(restriction.like_pattern));
+      message.set_is_null(restriction.is_null);
       message.set_column_index(restriction.column_index);
       encode_expressions(restriction.equal_values, *message.mutable_equal_values());
       if (restriction.subquery_index) {
@@ -217,17 +265,22 @@ class FragmentEncoder {
     Message::Write& write = *operation.mutable_update_rows();
     encode_assignments(node.assignments, write);
     write.set_is_relocating(node.is_relocating);
+    encode_indexes(node.indexes, write);
     encode_write(node.check_constraints, node.returning, write);
   }
 
   void encode_operation(const DeleteNode& node, Message::Operation& operation) {
     encode_write({}, node.returning, *operation.mutable_delete_rows());
+    encode_indexes(node.indexes, *operation.mutable_delete_rows());
   }
 
   void encode_operation(const InsertNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_insert_rows();
     encode_write(node.check_constraints, node.returning, write);
+    encode_indexes(node.indexes, write);
     if (!node.on_conflict) return;
+    write.mutable_arbiters()->Assign(node.on_conflict->arbiters.begin(),
+                                     node.on_conflict->arbiters.end());
     encode_assignments(node.on_conflict->assignments, write);
     write.set_conflict_condition(encode_expression(node.on_conflict->condition));
   }
@@ -258,6 +311,7 @@ class FragmentEncoder {
   std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations_;
   Renumbering parameters_;
   Renumbering subqueries_;
+  std::vector<RelationId> index_ids_;
   bool takes_locks_ = false;
 };
 

@@ -6,7 +6,9 @@
 
 #include "sql/executor/fragment_codec.h"
 #include "sql/executor/fragment_messages.h"
+#include "sql/executor/global_index_requests.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/plan_traversal.h"
 #include "sql/executor/shard_access.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
@@ -67,7 +69,9 @@ class FragmentExecution final : public ProgramExecution {
     }
     begin_result_batch(batch);
     while (has_more_rows() &&
-           batch.size() + context_.encoded_reference_changes.size() < kBatchByteCount &&
+           batch.size() + context_.encoded_reference_changes.size() +
+                   context_.global_entry_changes.size() <
+               kBatchByteCount &&
            context_.affected_row_count < kMaxAffectedRowCount) {
       if (next_index_ < rows_.get_row_count()) {
         const std::span<const Value> row = rows_.get_row(next_index_++);
@@ -79,6 +83,8 @@ class FragmentExecution final : public ProgramExecution {
       }
     }
     finish_result_batch(context_, batch);
+    if (changes_global_indexes(program_->root->operation))
+      append_global_entry_changes(context_, batch);
     co_return has_more_rows();
   }
 

@@ -30,21 +30,6 @@ bool is_exact_operand(const Value& operand, const DataType& type) {
          are_values_equal(round_numeric(operand, get_typmod_scale(type.typmod)), operand);
 }
 
-// Outputs one row of a scan.
-class SingleRowOperator final : public Operator {
- public:
-  explicit SingleRowOperator(std::span<const Value> row) : row_(row) {}
-
-  Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
-    batch.reset_rows(row_.size());
-    std::ranges::copy(row_, batch.append_row().begin());
-    co_return false;
-  }
-
- private:
-  std::span<const Value> row_;
-};
-
 // A row that cannot be incremented goes through the ordinary lock and update operators.
 class IncrementOperator final : public Operator {
  public:
@@ -85,8 +70,7 @@ class IncrementOperator final : public Operator {
   Task<bool> update_exclusively(std::span<Value> row) {
     const OperatorPtr update = create_update_operator(
         node_, relation_,
-        create_lock_operator(scan_, {kNoKeyUpdateLock}, std::make_unique<SingleRowOperator>(row),
-                             context_),
+        create_lock_operator(scan_, {kNoKeyUpdateLock}, create_single_row_operator(row), context_),
         context_);
     RowBatch result;
     co_await update->read_batch(result, 1);

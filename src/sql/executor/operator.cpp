@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/executor/conflict_finder.h"
 #include "sql/executor/cte_store.h"
 #include "sql/executor/plan_traversal.h"
 
@@ -70,7 +71,9 @@ class OperatorFactory {
     return add_returning(insert.returning, create_insert_operator(insert, context_));
   }
   OperatorPtr operator()(const GatherNode& gather) {
-    OperatorPtr result = create_gather_operator(node_, context_);
+    OperatorPtr result = find_scan(node_)->shard_lookup
+                             ? create_global_lookup_operator(node_, context_)
+                             : create_gather_operator(node_, context_);
     // A request that takes locks must be read to its end, even if the parent stops early.
     if (gather.fragment.takes_locks && &node_ != context_.plan->root.get()) {
       return create_sort_operator({}, std::move(result), context_);
@@ -80,7 +83,15 @@ class OperatorFactory {
   OperatorPtr operator()(const RelocateNode& /*relocate*/) {
     return create_relocate_operator(node_, create_input(), context_);
   }
-  OperatorPtr operator()(const RoutedInsertNode& /*insert*/) {
+  OperatorPtr operator()(const IndexTaskNode& task) {
+    return create_index_task_operator(task, get_scan(), create_input(), context_);
+  }
+  OperatorPtr operator()(const GlobalEntriesNode& entries) {
+    return create_global_entries_operator(entries, context_);
+  }
+  OperatorPtr operator()(const RoutedInsertNode& insert) {
+    if (has_global_arbiter(insert))
+      return create_global_upsert_operator(node_, create_input(), context_);
     return create_routed_insert_operator(node_, create_input(), context_);
   }
   OperatorPtr operator()(const RoutedLockNode& /*lock*/) {

@@ -82,6 +82,8 @@ OperatorPtr create_window_operator(const WindowNode& node, OperatorPtr input,
 
 // scan_operators.cpp. The input of a lock operator has the rows of `scan`.
 OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context);
+// Outputs one row of a scan, which outlives it.
+OperatorPtr create_single_row_operator(std::span<const Value> row);
 OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
                                  ExecutionContext& context);
 
@@ -92,6 +94,16 @@ OperatorPtr create_update_operator(const UpdateNode& node, const RelationDescrip
                                    OperatorPtr input, ExecutionContext& context);
 OperatorPtr create_delete_operator(const DeleteNode& node, const RelationDescriptor& relation,
                                    OperatorPtr input, ExecutionContext& context);
+
+// index_task_operators.cpp, global_entries_operator.cpp, global_lookup_operator.cpp (for a Gather)
+// and global_upsert_operator.cpp (for a RoutedInsert).
+OperatorPtr create_index_task_operator(const IndexTaskNode& node, const ScanNode& scan,
+                                       OperatorPtr input, ExecutionContext& context);
+OperatorPtr create_global_entries_operator(const GlobalEntriesNode& node,
+                                           ExecutionContext& context);
+OperatorPtr create_global_lookup_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_global_upsert_operator(const PlanNode& node, OperatorPtr input,
+                                          ExecutionContext& context);
 
 // relocate_operator.cpp. `node` is a RelocateNode, and `input` is its first input.
 OperatorPtr create_relocate_operator(const PlanNode& node, OperatorPtr input,

@@ -69,6 +69,8 @@ class PlanFinalizer {
       const ScanNode* scan = find_scan(*node.inputs[0]);
       if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
       plan_.scans.push_back(scan);
+      if (scan->shard_lookup)
+        add_global_entry_fragment({scan->relation, scan->shard_lookup->index});
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
     } else if (keyed_gather != nullptr) {
       const auto& relation = find_scan(*node.inputs[1])->relation;
@@ -76,7 +78,7 @@ class PlanFinalizer {
       plan_.has_several_cursors = true;
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
       InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
-                             insert->on_conflict};
+                             insert->on_conflict, insert->indexes};
       if (!worker_node.returning.empty()) {
         worker_node.returning.push_back(
             make_column(insert->relation->columns.size(), TypeId::kInt8));
@@ -128,11 +130,23 @@ class PlanFinalizer {
                            std::holds_alternative<UpdateNode>(root.operation) ||
                            std::holds_alternative<DeleteNode>(root.operation);
     add_relation(relation);
+    if (const IndexList* indexes = find_maintained_indexes(root.operation)) {
+      for (const BoundIndex& index : *indexes) {
+        if (index.is_global) add_global_entry_fragment({relation, index, /*takes_locks=*/true});
+      }
+    }
     for (const auto& joined_relation : fragment.joined_relations) {
       add_relation(joined_relation);
       plan_.joined_relation_ids.push_back(joined_relation->id);
     }
     return fragment;
+  }
+
+  void add_global_entry_fragment(const GlobalEntriesNode& node) {
+    Fragment fragment = encode_fragment(*make_plan_node(node), node.relation);
+    fragment.writes_rows = node.takes_locks;
+    plan_.global_entry_fragments.try_emplace({node.index.descriptor.id, node.takes_locks},
+                                             std::move(fragment));
   }
 
   void add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
@@ -180,6 +194,8 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const CopySourceNode& source) { return size_t{source.column_count}; },
           [](const ScanNode& scan) { return scan.relation->columns.size() + 2; },
           [](const RoutedLockNode& lock) { return lock.relation->columns.size() + 2; },
+          [](const IndexTaskNode& task) { return task.count_output_columns(); },
+          [](const GlobalEntriesNode&) { return size_t{2}; },
           [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "catalog/relation_descriptor.h"
 #include "sql/executor/expression.h"
+#include "sql/executor/index_nodes.h"
 #include "sql/executor/query_nodes.h"
 #include "sql/executor/shard_access.h"
 
@@ -103,11 +105,21 @@ struct ColumnRestriction {
   ExpressionPtr upper_bound;
   bool is_lower_inclusive = true;
   bool is_upper_inclusive = true;
+  // It can also be known to match this LIKE pattern, or to be NULL.
+  ExpressionPtr like_pattern;
+  bool is_null = false;
+};
+
+// The entries of an index that a scan reads.
+struct IndexAccess {
+  BoundIndex index;
+  // For a prefix of the index's keys, in their order. `column_index` is unused.
+  std::vector<ColumnRestriction> restrictions;
 };
 
 // Reads a table. Fragments only. With N table columns, a row has N + 2 columns: the table's, the
 // row's shard (int4) and its key (bytea). Columns that no parent uses are not decoded, so end the
-// fragment with a Project. Rows are in primary key order within each shard.
+// fragment with a Project.
 struct ScanNode {
   std::shared_ptr<const RelationDescriptor> relation;
   // The whole WHERE clause, including the conditions behind `restrictions`. Can be null.
@@ -124,6 +136,23 @@ struct ScanNode {
   // If set and not TRUE for the newest version of a concurrently updated row, locking it gives
   // 40001: the values of `input_variables` were computed from the older version.
   ExpressionPtr recheck_guard;
+
+  // apply_indexes sets this group.
+  // The local entries that lead to the rows. Without it, the scan reads primary key ranges.
+  std::optional<IndexAccess> index;
+  // A global index whose entries select the shards. The scan reads the same key ranges of it.
+  std::optional<IndexAccess> shard_lookup;
+  // A parent relies on the rows of each shard being in key order, or with `is_backward` in its
+  // reverse.
+  bool is_ordered = false;
+  bool is_backward = false;
+  // If set, each shard gives at most their sum of rows. They are row-independent integers.
+  ExpressionPtr shard_row_limit;
+  ExpressionPtr shard_row_offset;
+  // What a shard's input is, if it has one: the indexes of the key ranges that have rows there, or
+  // the key to start from.
+  enum class InputUse : uint8_t { kNone, kRangeNumbers, kStartKey };
+  InputUse input_use = InputUse::kNone;
 
   // The executor sets the rest.
   // The table columns to decode before the filter, and for the rows that pass it. Ascending.
@@ -197,7 +226,8 @@ struct LockNode {
 
 // The three modifying nodes output `returning`, evaluated over the table's columns (of the new
 // row, or of the deleted one). If it is empty, they output no rows. `check_constraints` is parallel
-// to RelationDescriptor::check_constraints, over the table's columns.
+// to RelationDescriptor::check_constraints, over the table's columns. `indexes` are those whose
+// entries the node can change.
 
 struct Assignment {
   uint32_t column_index = 0;
@@ -205,13 +235,15 @@ struct Assignment {
   ExpressionPtr value;
 };
 
-// ON CONFLICT on the primary key. The expressions see the columns of the existing row, followed by
+// ON CONFLICT. The expressions see the columns of the existing row, followed by
 // those of the proposed one.
 struct ConflictAction {
   // Empty for DO NOTHING.
   std::vector<Assignment> assignments;
   // Can be null.
   ExpressionPtr condition;
+  // The BoundIndex::position of each unique index whose violation triggers the action.
+  std::vector<uint32_t> arbiters = {BoundIndex::kPrimaryKey};
 };
 
 struct EscrowUpdate;
@@ -225,11 +257,13 @@ struct UpdateNode {
   std::shared_ptr<const EscrowUpdate> escrow = nullptr;
   // A row whose new value belongs to another shard is only deleted. Requires a RelocateNode.
   bool is_relocating = false;
+  IndexList indexes{};
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
 struct DeleteNode {
   ExpressionList returning;
+  IndexList indexes{};
 };
 
 // A serialized fragment. create_statement_plan fills it in.
@@ -246,15 +280,21 @@ struct Fragment {
   std::vector<uint32_t> subquery_indexes;
   bool takes_locks = false;
   bool writes_rows = false;
+  // The indexes that it reads.
+  std::vector<RelationId> index_ids;
+  bool changes_global_indexes = false;
 };
 
 // Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
-// request's inputs. `returning` sees one more column: the ordinal that the row was sent with.
+// request's inputs. `returning` sees one more column: the ordinal that the row was sent with. A row
+// with a complemented ordinal is never inserted: if it has no conflict, it is reported as
+// kRetryRow.
 struct InsertNode {
   std::shared_ptr<const RelationDescriptor> relation;
   ExpressionList check_constraints;
   ExpressionList returning;
   std::optional<ConflictAction> on_conflict = std::nullopt;
+  IndexList indexes{};
 };
 
 // Runs its input as a fragment on the shards that the fragment's first Scan selects, and outputs
@@ -270,6 +310,7 @@ struct RoutedInsertNode {
   ExpressionList check_constraints;
   ExpressionList returning;
   std::optional<ConflictAction> on_conflict = std::nullopt;
+  IndexList indexes{};
   Fragment fragment;
 };
 
@@ -308,10 +349,10 @@ struct KeyedGatherNode {
 using PlanOperation =
     std::variant<ValuesNode, FunctionScanNode, VirtualTableNode, CopySourceNode, ScanNode,
                  FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
-                 LockNode, UpdateNode, DeleteNode, InsertNode, RelocateNode, GatherNode,
-                 RoutedInsertNode, RoutedLockNode, KeyedGatherNode, JoinNode, LateralJoinNode,
-                 SetOperationNode, RecursiveUnionNode, WorkTableNode, CteScanNode, WindowNode,
-                 ProjectSetNode>;
+                 LockNode, UpdateNode, DeleteNode, InsertNode, IndexTaskNode, GlobalEntriesNode,
+                 RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
+                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
+                 CteScanNode, WindowNode, ProjectSetNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;
@@ -393,6 +434,8 @@ struct StatementPlan : StatementDefinition {
   std::vector<const ScanNode*> scans;
   // The relations of the other Scans below a Gather or KeyedGather.
   std::vector<RelationId> joined_relation_ids;
+  // The GlobalEntriesNode for each index id and value of `takes_locks` that the statement can need.
+  std::map<std::pair<RelationId, bool>, Fragment> global_entry_fragments;
   // The statement writes or locks rows.
   bool takes_locks = false;
   // The statement opens several cursors, even if it reads only one shard.

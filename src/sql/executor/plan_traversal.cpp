@@ -1,5 +1,6 @@
 #include "sql/executor/plan_traversal.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "common/sql_error.h"
@@ -45,7 +46,8 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
     return;
   }
   const bool is_update = std::holds_alternative<UpdateNode>(operation);
-  const bool is_write = is_update || std::holds_alternative<DeleteNode>(operation);
+  const bool is_write = is_update || std::holds_alternative<DeleteNode>(operation) ||
+                        std::holds_alternative<IndexTaskNode>(operation);
   if (is_write || std::holds_alternative<ProjectNode>(operation) ||
       std::holds_alternative<AggregateNode>(operation)) {
     const auto* aggregate = std::get_if<AggregateNode>(&operation);
@@ -69,6 +71,12 @@ void for_each_expression(PlanOperation& operation,
                              [&](ExpressionList& expressions) {
                                for (ExpressionPtr& expression : expressions) visitor(expression);
                              },
+                             [&](IndexList& indexes) {
+                               for (BoundIndex& index : indexes) {
+                                 for (ExpressionPtr& key : index.keys) visitor(key);
+                                 if (index.predicate) visitor(index.predicate);
+                               }
+                             },
                              [&](std::optional<ConflictAction>& action) {
                                if (!action) return;
                                for (Assignment& assignment : action->assignments)
@@ -76,6 +84,12 @@ void for_each_expression(PlanOperation& operation,
                                if (action->condition) visitor(action->condition);
                              }};
   const auto visit_all = [&](auto&... fields) { (visit_one(fields), ...); };
+  const auto visit_restrictions = [&](std::vector<ColumnRestriction>& restrictions) {
+    for (ColumnRestriction& restriction : restrictions) {
+      visit_all(restriction.equal_values, restriction.equal_array, restriction.lower_bound,
+                restriction.upper_bound, restriction.like_pattern);
+    }
+  };
   std::visit(Overloaded{
                  [&](ValuesNode& node) {
                    for (ExpressionList& row : node.rows) visit_all(row);
@@ -83,10 +97,10 @@ void for_each_expression(PlanOperation& operation,
                  [&](FunctionScanNode& node) { visit_all(node.arguments); },
                  [&](ScanNode& node) {
                    visit_all(node.filter, node.recheck_guard);
-                   for (ColumnRestriction& restriction : node.restrictions) {
-                     visit_all(restriction.equal_values, restriction.equal_array,
-                               restriction.lower_bound, restriction.upper_bound);
-                   }
+                   visit_all(node.shard_row_limit, node.shard_row_offset);
+                   visit_restrictions(node.restrictions);
+                   if (node.index) visit_restrictions(node.index->restrictions);
+                   if (node.shard_lookup) visit_restrictions(node.shard_lookup->restrictions);
                  },
                  [&](FilterNode& node) { visit_all(node.condition); },
                  [&](ProjectNode& node) { visit_all(node.expressions); },
@@ -106,7 +120,9 @@ void for_each_expression(PlanOperation& operation,
                    for (Assignment& assignment : node.assignments) visit_all(assignment.value);
                    visit_all(node.check_constraints, node.returning);
                  },
-                 [&](DeleteNode& node) { visit_all(node.returning); },
+                 [&](DeleteNode& node) { visit_all(node.returning, node.indexes); },
+                 [&](IndexTaskNode& node) { visit_all(node.indexes); },
+                 [](GlobalEntriesNode&) {},
                  [&](InsertNode& node) {
                    visit_all(node.check_constraints, node.returning, node.on_conflict);
                  },
@@ -149,6 +165,19 @@ void for_each_expression(PlanOperation& operation,
 JoinDefinition* find_join(PlanOperation& operation) {
   if (auto* join = std::get_if<JoinNode>(&operation)) return join;
   return std::get_if<LateralJoinNode>(&operation);
+}
+
+const IndexList* find_maintained_indexes(const PlanOperation& operation) {
+  if (const auto* insert = std::get_if<InsertNode>(&operation)) return &insert->indexes;
+  if (const auto* update = std::get_if<UpdateNode>(&operation)) return &update->indexes;
+  if (const auto* deletion = std::get_if<DeleteNode>(&operation)) return &deletion->indexes;
+  const auto* task = std::get_if<IndexTaskNode>(&operation);
+  return task != nullptr && task->kind != IndexTaskNode::Kind::kCheck ? &task->indexes : nullptr;
+}
+
+bool changes_global_indexes(const PlanOperation& operation) {
+  const IndexList* indexes = find_maintained_indexes(operation);
+  return indexes != nullptr && std::ranges::any_of(*indexes, &BoundIndex::is_global);
 }
 
 const ScanNode* find_scan(const PlanNode& node) {

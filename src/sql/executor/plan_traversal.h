@@ -20,6 +20,10 @@ void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(Expres
 // Returns `operation` if it is a Join or a LateralJoin, and otherwise nullptr.
 JoinDefinition* find_join(PlanOperation& operation);
 
+// Returns the indexes whose entries `operation` writes on a worker, or nullptr.
+const IndexList* find_maintained_indexes(const PlanOperation& operation);
+bool changes_global_indexes(const PlanOperation& operation);
+
 // Returns the Scan at the end of the chain of first inputs that starts at `node`, or nullptr.
 const ScanNode* find_scan(const PlanNode& node);
 

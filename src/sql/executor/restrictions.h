@@ -5,10 +5,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "common/key_range.h"
 #include "sql/executor/execution_context.h"
 
-// Turns the restrictions of a scan into the shards and key ranges to read.
+// Turns the restrictions of a scan into values and into the shards to read.
 namespace tessera {
 
 using ShardList = absl::InlinedVector<ShardId, 2>;
@@ -18,6 +17,21 @@ const ColumnRestriction* find_restriction(const ScanNode& scan, uint32_t column_
 
 // Whether `restriction`, which can be nullptr, lists the column's values rather than bounds.
 bool is_equality(const ColumnRestriction* restriction);
+
+// Whether its values are those of a subquery or of a join's key set.
+bool is_key_set(const ColumnRestriction& restriction);
+// Like is_equality, but false for a key set that is unrestricted in this execution.
+bool has_values(const ColumnRestriction* restriction, const ExecutionContext& context);
+
+using ValueList = absl::InlinedVector<Value, 2>;
+
+// Returns the distinct values of `column_type` that satisfy `restriction`, in ascending order.
+ValueList evaluate_equal_values(const ColumnRestriction& restriction, TypeId column_type,
+                                ExecutionContext& context);
+
+// Whether a conjunct of `condition` rejects every row. Such a conjunct can guard the value of a
+// restriction, as in `$1 <> 0 AND id = 10 / $1`, so an error in that value must not be raised.
+bool is_never_true(const ExpressionPtr& condition, ExecutionContext& context);
 
 // Returns the shard that stores `row`. Its distribution value can be NULL.
 ShardId get_row_shard(const RelationDescriptor& relation, std::span<const Value> row,
@@ -31,24 +45,5 @@ ShardId get_first_shard(const RelationDescriptor& relation);
 // A restriction that uses a subquery or a variable is ignored unless `has_subquery_results`.
 ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
                         bool has_subquery_results = true);
-
-// The key ranges of a scan on the shards of one request.
-class KeyRangeSelection {
- public:
-  KeyRangeSelection(const ScanNode& scan, ExecutionContext& context);
-  // Returns sorted, disjoint ranges, possibly none. Call it once for each shard of the request.
-  std::vector<KeyRange> take_ranges(ShardId shard_id);
-
- private:
-  void select_ranges(const ScanNode& scan);
-  // Extends each range, whose `start` is a key prefix, with each of `values`.
-  void append_key_column(std::span<const Value> values, bool is_distribution_column);
-  void apply_bounds(const ColumnRestriction* restriction, TypeId column_type);
-
-  ExecutionContext& context_;
-  std::vector<KeyRange> ranges_;
-  // If not empty: for each range, the only shard that can have its rows, and the range's index.
-  std::vector<std::pair<ShardId, size_t>> range_shards_;
-};
 
 }  // namespace tessera

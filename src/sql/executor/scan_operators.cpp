@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "sql/executor/batch_sizer.h"
+#include "sql/executor/index_cursor.h"
+#include "sql/executor/index_entries.h"
+#include "sql/executor/key_ranges.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/reference_changes.h"
 #include "sql/executor/restrictions.h"
@@ -24,16 +27,38 @@ bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
   return true;
 }
 
+// Without the key set of a join, reading the table is faster than reading all of an index.
+bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
+  if (!scan.index) return false;
+  const std::vector<ColumnRestriction>& restrictions = scan.index->restrictions;
+  return scan.is_ordered || restrictions.empty() || !is_equality(restrictions.data()) ||
+         has_values(restrictions.data(), context);
+}
+
+// An invalid value is no limit here. The Limit that it comes from raises the error.
+uint64_t evaluate_shard_row_limit(const ScanNode& scan, ExecutionContext& context) {
+  if (!scan.shard_row_limit) return UINT64_MAX;
+  const Value count = evaluate_expression(*scan.shard_row_limit, {}, context);
+  const Value offset =
+      scan.shard_row_offset ? evaluate_expression(*scan.shard_row_offset, {}, context) : Value();
+  const int64_t skip_count = offset.is_null() ? 0 : offset.get_integer();
+  if (count.is_null() || count.get_integer() <= 0 || skip_count < 0) return UINT64_MAX;
+  return static_cast<uint64_t>(count.get_integer()) + skip_count;
+}
+
 class ScanOperator final : public Operator {
  public:
   ScanOperator(const ScanNode& node, ExecutionContext& context)
       : node_(node),
         context_(context),
         shards_(context.access->get_shards()),
-        key_ranges_(node, context) {}
+        reads_index_(reads_index(node, context)),
+        key_ranges_(reads_index_ ? KeyRangeSelection(node, *node.index, kLocalEntryTag, context)
+                                 : KeyRangeSelection(node, context)),
+        shard_row_limit_(evaluate_shard_row_limit(node, context)) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (fetch_row_count_ > 0) {
+    if (next_shard_index_ > 0) {
       batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
       co_await context_.yield_if_needed();
     }
@@ -41,11 +66,18 @@ class ScanOperator final : public Operator {
     if (next_index_ == stored_rows_.get_row_count()) {
       if (!cursor_ && !open_next_cursor()) co_return false;
       // The first fetch is as small as the parent's LIMIT. If the filter rejects rows, they grow.
-      fetch_row_count_ = std::clamp(2 * fetch_row_count_, max_row_count, kBatchRowCount);
+      fetch_row_count_ = std::clamp<uint64_t>(
+          2 * fetch_row_count_, std::min<uint64_t>(max_row_count, remaining_row_count_),
+          kBatchRowCount);
       next_index_ = 0;
       if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
     }
-    decode_rows(batch, max_row_count);
+    decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
+    remaining_row_count_ -= batch.get_row_count();
+    if (remaining_row_count_ == 0) {
+      cursor_.reset();
+      next_index_ = stored_rows_.get_row_count();
+    }
     co_return next_index_ < stored_rows_.get_row_count() || cursor_ || !input_keys_.empty() ||
         next_shard_index_ < shards_.size();
   }
@@ -69,12 +101,25 @@ class ScanOperator final : public Operator {
       if (node_.reads_input_keys) {
         input_keys_ = context_.inputs[next_shard_index_];
       } else {
-        ranges = key_ranges_.take_ranges(shard_id_);
+        ranges = take_shard_ranges();
       }
       ++next_shard_index_;
     }
-    cursor_ = context_.access->open_cursor(shard_id_, node_.relation->id, std::move(ranges));
+    remaining_row_count_ = shard_row_limit_;
+    if (node_.shard_row_limit) fetch_row_count_ = 0;
+    cursor_ = reads_index_
+                  ? open_index_cursor(node_, shard_id_, std::move(ranges), *context_.access)
+                  : context_.access->open_cursor(shard_id_, node_.relation->id, std::move(ranges));
     return true;
+  }
+
+  std::vector<KeyRange> take_shard_ranges() {
+    std::string_view input =
+        node_.input_use == ScanNode::InputUse::kNone ? "" : context_.inputs[next_shard_index_];
+    if (input.empty()) return key_ranges_.take_ranges(shard_id_);
+    if (node_.input_use == ScanNode::InputUse::kRangeNumbers)
+      return key_ranges_.copy_numbered_ranges(input);
+    return {{.start = std::string(decode_value(input).get_string())}};
   }
 
   void decode_rows(RowBatch& batch, size_t max_row_count) {
@@ -99,7 +144,11 @@ class ScanOperator final : public Operator {
   const ScanNode& node_;
   ExecutionContext& context_;
   std::span<const ShardId> shards_;
+  bool reads_index_;
   KeyRangeSelection key_ranges_;
+  uint64_t shard_row_limit_;
+  // The rows that the current cursor may still output.
+  uint64_t remaining_row_count_ = 0;
   size_t next_shard_index_ = 0;
   ShardId shard_id_ = 0;
   // For ScanNode::reads_input_keys: the current shard's remaining input.
@@ -110,6 +159,20 @@ class ScanOperator final : public Operator {
   size_t next_index_ = 0;
   size_t batch_start_index_ = 0;
   BatchSizer batch_sizer_;
+};
+
+class SingleRowOperator final : public Operator {
+ public:
+  explicit SingleRowOperator(std::span<const Value> row) : row_(row) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
+    batch.reset_rows(row_.size());
+    std::ranges::copy(row_, batch.append_row().begin());
+    co_return false;
+  }
+
+ private:
+  std::span<const Value> row_;
 };
 
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
@@ -174,6 +237,10 @@ class LockOperator final : public Operator {
 
 OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context) {
   return std::make_unique<ScanOperator>(node, context);
+}
+
+OperatorPtr create_single_row_operator(std::span<const Value> row) {
+  return std::make_unique<SingleRowOperator>(row);
 }
 
 OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,

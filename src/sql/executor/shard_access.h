@@ -84,7 +84,10 @@ class ShardAccess {
   virtual ~ShardAccess() = default;
 
   [[nodiscard]] virtual std::span<const ShardId> get_shards() const = 0;
-  // Reads `ranges` (sorted, disjoint) at the statement's snapshot, with the writes of the
+  // If the request has no snapshot yet, takes one that is valid for any cursors on the table
+  // `relation_id` and its indexes. Otherwise the first cursor takes one that is valid for itself.
+  virtual Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) = 0;
+  // Reads `ranges` (disjoint) in their order at the statement's snapshot, with the writes of the
   // transaction's earlier statements and without those of this one.
   virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                                  std::vector<KeyRange> ranges) = 0;
@@ -131,6 +134,16 @@ class ShardAccess {
                                    IncrementCallback /*decide_increment*/) {
     co_return false;
   }
+  // Locks `key` and stores `value`, or deletes the row if it is empty, whether or not a row exists.
+  virtual Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                               std::optional<std::string> value) = 0;
+  // Locks `key` and returns its newest value, with all writes of this transaction.
+  virtual Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
+                                                           std::string_view key) = 0;
+  // Releases the lock that find_conflicting_row took for a missing row, unless that has been
+  // written.
+  virtual void release_unused_lock(ShardId shard_id, RelationId relation_id,
+                                   std::string_view key) = 0;
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 

@@ -30,6 +30,9 @@ struct ShardRequest {
   bool is_whole_statement = false;
   // With `takes_locks`: how `relation` is locked on each shard.
   LockPolicy relation_lock{LockMode::kRowExclusive};
+  // If not 0, the request has no program, and waits for the transactions that are writing this
+  // table.
+  RelationId waits_for_writers_of = 0;
 };
 
 // The results of a ShardRequest, with a bounded number of batches in flight per worker loop.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/table_indexes.h"
 #include "sql/executor/fragment_messages.h"
+#include "sql/executor/global_index_requests.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -16,6 +18,7 @@ std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
   for (const auto& relation : fragment.joined_relations) {
     versions.push_back(relation->get_relation_version());
   }
+  for (const RelationId id : fragment.index_ids) versions.push_back({id, kValidIndexVersion});
   return versions;
 }
 
@@ -26,8 +29,9 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
                                            ExecutionContext& context) {
   // Any operator above `node` could fail after the request has committed.
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
-                                  is_last_request && &node == context.plan->root.get();
-  return context.dispatcher->start_request(
+                                  is_last_request && &node == context.plan->root.get() &&
+                                  !fragment.changes_global_indexes;
+  std::unique_ptr<ShardStream> stream = context.dispatcher->start_request(
       {.program = fragment.program,
        .arguments = encode_arguments(fragment, context),
        .shards = std::move(shards),
@@ -36,6 +40,8 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
        .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
+  if (!fragment.changes_global_indexes) return stream;
+  return collect_global_entry_changes(std::move(stream), context);
 }
 
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/cte_store.h"
+#include "sql/executor/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/executor/subquery_runner.h"
@@ -52,8 +53,9 @@ class PlanExecution final : public StatementExecution {
       root_ = create_operator(*plan_->root, context_);
       // A later request would get the snapshot of whichever statement the session has run since.
       const bool can_suspend = !plan_->takes_locks && !plan_->has_several_cursors;
-      // Foreign keys are enforced before the client sees a row.
-      if (has_pending_modifications_ || (plan_->changes_references && plan_->returns_rows()) ||
+      // Foreign keys and global indexes are enforced before the client sees a row.
+      if (has_pending_modifications_ ||
+          ((plan_->changes_references || writes_global_entries()) && plan_->returns_rows()) ||
           (max_row_count != kNoRowLimit && !can_suspend && plan_->returns_rows())) {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;
@@ -64,6 +66,7 @@ class PlanExecution final : public StatementExecution {
       is_complete_ = !co_await root_->read_batch(batch, std::min(max_row_count, kBatchRowCount));
     } while (!is_complete_ && batch.get_row_count() == 0);
     if (std::exchange(has_pending_modifications_, false)) co_await ctes_->finish_modifications();
+    if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
     if (!context_.reference_changes.empty()) {
       co_await context_.services->enforce_foreign_keys(
           std::exchange(context_.reference_changes, {}));
@@ -86,6 +89,11 @@ class PlanExecution final : public StatementExecution {
   }
 
  private:
+  [[nodiscard]] bool writes_global_entries() const {
+    return std::ranges::any_of(plan_->global_entry_fragments,
+                               [](const auto& entry) { return entry.second.takes_locks; });
+  }
+
   // Covers every shard that a scan can select, whatever the subqueries return.
   Task<> acquire_snapshot() {
     std::vector<bool> is_selected(context_.shard_count);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/conflict_finder.h"
 #include "sql/executor/constraints.h"
+#include "sql/executor/index_writer.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_updater.h"
 #include "types/row_codec.h"
@@ -15,14 +17,19 @@ namespace {
 class InsertOperator final : public Operator {
  public:
   InsertOperator(const InsertNode& node, ExecutionContext& context)
-      : node_(node), relation_(*node.relation), context_(context) {}
+      : node_(node),
+        relation_(*node.relation),
+        context_(context),
+        index_writer_(relation_, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_shard_index_ > 0) co_await context_.yield_if_needed();
     ShardAccess& access = *context_.access;
     batch.reset_rows(relation_.columns.size() + 1);
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
-      Value ordinal = decode_value(input_);
+      const int64_t sent_ordinal = decode_value(input_).get_integer();
+      can_insert_ = sent_ordinal >= 0;
+      ordinal_ = can_insert_ ? sent_ordinal : ~sent_ordinal;
       const std::string_view row_start = input_;
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
@@ -42,14 +49,16 @@ class InsertOperator final : public Operator {
           throw make_duplicate_key_error(relation_, row_, context_.functions);
         } else {
           encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+          if (index_writer_.has_indexes())
+            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
         }
       } catch (SqlError& error) {
-        attach_input_row_index(error, ordinal.get_integer());
+        attach_input_row_index(error, ordinal_);
         throw;
       }
       ++context_.affected_row_count;
       if (!node_.returning.empty()) {
-        *std::ranges::move(row_, batch.append_row().begin()).out = std::move(ordinal);
+        *std::ranges::move(row_, batch.append_row().begin()).out = Value::from_integer(ordinal_);
       }
     }
     co_return has_input_row();
@@ -59,26 +68,41 @@ class InsertOperator final : public Operator {
   // Returns false if nothing was written. Otherwise `row_` is the written row.
   Task<bool> insert_or_resolve_row(const ConflictAction& action, std::string stored_row) {
     const bool is_update = !action.assignments.empty();
-    const std::optional<ConflictingRow> conflict =
-        co_await context_.access->find_conflicting_row(shard_id_, relation_.id, key_, is_update);
+    ConflictFinder finder(node_, action, context_);
+    const auto conflict = co_await finder.find_conflict(shard_id_, key_, row_);
+    if (!conflict && !can_insert_) {
+      finder.release_keys(shard_id_);
+      GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRetryRow, .ordinal = ordinal_}
+          .encode_operation(context_.global_entry_changes);
+      co_return false;
+    }
     if (!conflict) {
-      context_.access->write_row(shard_id_, relation_.id, key_, std::move(stored_row));
+      if (std::ranges::count(action.arbiters, BoundIndex::kPrimaryKey) > 0) {
+        context_.access->write_row(shard_id_, relation_.id, key_, std::move(stored_row));
+      } else if (!co_await context_.access->insert_row(shard_id_, relation_.id, key_,
+                                                       std::move(stored_row))) {
+        throw make_duplicate_key_error(relation_, row_, context_.functions);
+      }
       encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+      if (index_writer_.has_indexes())
+        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
       co_return true;
     }
     if (!is_update) co_return false;
-    if (conflict->is_written_by_statement) {
+    if (conflict->row.is_written_by_statement) {
       throw SqlError(SqlState::kCardinalityViolation,
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
-          .with_hint("Remove the proposed rows that have the same primary key.");
+          .with_hint("Remove the proposed rows that have the same unique key.");
     }
-    Row row = decode_row(conflict->value);
+    Row row = decode_row(conflict->row.value);
     std::ranges::move(row_, std::back_inserter(row));
     if (!evaluate_condition(action.condition, row, context_)) co_return false;
     RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_,
                        /*is_relocating=*/false);
-    if (!updater.update_row(shard_id_, key_, row))
-      co_await updater.change_key(shard_id_, key_, row);
+    index_writer_.record_old_row(conflict->key, row);
+    if (!updater.update_row(shard_id_, conflict->key, row))
+      co_await updater.change_key(shard_id_, conflict->key, row);
+    if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
     co_return true;
@@ -96,10 +120,13 @@ class InsertOperator final : public Operator {
   const InsertNode& node_;
   const RelationDescriptor& relation_;
   ExecutionContext& context_;
+  IndexWriter index_writer_;
   size_t next_shard_index_ = 0;
   ShardId shard_id_ = 0;
   std::string_view input_;
   Row row_;
+  int64_t ordinal_ = 0;
+  bool can_insert_ = true;
   std::string key_;
 };
 
@@ -110,7 +137,8 @@ class UpdateOperator final : public Operator {
       : node_(node),
         input_(std::move(input)),
         context_(context),
-        updater_(relation, node.assignments, node.check_constraints, context, node.is_relocating) {}
+        updater_(relation, node.assignments, node.check_constraints, context, node.is_relocating),
+        index_writer_(relation, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -118,8 +146,10 @@ class UpdateOperator final : public Operator {
       const std::span<Value> row = batch.get_row(index);
       const ShardId shard_id = get_scanned_shard(row);
       const std::string_view key = get_scanned_key(row);
+      if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
       if (!updater_.update_row(shard_id, key, row))
         co_await updater_.change_key(shard_id, key, row);
+      if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id, row);
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
@@ -131,13 +161,18 @@ class UpdateOperator final : public Operator {
   OperatorPtr input_;
   ExecutionContext& context_;
   RowUpdater updater_;
+  IndexWriter index_writer_;
 };
 
 class DeleteOperator final : public Operator {
  public:
   DeleteOperator(const DeleteNode& node, const RelationDescriptor& relation, OperatorPtr input,
                  ExecutionContext& context)
-      : node_(node), relation_(relation), input_(std::move(input)), context_(context) {}
+      : node_(node),
+        relation_(relation),
+        input_(std::move(input)),
+        context_(context),
+        index_writer_(relation, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -146,6 +181,9 @@ class DeleteOperator final : public Operator {
       context_.access->write_row(get_scanned_shard(row), relation_.id, get_scanned_key(row),
                                  std::nullopt);
       encode_reference_changes(relation_, row, {}, context_.encoded_reference_changes);
+      if (!index_writer_.has_indexes()) continue;
+      index_writer_.record_old_row(get_scanned_key(row), row);
+      co_await index_writer_.delete_entries(get_scanned_shard(row));
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
@@ -157,6 +195,7 @@ class DeleteOperator final : public Operator {
   const RelationDescriptor& relation_;
   OperatorPtr input_;
   ExecutionContext& context_;
+  IndexWriter index_writer_;
 };
 
 }  // namespace

@@ -145,11 +145,11 @@ struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                CreateTableStatement, CreateSequenceStatement, DropTableStatement, TruncateStatement,
                AlterColumnOptionsStatement, AddPrimaryKeyStatement, UnlistenStatement,
-               DeclareCursorStatement, FetchStatement, CloseStatement, CopyStatement,
-               TransactionStatement, SetTransactionStatement, SetStatement, ShowStatement,
-               DiscardStatement, PrepareStatement, ExecuteStatement, DeallocateStatement,
-               VacuumStatement, ExplainStatement, SetConstraintsStatement, LockTableStatement,
-               RejectedStatement>
+               CreateIndexStatement, DropIndexStatement, ReindexStatement, DeclareCursorStatement,
+               FetchStatement, CloseStatement, CopyStatement, TransactionStatement,
+               SetTransactionStatement, SetStatement, ShowStatement, DiscardStatement,
+               PrepareStatement, ExecuteStatement, DeallocateStatement, VacuumStatement,
+               ExplainStatement, SetConstraintsStatement, LockTableStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/parser/ast_constraint.h"
+#include "sql/parser/ast_index.h"
 #include "sql/parser/ast_query.h"
 
 // The syntax tree of data definition.
@@ -45,6 +46,7 @@ struct CheckConstraint {
 // and DEFAULT are listed here too.
 struct TableConstraints {
   std::optional<PrimaryKeyConstraint> primary_key;
+  std::vector<IndexDefinition> unique_constraints;
   std::vector<CheckConstraint> checks;
   std::vector<ForeignKeyConstraint> foreign_keys;
 };

@@ -254,8 +254,8 @@ struct Assignment {
 };
 
 struct OnConflictClause {
-  // The conflict target: `columns` with an optional `index_predicate`, a constraint, or neither.
-  std::vector<ColumnName> columns;
+  // The conflict target: `index_keys` with an optional `index_predicate`, a constraint, or neither.
+  std::vector<Expression> index_keys;
   std::optional<Expression> index_predicate;
   std::string constraint_name;
   // Empty for DO NOTHING.

@@ -16,8 +16,6 @@ void reject_constraint_options(const Constraint& node) {
 
 std::string_view get_unsupported_constraint_name(ConstrType type) {
   switch (type) {
-    case CONSTR_UNIQUE:
-      return "UNIQUE";
     case CONSTR_EXCLUSION:
       return "EXCLUDE";
     case CONSTR_GENERATED:
@@ -31,6 +29,11 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
 
 void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                                std::string_view table_name, ast::TableConstraints& constraints) {
+  if (node.contype == CONSTR_UNIQUE) {
+    constraints.unique_constraints.push_back(
+        convert_unique_constraint(node, std::move(key_columns)));
+    return;
+  }
   if (node.contype == CONSTR_FOREIGN) {
     constraints.foreign_keys.push_back(convert_foreign_key(node, std::move(key_columns)));
     return;

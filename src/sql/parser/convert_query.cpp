@@ -276,11 +276,15 @@ ast::OnConflictClause Converter::convert_on_conflict(const OnConflictClause& nod
                      element.ordering != SORTBY_DEFAULT ? "ASC/DESC" : "NULLS FIRST/LAST"),
             target->location);
       }
-      if (element.name == nullptr || element.collation != nullptr || element.opclass != nullptr) {
-        throw_unsupported("an expression, collation or operator class in an ON CONFLICT target",
+      if (element.collation != nullptr || element.opclass != nullptr) {
+        throw_unsupported("a collation or operator class in an ON CONFLICT target",
                           target->location);
       }
-      clause.columns.push_back({element.name, target->location + 1});
+      clause.index_keys.push_back(element.name == nullptr
+                                      ? convert_expression(element.expr)
+                                      : ast::Expression{.kind = ast::ExpressionKind::kColumn,
+                                                        .position = target->location + 1,
+                                                        .text = element.name});
     }
     clause.index_predicate = convert_optional_expression(target->whereClause);
   } else if (node.action == ONCONFLICT_UPDATE) {

@@ -242,7 +242,17 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_CreateSeqStmt:
       statement.node = convert_create_sequence(cast_node<CreateSeqStmt>(node));
       return;
+    case T_IndexStmt:
+      statement.node = convert_create_index(cast_node<IndexStmt>(node));
+      return;
+    case T_ReindexStmt:
+      statement.node = convert_reindex(cast_node<ReindexStmt>(node));
+      return;
     case T_DropStmt:
+      if (cast_node<DropStmt>(node).removeType == OBJECT_INDEX) {
+        statement.node = convert_drop_index(cast_node<DropStmt>(node));
+        return;
+      }
       if (const ObjectType type = cast_node<DropStmt>(node).removeType;
           type != OBJECT_TABLE && type != OBJECT_SEQUENCE)
         break;
@@ -356,7 +366,6 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
 void Converter::reject_statement(NodeTag tag) const {
   // The leading keywords do not identify these statements, which can also be nested.
   if (tag == T_CreateTableAsStmt) throw_unsupported("CREATE TABLE AS or CREATE MATERIALIZED VIEW");
-  if (tag == T_IndexStmt) throw_unsupported("CREATE INDEX");
   if (tag == T_ViewStmt) throw_unsupported("CREATE VIEW");
   if (tag == T_CreateFunctionStmt) throw_unsupported("CREATE FUNCTION or CREATE PROCEDURE");
   if (tag == T_MergeStmt) throw_unsupported("MERGE");

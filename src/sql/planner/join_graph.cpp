@@ -64,6 +64,23 @@ void collect_equated_columns(const Expression& condition, const BoundFromItem& i
   }
 }
 
+// Ranks the best of the table's primary key and indexes.
+Rank rank_keys(const RelationDescriptor& table, const std::vector<uint32_t>& equated_columns) {
+  const auto is_equated = [&](std::optional<uint32_t> column) {
+    return absl::c_linear_search(equated_columns, column);
+  };
+  if (!table.primary_key.empty() && absl::c_all_of(table.primary_key, is_equated))
+    return kSingleRow;
+  Rank rank = !table.primary_key.empty() && is_equated(table.primary_key[0]) ? kKeyPrefix : kOther;
+  for (const IndexDescriptor& index : table.indexes) {
+    if (index.state != IndexState::kValid || !index.predicate.empty()) continue;
+    if (index.is_unique && std::ranges::all_of(index.keys, is_equated, &IndexKey::column))
+      return kSingleRow;
+    if (is_equated(index.keys[0].column)) rank = kKeyPrefix;
+  }
+  return rank;
+}
+
 }  // namespace
 
 BoundJoin* find_nested_join(BoundFromItem& item) {
@@ -177,13 +194,9 @@ int JoinGraph::rank_member(const Member& member) const {
   const bool is_first = taken_items_.empty();
   if (!member.bindings.empty()) return kOther;
   const auto* table = std::get_if<BoundTable>(&item.source);
-  if (table != nullptr && !table->relation->primary_key.empty()) {
-    const auto is_equated = [&](uint32_t index) {
-      return absl::c_linear_search(equated_columns, index);
-    };
-    if (absl::c_all_of(table->relation->primary_key, is_equated)) return kSingleRow;
-    if (is_equated(table->relation->primary_key[0]) && (is_first || is_connected))
-      return kKeyPrefix;
+  if (table != nullptr) {
+    const Rank rank = rank_keys(*table->relation, equated_columns);
+    if (rank == kSingleRow || (rank == kKeyPrefix && (is_first || is_connected))) return rank;
   }
   if (!is_first) return has_join_key ? kSelective : is_connected ? kOther : kWholeTable;
   if (table != nullptr) return has_filter ? kSelective : kWholeTable;

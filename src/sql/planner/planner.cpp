@@ -4,6 +4,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/table_definition.h"
+#include "sql/planner/access_paths.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/relocation.h"
@@ -117,7 +118,8 @@ void plan_nested_queries(StatementDefinition& definition, PlanningContext& conte
   }
 }
 
-std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement statement) {
+std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement statement,
+                                                          const BindingContext& binding_context) {
   PlanningContext context{.subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count};
@@ -128,6 +130,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement stateme
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
+  apply_indexes(definition, binding_context);
   return create_statement_plan(std::move(definition));
 }
 
@@ -139,7 +142,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   BoundStatement bound = bind_statement(statement, context, declared_parameter_types,
                                         parameter_policy == ParameterPolicy::kInferUndeclared);
   const bool is_cacheable = !bound.depends_on_session;
-  return {plan_bound_statement(std::move(bound)), is_cacheable};
+  return {plan_bound_statement(std::move(bound), context), is_cacheable};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {
@@ -148,6 +151,7 @@ PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingCon
   PlanningContext planning_context;
   StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
   definition.command = CommandKind::kCopy;
+  apply_indexes(definition, context);
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};
 }
@@ -155,7 +159,7 @@ PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingCon
 std::shared_ptr<const StatementPlan> plan_execute_arguments(
     const ast::ExecuteStatement& statement, std::span<const DataType> parameter_types,
     const BindingContext& context) {
-  return plan_bound_statement(bind_execute_arguments(statement, parameter_types, context));
+  return plan_bound_statement(bind_execute_arguments(statement, parameter_types, context), context);
 }
 
 RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,

@@ -2,38 +2,20 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/implication.h"
+
 namespace tessera {
 namespace {
 
-ComparisonKind swap_operands(ComparisonKind comparison) {
-  switch (comparison) {
-    case ComparisonKind::kLess:
-      return ComparisonKind::kGreater;
-    case ComparisonKind::kLessOrEqual:
-      return ComparisonKind::kGreaterOrEqual;
-    case ComparisonKind::kGreater:
-      return ComparisonKind::kLess;
-    case ComparisonKind::kGreaterOrEqual:
-      return ComparisonKind::kLessOrEqual;
-    default:
-      return comparison;
-  }
-}
-
-bool is_restricted(const ColumnRestriction& restriction) {
-  return !restriction.equal_values.empty() || restriction.equal_array ||
-         restriction.subquery_index || restriction.lower_bound || restriction.upper_bound;
-}
-
-// Derives what conditions imply about one column. A restriction only has to hold for every matching
-// row, because the scan still evaluates the whole filter, so any conjunct can be left unused.
+// Derives what conditions imply about one column or index key. A restriction only has to hold for
+// every matching row, because the scan still evaluates the whole filter, so any conjunct can be
+// left unused.
 class RestrictionBuilder {
  public:
-  RestrictionBuilder(uint32_t column_index, TypeId column_type)
-      : column_index_(column_index), column_type_(column_type) {}
+  explicit RestrictionBuilder(const Expression& key) : key_(key), column_type_(key.type.id) {}
 
   [[nodiscard]] ColumnRestriction derive_restriction(const Expression& condition) const {
-    ColumnRestriction restriction{.column_index = column_index_};
+    ColumnRestriction restriction{.column_index = key_.index};
     add_conjunct(condition, restriction);
     return restriction;
   }
@@ -41,6 +23,11 @@ class RestrictionBuilder {
  private:
   void add_conjunct(const Expression& condition, ColumnRestriction& restriction) const {
     const ExpressionList& children = condition.children;
+    const bool is_negated = condition.kind == ExpressionKind::kNot;
+    if (column_type_ == TypeId::kBool && is_column(is_negated ? *children[0] : condition)) {
+      return add_equal_values({make_constant(Value::from_bool(!is_negated), TypeId::kBool)},
+                              restriction);
+    }
     switch (condition.kind) {
       case ExpressionKind::kAnd:
         for (const ExpressionPtr& child : children) add_conjunct(*child, restriction);
@@ -51,7 +38,14 @@ class RestrictionBuilder {
         if (const auto comparison = condition.function->comparison) {
           add_comparison(*children[0], *comparison, children[1], restriction);
           add_comparison(*children[1], swap_operands(*comparison), children[0], restriction);
+        } else if (condition.function->name == "~~" && is_column(*children[0]) &&
+                   is_key_value(*children[1]) &&
+                   (column_type_ == TypeId::kText || column_type_ == TypeId::kVarchar)) {
+          restriction.like_pattern = children[1];
         }
+        return;
+      case ExpressionKind::kIsNull:
+        restriction.is_null |= is_column(*children[0]);
         return;
       case ExpressionKind::kInList:
         if (is_column(*children[0]) &&
@@ -119,7 +113,9 @@ class RestrictionBuilder {
 
   // Whether `operand` is the column, possibly under casts that preserve its values and their order.
   [[nodiscard]] bool is_column(const Expression& operand) const {
-    if (operand.kind == ExpressionKind::kColumn) return operand.index == column_index_;
+    if (operand.kind == ExpressionKind::kColumn)
+      return key_.kind == ExpressionKind::kColumn && operand.index == key_.index;
+    if (are_expressions_equal(operand, key_)) return true;
     return operand.kind == ExpressionKind::kCast && operand.type.typmod == kNoTypmod &&
            is_column(*operand.children[0]) && can_convert_exactly(operand.type.id, column_type_) &&
            find_cast(operand.children[0]->type, operand.type, CastContext::kImplicit);
@@ -129,17 +125,21 @@ class RestrictionBuilder {
     return value.is_row_independent() && can_convert_exactly(value.type.id, column_type_);
   }
 
-  uint32_t column_index_;
+  const Expression& key_;
   TypeId column_type_;
 };
 
-bool has_one_value(const ScanNode& scan, uint32_t column_index) {
-  return absl::c_any_of(scan.restrictions, [&](const ColumnRestriction& restriction) {
-    return restriction.column_index == column_index && restriction.equal_values.size() == 1;
-  });
+}  // namespace
+
+bool is_restricted(const ColumnRestriction& restriction) {
+  return !restriction.equal_values.empty() || restriction.equal_array ||
+         restriction.subquery_index || restriction.lower_bound || restriction.upper_bound ||
+         restriction.like_pattern || restriction.is_null;
 }
 
-}  // namespace
+ColumnRestriction derive_restriction(const ExpressionPtr& filter, const Expression& key) {
+  return filter ? RestrictionBuilder(key).derive_restriction(*filter) : ColumnRestriction{};
+}
 
 ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, ExpressionPtr filter) {
   ScanNode scan{.relation = std::move(relation), .filter = std::move(filter)};
@@ -147,34 +147,16 @@ ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, Expressi
   const RelationDescriptor& table = *scan.relation;
   const auto restrict_column = [&](uint32_t index) {
     ColumnRestriction restriction =
-        RestrictionBuilder(index, table.columns[index].type.id).derive_restriction(*scan.filter);
+        derive_restriction(scan.filter, *make_column(index, table.columns[index].type));
     if (is_restricted(restriction)) scan.restrictions.push_back(std::move(restriction));
   };
   scan.restrictions.reserve(table.primary_key.size());
   for (const uint32_t index : table.primary_key) restrict_column(index);
-  // A primary key contains the distribution column.
-  if (table.primary_key.empty() && table.is_hash_distributed()) {
+  if (table.is_hash_distributed() &&
+      !absl::c_linear_search(table.primary_key, table.placement.distribution_column)) {
     restrict_column(table.placement.distribution_column);
   }
   return scan;
-}
-
-// Key columns are never NULL, so NULLS FIRST has no effect.
-bool is_scan_sorted_by(const ScanNode& scan, std::span<const SortKey> keys) {
-  std::span<const uint32_t> key_columns = scan.relation->primary_key;
-  if (key_columns.empty()) return keys.empty();
-  for (const SortKey& key : keys) {
-    while (!key_columns.empty() && has_one_value(scan, key_columns[0])) {
-      key_columns = key_columns.subspan(1);
-    }
-    // The earlier keys identify a row.
-    if (key_columns.empty()) return true;
-    if (key.expression->kind != ExpressionKind::kColumn) return false;
-    if (has_one_value(scan, key.expression->index)) continue;
-    if (key.is_descending || key.expression->index != key_columns[0]) return false;
-    key_columns = key_columns.subspan(1);
-  }
-  return true;
 }
 
 }  // namespace tessera

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "sql/executor/plan.h"
 
@@ -11,7 +10,8 @@ namespace tessera {
 // filter implies for the distribution column and the primary key.
 ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, ExpressionPtr filter);
 
-// Whether the rows of `scan` within one shard are already in the order of `keys`.
-bool is_scan_sorted_by(const ScanNode& scan, std::span<const SortKey> keys);
+// Returns what `filter`, which can be null, implies about `key`: a column, or a key of an index.
+ColumnRestriction derive_restriction(const ExpressionPtr& filter, const Expression& key);
+bool is_restricted(const ColumnRestriction& restriction);
 
 }  // namespace tessera

@@ -305,10 +305,7 @@ class SelectPlanner {
   }
 
   void add_sort(std::vector<SortKey> keys) {
-    const ScanNode* scan = pipeline_.find_top_scan();
-    const bool is_sorted =
-        keys.empty() || (scan && !is_on_several_shards() && is_scan_sorted_by(*scan, keys));
-    if (!is_sorted) pipeline_.add_operator(SortNode{std::move(keys)});
+    if (!keys.empty()) pipeline_.add_operator(SortNode{std::move(keys)});
   }
 
   // Ends where one process sees all rows, if the query has ORDER BY, LIMIT or OFFSET.

@@ -133,6 +133,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_transaction_id(transaction.id);
   request.set_command_id(command_id_);
   request.set_is_pipelined(follows_unanswered_call());
+  request.set_waits_for_writers_of(request_.waits_for_writers_of);
   if (!request_.takes_locks) return;
   request.set_takes_locks(true);
   request.set_commits(can_commit_);

@@ -69,7 +69,7 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
     session_.transaction.has_changed_relation = true;
-    co_await lock_shards({change.relation_id, change.old_version}, change.new_version, shard_ids);
+    co_await lock_shards(change, shard_ids);
   }
 
   [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }
@@ -197,12 +197,12 @@ class SessionTransaction final : public DistributedTransaction {
     }
   }
 
-  Task<> lock_shards(RelationVersion relation, uint64_t new_version,
-                     std::span<const ShardId> shard_ids) {
-    ShardRequest request{.relation = relation, .takes_locks = true};
+  Task<> lock_shards(RelationChange change, std::span<const ShardId> shard_ids) {
+    ShardRequest request{.relation = {change.relation_id, change.old_version}, .takes_locks = true};
+    if (change.is_online) request.relation_lock = {kOnlineChangeLock};
     for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
     join_shards(request);
-    RequestStream stream(session_, std::move(request), new_version);
+    RequestStream stream(session_, std::move(request), change.new_version);
     std::string batch;
     co_await stream.read_batch(batch);
   }

@@ -115,29 +115,34 @@ Task<> Execution::confirm_leases() {
   }
 }
 
-void Execution::check_relation_version(const Target& target) const {
-  check_relation_version(target, request_.relation_id(), request_.relation_version());
-  for (const auto& relation : request_.joined_relations()) {
-    check_relation_version(target, relation.id(), relation.version());
-  }
+std::optional<SqlError> Execution::find_version_error(const Target& target,
+                                                      bool has_started) const {
+  std::optional<SqlError> error;
+  const auto check_version = [&](RelationId relation_id, uint64_t version) {
+    ShardState::Relation relation = target.primary->get_relation(relation_id);
+    if (target.transaction) {
+      const auto* lock = target.transaction->find_relation_lock(relation_id);
+      if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
+    }
+    if (!is_version_accepted(relation.version, version) &&
+        !(has_started && relation.version != 0)) {
+      error = SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
+                       relation.version & ~kAcceptsPreviousVersion, version);
+    } else if (!error && snapshot_ != 0 && snapshot_ < relation.creation_timestamp) {
+      error = SqlError(SqlState::kSerializationFailure,
+                       "could not serialize access: a table or index was created or rewritten "
+                       "after the snapshot");
+    }
+  };
+  check_version(request_.relation_id(), request_.relation_version());
+  for (const auto& relation : request_.joined_relations())
+    check_version(relation.id(), relation.version());
+  return error;
 }
 
-void Execution::check_relation_version(const Target& target, RelationId relation_id,
-                                       uint64_t version) const {
-  ShardState::Relation relation = target.primary->get_relation(relation_id);
-  if (target.transaction) {
-    const auto* lock = target.transaction->find_relation_lock(relation_id);
-    if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
-  }
-  if (relation.version != version) {
-    throw SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
-                   relation.version, version);
-  }
-  if (snapshot_ != 0 && snapshot_ < relation.creation_timestamp) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not serialize access: the table was created or rewritten after the "
-                   "snapshot");
-  }
+void Execution::check_relation_version(const Target& target, bool has_started) const {
+  if (std::optional<SqlError> error = find_version_error(target, has_started))
+    throw SqlError(*error);
 }
 
 Task<> Execution::open_relation() {
@@ -163,7 +168,11 @@ Task<> Execution::open_relation() {
         co_await wait_until_ended(target, {std::move(change)});
       }
     }
-    check_relation_version(target);
+    if (find_version_error(target, /*has_started=*/false)) {
+      co_await wait_for_online_changes(target);
+      check_relation_version(target, /*has_started=*/false);
+    }
+    if (request_.waits_for_writers_of() != 0) co_await wait_for_writers(target);
     if (request_.has_new_relation_version()) {
       target.transaction->find_relation_lock(relation_id)->new_version =
           request_.new_relation_version();
@@ -218,10 +227,10 @@ std::unique_ptr<RowCursor> Execution::open_cursor(ShardId shard_id, RelationId r
 
 Task<> Execution::lock_relation(const Target& target) {
   const RelationId relation_id = request_.relation_id();
-  const LockPolicy policy{request_.has_new_relation_version() ? LockMode::kAccessExclusive
-                          : request_.has_relation_lock_mode()
+  const LockPolicy policy{request_.has_relation_lock_mode()
                               ? static_cast<LockMode>(request_.relation_lock_mode())
-                              : LockMode::kRowExclusive,
+                          : request_.has_new_relation_version() ? LockMode::kAccessExclusive
+                                                                : LockMode::kRowExclusive,
                           request_.is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
   Lock& lock = target.primary->get_locks().open_relation_lock(relation_id);
   const auto record_lock = [&] {

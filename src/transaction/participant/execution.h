@@ -71,6 +71,12 @@ class Execution final : public ShardAccess {
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            IncrementCallback decide_increment) override;
   std::string generate_row_key(ShardId shard_id) override;
+  Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override;
+  Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                       std::optional<std::string> value) override;
+  Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
+                                                   std::string_view key) override;
+  void release_unused_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   Task<> yield_if_needed() override;
   [[nodiscard]] TimePoint get_time() const override { return environment_.loop.get_time(); }
 
@@ -87,8 +93,14 @@ class Execution final : public ShardAccess {
   Task<> delay_writer(const Target& target);
   // Settles all targets of a read before it starts, because it can reach one after that has moved.
   Task<> settle_targets();
-  void check_relation_version(const Target& target) const;
-  void check_relation_version(const Target& target, RelationId relation_id, uint64_t version) const;
+  // Returns the error for a relation that the request cannot use. Once it has started, only a
+  // relation that has been dropped or is newer than the snapshot is one.
+  [[nodiscard]] std::optional<SqlError> find_version_error(const Target& target,
+                                                           bool has_started) const;
+  void check_relation_version(const Target& target, bool has_started) const;
+  Task<> wait_for_online_changes(const Target& target);
+  // Implements ShardRequest::waits_for_writers_of.
+  Task<> wait_for_writers(const Target& target);
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);

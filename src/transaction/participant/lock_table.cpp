@@ -111,10 +111,11 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
   return undecided;
 }
 
-ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id) const {
+ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,
+                                                         LockMode mode) const {
   const auto lock = relation_locks_.find(relation_id);
   if (lock == relation_locks_.end()) return nullptr;
-  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(LockMode::kAccessExclusive));
+  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(mode));
   return holder != nullptr && holder->is_undecided() ? holder->shared_from_this() : nullptr;
 }
 

@@ -46,7 +46,8 @@ class LockTable {
       bool includes_increments) const;
   [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_in_relations(
       std::span<const RelationId> relation_ids) const;
-  [[nodiscard]] ShardTransactionPointer find_undecided_change(RelationId relation_id) const;
+  [[nodiscard]] ShardTransactionPointer find_undecided_change(
+      RelationId relation_id, LockMode mode = LockMode::kAccessExclusive) const;
 
  private:
   void unlock_row(const ShardTransaction& transaction, RowTable::iterator row);

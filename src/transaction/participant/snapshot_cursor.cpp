@@ -37,7 +37,7 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
   }
   // Readers take no relation lock, so the rows can have been dropped during the read.
   execution_.check_target(target_);
-  execution_.check_relation_version(target_);
+  execution_.check_relation_version(target_, /*has_started=*/true);
   co_return range_index_ < ranges_.size();
 }
 

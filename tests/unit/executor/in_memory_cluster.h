@@ -252,6 +252,21 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
                                       trace);
     }
 
+    // Indexes are tested on the simulated cluster.
+    Task<> fix_snapshot(ShardId /*shard_id*/, RelationId /*relation_id*/) override { co_return; }
+    Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                         std::optional<std::string> value) override {
+      co_return write_row(shard_id, relation_id, key, std::move(value));
+    }
+    Task<std::optional<std::string>> lock_newest_row(ShardId /*shard_id*/,
+                                                     RelationId /*relation_id*/,
+                                                     std::string_view /*key*/) override {
+      check_contract(false, "concurrent index build");
+      co_return std::nullopt;
+    }
+    void release_unused_lock(ShardId /*shard_id*/, RelationId /*relation_id*/,
+                             std::string_view /*key*/) override {}
+
     Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/, std::string_view key,
                              LockPolicy policy) override {
       check_contract(takes_locks_, "lock without takes_locks");

@@ -1,0 +1,157 @@
+#include "coordinator/indexes/concurrent_index_ddl.h"
+
+#include <algorithm>
+#include <exception>
+
+#include "catalog/table_indexes.h"
+#include "coordinator/catalog/table_storage.h"
+#include "coordinator/indexes/index_storage.h"
+#include "coordinator/indexes/online_changes.h"
+
+namespace tessera {
+namespace {
+
+// Each further attempt needs another change of the table's definition.
+constexpr int kMaxBackfillAttemptCount = 100;
+
+uint32_t get_position(const RelationDescriptor& table, const IndexDescriptor& index) {
+  const auto found = std::ranges::find(table.indexes, index.id, &IndexDescriptor::id);
+  if (found == table.indexes.end()) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   R"(index "{}" was dropped, or its table rewritten, during the statement)",
+                   index.name);
+  }
+  return found - table.indexes.begin();
+}
+
+// Two successive versions of the table can be in use at once, so an index passes through states of
+// which each is compatible with the one before. An entry is never written while some writer would
+// not delete it, and the backfill starts only once every writer inserts entries.
+class ConcurrentIndexChange {
+ public:
+  ConcurrentIndexChange(SessionContext& session, DescriptorPtr table)
+      : session_(session), table_(std::move(table)) {}
+
+  // Leaves `index` complete and in the state kBuilding.
+  Task<> build_index(IndexDescriptor& index) {
+    index.id = session_.loop.id_allocator.allocate_unique_id();
+    index.state = IndexState::kDeleteOnly;
+    co_await change_table([&](RelationDescriptor& table) { return append_index(index, table); });
+    co_await set_state(index, IndexState::kBuilding);
+    std::exception_ptr failure;
+    for (int attempt_count = 1; !failure; ++attempt_count) {
+      try {
+        co_return co_await backfill_index(session_, table_, get_position(*table_, index));
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kStalePlan) {
+          failure = std::current_exception();
+        } else if (attempt_count == kMaxBackfillAttemptCount) {
+          throw;
+        }
+      }
+      if (const DescriptorPtr current = co_await session_.catalog.find_entry(
+              get_catalog_key(*table_), SessionCatalog::Source::kCatalog)) {
+        table_ = current;
+      }
+    }
+    co_await set_state(index, IndexState::kDeleteOnly);
+    std::rethrow_exception(failure);
+  }
+
+  // `replaced_index` can be null.
+  Task<> publish_index(const IndexDescriptor& index, const IndexDescriptor* replaced_index) {
+    co_await change_table(
+        [&](RelationDescriptor& table) { return mark_valid(index, replaced_index, table); });
+    if (replaced_index != nullptr) co_await discard_late_entries(*replaced_index);
+  }
+
+  Task<> remove_index(const IndexDescriptor& index) {
+    co_await change_table([&](RelationDescriptor& table) { return erase_index(index, table); });
+    co_await discard_late_entries(index);
+  }
+
+ private:
+  Task<> change_table(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
+    table_ = co_await change_table_online(session_, get_catalog_key(*table_), table_->oid, change);
+  }
+
+  Task<> append_index(const IndexDescriptor& index, RelationDescriptor& table) const {
+    if (table.id != table_->id || table.columns != table_->columns) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(table "{}" was altered during the statement)", table.name);
+    }
+    check_index_count(table);
+    table.indexes.push_back(index);
+    co_return;
+  }
+
+  Task<> set_state(const IndexDescriptor& index, IndexState state) {
+    co_await change_table(
+        [&](RelationDescriptor& table) { return assign_state(index, state, table); });
+  }
+
+  static Task<> assign_state(const IndexDescriptor& index, IndexState state,
+                             RelationDescriptor& table) {
+    table.indexes[get_position(table, index)].state = state;
+    co_return;
+  }
+
+  // Shards refuse to read the index at a snapshot before this transaction.
+  Task<> mark_valid(const IndexDescriptor& index, const IndexDescriptor* replaced_index,
+                    RelationDescriptor& table) {
+    if (replaced_index != nullptr) {
+      const IndexDescriptor old_index = table.indexes[get_position(table, *replaced_index)];
+      co_await erase_index(old_index, table);
+      IndexDescriptor& new_index = table.indexes[get_position(table, index)];
+      new_index.name = old_index.name;
+      new_index.oid = old_index.oid;
+      new_index.is_constraint = old_index.is_constraint;
+    }
+    co_await assign_state(index, IndexState::kValid, table);
+    co_await change_table_storage(session_, table, {index.id, 0, kValidIndexVersion});
+  }
+
+  // Plans that read the index become stale as this transaction commits.
+  Task<> erase_index(const IndexDescriptor& index, RelationDescriptor& table) {
+    const auto stored = table.indexes.begin() + get_position(table, index);
+    const RelationChange change{index.id, get_index_storage(*stored).version, 0};
+    table.indexes.erase(stored);
+    co_await change_table_storage(session_, table, change);
+  }
+
+  // Writers that still had the index can have written entries after its removal.
+  Task<> discard_late_entries(const IndexDescriptor& index) {
+    co_await run_own_transaction(
+        session_, [&] { return change_table_storage(session_, *table_, {index.id, 0, 0}); });
+  }
+
+  SessionContext& session_;
+  DescriptorPtr table_;
+};
+
+}  // namespace
+
+Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, IndexDescriptor index) {
+  ConcurrentIndexChange change(session, std::move(table));
+  co_await change.build_index(index);
+  co_await change.publish_index(index, nullptr);
+}
+
+Task<> remove_index_concurrently(SessionContext& session, DescriptorPtr table,
+                                 IndexDescriptor index) {
+  ConcurrentIndexChange change(session, std::move(table));
+  co_await change.remove_index(index);
+}
+
+Task<> rebuild_index_concurrently(SessionContext& session, DescriptorPtr table,
+                                  IndexDescriptor index) {
+  IndexDescriptor copy = index;
+  copy.name = co_await session.catalog.choose_relation_name(table->schema, index.name, "", "ccnew");
+  copy.oid = 0;
+  copy.is_constraint = false;
+  ConcurrentIndexChange change(session, std::move(table));
+  co_await change.build_index(copy);
+  co_await change.publish_index(copy, &index);
+}
+
+}  // namespace tessera

@@ -1,0 +1,182 @@
+#include "coordinator/indexes/index_storage.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <map>
+
+#include "coordinator/indexes/online_changes.h"
+#include "sql/binder/index_definition.h"
+
+namespace tessera {
+namespace {
+
+using TaskKind = IndexTaskNode::Kind;
+
+constexpr size_t kMaxIndexCount = 1000;
+// Bound the time for which one transaction of a backfill keeps its rows locked.
+constexpr size_t kMaxBackfillShardCount = 16;
+constexpr size_t kBackfillRowCount = 4096;
+
+ExpressionPtr make_integer(int64_t number) {
+  return make_constant(Value::from_integer(number), TypeId::kInt8);
+}
+
+Task<std::vector<Row>> read_all_rows(SessionContext& session, PlanNodePtr root) {
+  StatementDefinition definition{.root = std::move(root)};
+  definition.result_columns.resize(count_output_columns(*definition.root));
+  const auto execution =
+      session.transaction.start_plan(create_statement_plan(std::move(definition)), {});
+  std::vector<Row> rows;
+  RowBatch batch;
+  try {
+    for (bool has_more = true; has_more;) {
+      has_more = co_await execution->read_rows(batch, kNoRowLimit);
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
+      }
+    }
+  } catch (SqlError& error) {
+    if (error.sqlstate == SqlState::kUniqueViolation) {
+      error.message = fmt::format(R"(could not create unique index "{}")", error.constraint_name);
+      absl::StrReplaceAll({{") already exists.", ") is duplicated."}}, &error.detail);
+    }
+    throw;
+  }
+  co_return rows;
+}
+
+PlanNodePtr plan_whole_table_task(IndexTaskNode task, DescriptorPtr table) {
+  return make_plan_node(
+      GatherNode{},
+      make_plan_node(std::move(task), make_plan_node(ScanNode{.relation = std::move(table)})));
+}
+
+class Backfill {
+ public:
+  Backfill(SessionContext& session, DescriptorPtr table, uint32_t position)
+      : session_(session),
+        table_(std::move(table)),
+        index_(bind_table_index(*table_, position, session.create_binding_context({}))) {
+    for (const ShardId shard_id :
+         list_relation_shards(*table_, session.loop.cluster_view.get_shard_count())) {
+      pending_shards_[shard_id] = {};
+    }
+  }
+
+  Task<> run_batches() {
+    while (!pending_shards_.empty()) {
+      const std::vector<ShardId> shard_ids = select_shards();
+      std::vector<Row> results;
+      co_await run_own_transaction(session_, [&] { return run_batch(shard_ids, results); });
+      record_progress(shard_ids, results);
+    }
+  }
+
+ private:
+  struct Progress {
+    std::string next_key;
+    // The row with `next_key` was locked in the last attempt.
+    bool is_blocked = false;
+  };
+
+  // A transaction that waits for a lock has one row, so that it delays no writer meanwhile.
+  [[nodiscard]] std::vector<ShardId> select_shards() const {
+    std::vector<ShardId> shard_ids;
+    for (const auto& [shard_id, progress] : pending_shards_) {
+      if (progress.is_blocked) return {shard_id};
+      shard_ids.push_back(shard_id);
+      if (shard_ids.size() == kMaxBackfillShardCount) break;
+    }
+    return shard_ids;
+  }
+
+  Task<> run_batch(const std::vector<ShardId>& shard_ids, std::vector<Row>& results) {
+    const bool waits = pending_shards_.at(shard_ids[0]).is_blocked;
+    ValuesNode starts;
+    for (const ShardId shard_id : shard_ids) {
+      starts.rows.push_back(
+          {make_integer(shard_id),
+           make_constant(Value::from_string(pending_shards_.at(shard_id).next_key),
+                         TypeId::kBytea)});
+    }
+    ScanNode scan{.relation = table_};
+    scan.input_use = ScanNode::InputUse::kStartKey;
+    scan.shard_row_limit =
+        make_integer(waits ? 1 : static_cast<int64_t>(kBackfillRowCount / shard_ids.size()));
+    PlanNodePtr task = make_plan_node(
+        IndexTaskNode{waits ? TaskKind::kWaitingBackfill : TaskKind::kBackfill, {index_}},
+        make_plan_node(std::move(scan)));
+    results = co_await read_all_rows(
+        session_,
+        make_plan_node(KeyedGatherNode{}, make_plan_node(std::move(starts)), std::move(task)));
+  }
+
+  // A shard without a result is finished.
+  void record_progress(const std::vector<ShardId>& shard_ids, const std::vector<Row>& results) {
+    std::map<ShardId, Progress> unfinished_shards;
+    for (const Row& result : results) {
+      const auto shard_id = static_cast<ShardId>(result[0].get_integer());
+      const std::string next_key(result[1].get_string());
+      unfinished_shards[shard_id] = {next_key, next_key == pending_shards_.at(shard_id).next_key};
+    }
+    for (const ShardId shard_id : shard_ids) pending_shards_.erase(shard_id);
+    pending_shards_.merge(unfinished_shards);
+  }
+
+  SessionContext& session_;
+  DescriptorPtr table_;
+  BoundIndex index_;
+  std::map<ShardId, Progress> pending_shards_;
+};
+
+}  // namespace
+
+void check_index_count(const RelationDescriptor& table) {
+  if (table.indexes.size() < kMaxIndexCount) return;
+  throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} indexes",
+                 kMaxIndexCount);
+}
+
+Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
+  IndexTaskNode task{TaskKind::kBuild,
+                     {bind_table_index(*table, position, session.create_binding_context({}))}};
+  co_await read_all_rows(session, plan_whole_table_task(std::move(task), table));
+}
+
+Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
+  Backfill backfill(session, std::move(table), position);
+  co_await backfill.run_batches();
+}
+
+Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
+  IndexList indexes = bind_table_indexes(table, session.create_binding_context({}));
+  std::erase_if(indexes, [](const BoundIndex& index) {
+    return index.descriptor.state != IndexState::kValid ||
+           (index.is_primary_key() && !index.is_global);
+  });
+  const std::vector<Row> rows =
+      co_await read_all_rows(session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
+  int64_t total_count = 0;
+  for (size_t number = 0; number < indexes.size(); ++number) {
+    int64_t expected_count = 0;
+    int64_t stored_count = 0;
+    int64_t checksum = 0;
+    for (const Row& row : rows) {
+      if (row[0].get_integer() != static_cast<int64_t>(number)) continue;
+      expected_count += row[1].get_integer();
+      stored_count += row[2].get_integer();
+      checksum ^= row[3].get_integer();
+    }
+    if (expected_count != stored_count || checksum != 0) {
+      throw SqlError(SqlState::kIndexCorrupted, R"(index "{}" does not match table "{}")",
+                     indexes[number].descriptor.name, table->name)
+          .with_detail(fmt::format("It has {} entries; the rows imply {}{} entries.", stored_count,
+                                   expected_count, expected_count == stored_count ? " other" : ""))
+          .with_hint("Rebuild it with REINDEX.");
+    }
+    total_count += stored_count;
+  }
+  co_return total_count;
+}
+
+}  // namespace tessera

@@ -1,0 +1,107 @@
+#include "coordinator/indexes/online_changes.h"
+
+#include <exception>
+
+#include "coordinator/catalog/table_storage.h"
+
+namespace tessera {
+namespace {
+
+// Together they outlast a failover.
+constexpr int kMaxAttemptCount = 100;
+constexpr Duration kRetryDelayStep = 5ms;
+
+class OnlineChange {
+ public:
+  OnlineChange(SessionContext& session, CatalogKey key, uint32_t oid)
+      : session_(session), key_(std::move(key)), oid_(oid) {}
+
+  // The first wait lets the statements that were planned for the old version finish, because one
+  // that a shard rejects halfway cannot be planned again. Only the second is needed for safety.
+  Task<DescriptorPtr> run_steps(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
+    co_await run_own_transaction(session_, [&] { return add_version(change); });
+    co_await run_own_transaction(session_, [&] { return wait_for_writers(); });
+    co_await run_own_transaction(session_, [&] { return reject_old_version(); });
+    co_await run_own_transaction(session_, [&] { return wait_for_writers(); });
+    co_return table_;
+  }
+
+ private:
+  Task<> lock_table() {
+    table_ = co_await session_.catalog.lock_entry(key_);
+    if (!table_ || table_->oid != oid_) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(table "{}" was dropped or renamed during the statement)", key_.name);
+    }
+  }
+
+  Task<> change_version(uint64_t new_version) {
+    return change_table_storage(session_, *table_,
+                                {table_->id, table_->version, new_version, /*is_online=*/true});
+  }
+
+  Task<> add_version(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
+    co_await lock_table();
+    RelationDescriptor changed = *table_;
+    co_await change(changed);
+    ++changed.version;
+    co_await change_version(changed.version | kAcceptsPreviousVersion);
+    const DescriptorPtr old_table = table_;
+    table_ = co_await session_.catalog.replace_entry(*old_table, std::move(changed));
+  }
+
+  Task<> reject_old_version() {
+    co_await lock_table();
+    co_await change_version(table_->version);
+  }
+
+  // It holds no lock, so it cannot be part of a deadlock.
+  Task<> wait_for_writers() {
+    ShardRequest request{.waits_for_writers_of = table_->id};
+    for (const ShardId shard_id :
+         list_relation_shards(*table_, session_.loop.cluster_view.get_shard_count())) {
+      request.shards.push_back({.shard_id = shard_id});
+    }
+    session_.transaction.begin_statement();
+    const auto stream =
+        session_.transaction.get_distributed_transaction().start_request(std::move(request));
+    std::string batch;
+    co_await stream->read_batch(batch);
+  }
+
+  SessionContext& session_;
+  CatalogKey key_;
+  uint32_t oid_;
+  DescriptorPtr table_;
+};
+
+}  // namespace
+
+Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> work) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    std::exception_ptr error;
+    bool is_retryable = false;
+    try {
+      co_await work();
+      co_await session.transaction.commit_transaction();
+    } catch (const SqlError& failure) {
+      error = std::current_exception();
+      is_retryable = failure.sqlstate == SqlState::kSerializationFailure ||
+                     failure.sqlstate == SqlState::kDeadlockDetected;
+    }
+    session.transaction.abort_transaction();
+    // After an error, the outcome can be unknown.
+    if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
+    if (!error) co_return;
+    if (!is_retryable || attempt_count == kMaxAttemptCount) std::rethrow_exception(error);
+    co_await session.transaction.sleep_for(attempt_count * kRetryDelayStep);
+  }
+}
+
+Task<DescriptorPtr> change_table_online(SessionContext& session, CatalogKey key, uint32_t oid,
+                                        absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
+  OnlineChange steps(session, std::move(key), oid);
+  co_return co_await steps.run_steps(change);
+}
+
+}  // namespace tessera

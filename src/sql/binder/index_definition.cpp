@@ -1,0 +1,206 @@
+#include "sql/binder/index_definition.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_join.h>
+
+#include "catalog/table_indexes.h"
+#include "sql/binder/errors.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/select_list.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxIndexColumnCount = 32;
+
+uint32_t resolve_index_column(const ast::IndexDefinition& definition,
+                              const RelationDescriptor& table, const std::string& name) {
+  if (const std::optional<uint32_t> index = table.find_column(name)) return *index;
+  if (is_system_column_name(name)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "index creation on system columns is not supported");
+  }
+  throw_at_position(definition.position, SqlState::kUndefinedColumn,
+                    "column \"{}\" {}does not exist", name,
+                    definition.is_constraint ? "named in key " : "");
+}
+
+void require_immutable(const Expression& expression, std::string_view clause) {
+  if (expression.volatility != Volatility::kImmutable) {
+    throw SqlError(SqlState::kInvalidObjectDefinition,
+                   "functions in index {} must be marked IMMUTABLE", clause);
+  }
+}
+
+void validate_key_type(DataType type, const std::string& operator_class) {
+  if (!is_comparable_type(type.id)) {
+    throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
+                   format_type_name(type.id));
+  }
+  if (operator_class.empty()) return;
+  std::string_view type_name = operator_class;
+  const bool is_pattern_class = type_name.ends_with("_pattern_ops");
+  type_name = type_name.substr(0, type_name.find('_'));
+  const std::optional<TypeId> class_type = find_type_by_name(type_name);
+  const auto is_string = [](TypeId id) {
+    return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kBpchar;
+  };
+  if (!class_type || (is_pattern_class && !is_string(*class_type)) ||
+      operator_class != fmt::format("{}{}_ops", type_name, is_pattern_class ? "_pattern" : "")) {
+    throw SqlError(SqlState::kUndefinedObject, R"(operator class "{}" does not exist)",
+                   operator_class);
+  }
+  const auto cast = find_cast(type.id, *class_type, CastContext::kImplicit);
+  if (*class_type != type.id && !(is_string(type.id) && cast && cast->is_identity())) {
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   R"(operator class "{}" does not accept data type {})", operator_class,
+                   format_type_name(type.id));
+  }
+}
+
+IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
+                      const ast::IndexDefinition& definition, const RelationDescriptor& table) {
+  IndexKey key{.is_descending = element.is_descending,
+               .has_nulls_first = element.has_nulls_first,
+               .operator_class = element.operator_class};
+  if (!element.expression) {
+    key.column = resolve_index_column(definition, table, element.column_name);
+    validate_key_type(table.columns[*key.column].type, key.operator_class);
+    return key;
+  }
+  const ExpressionPtr value = bind_index_key(state, table, *element.expression);
+  require_immutable(*value, "expression");
+  validate_key_type(value->type, key.operator_class);
+  if (value->kind == ExpressionKind::kColumn) {
+    key.column = value->index;
+  } else {
+    key.expression = format_stored_expression(state, *element.expression);
+  }
+  return key;
+}
+
+void validate_hash_index(const IndexDescriptor& index) {
+  const IndexKey& key = index.keys[0];
+  const char* feature = index.is_unique                            ? "unique indexes"
+                        : index.keys.size() > 1                    ? "multicolumn indexes"
+                        : !index.included_columns.empty()          ? "included columns"
+                        : key.is_descending || key.has_nulls_first ? "ordering options"
+                                                                   : nullptr;
+  if (feature != nullptr) {
+    throw SqlError(SqlState::kFeatureNotSupported, R"(access method "hash" does not support {})",
+                   feature);
+  }
+}
+
+}  // namespace
+
+IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
+                                      const RelationDescriptor& table,
+                                      const BindingContext& context) {
+  if (definition.elements.size() + definition.included_columns.size() > kMaxIndexColumnCount) {
+    throw SqlError(SqlState::kTooManyColumns, "cannot use more than {} columns in an index",
+                   kMaxIndexColumnCount);
+  }
+  IndexDescriptor index{.name = definition.name,
+                        .is_unique = definition.is_unique,
+                        .is_constraint = definition.is_constraint,
+                        .has_equal_nulls = definition.has_equal_nulls,
+                        .is_hash = definition.is_hash,
+                        .has_global_option = definition.has_global_option};
+  StatementState state(context);
+  if (definition.predicate) {
+    require_immutable(*bind_index_predicate(state, table, *definition.predicate), "predicate");
+    index.predicate = format_stored_expression(state, *definition.predicate);
+  }
+  for (const ast::IndexElement& element : definition.elements) {
+    IndexKey key = bind_element(state, element, definition, table);
+    if (index.is_constraint && absl::c_linear_search(index.keys, key)) {
+      throw_at_position(definition.position, SqlState::kDuplicateColumn,
+                        "column \"{}\" appears twice in unique constraint", element.column_name);
+    }
+    index.keys.push_back(std::move(key));
+  }
+  for (const std::string& name : definition.included_columns) {
+    index.included_columns.push_back(resolve_index_column(definition, table, name));
+  }
+  if (index.is_hash) validate_hash_index(index);
+  state.builder.finish_statement();
+  return index;
+}
+
+std::string join_index_column_names(const ast::IndexDefinition& definition,
+                                    const BindingContext& context) {
+  std::vector<std::string> names;
+  const auto add_name = [&](const std::string& name) {
+    std::string unused_name = name;
+    for (int number = 1; absl::c_linear_search(names, unused_name); ++number) {
+      unused_name = name + std::to_string(number);
+    }
+    names.push_back(std::move(unused_name));
+  };
+  const StatementState state(context);
+  for (const ast::IndexElement& element : definition.elements) {
+    const std::string name =
+        element.expression ? derive_column_name(state, *element.expression) : element.column_name;
+    add_name(element.expression && name == "?column?" ? "expr" : name);
+  }
+  for (const std::string& name : definition.included_columns) add_name(name);
+  return absl::StrJoin(names, "_");
+}
+
+ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& table,
+                             const ast::Expression& expression) {
+  Scope scope;
+  scope.add_table(table);
+  return state.builder.resolve_unknown(
+      ExpressionBinder(state, scope, {.name = "index expression", .allows_subqueries = false})
+          .bind_expression(expression));
+}
+
+ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescriptor& table,
+                                   const ast::Expression& expression) {
+  Scope scope;
+  scope.add_table(table);
+  return ExpressionBinder(state, scope, {.name = "index predicate", .allows_subqueries = false})
+      .bind_condition(expression, "WHERE");
+}
+
+BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
+                            const BindingContext& context) {
+  BoundIndex index(table, position, {}, nullptr);
+  StatementState state(context);
+  for (const IndexKey& key : index.descriptor.keys) {
+    index.keys.push_back(key.column
+                             ? make_column(*key.column, table.columns[*key.column].type)
+                             : bind_index_key(state, table, parse_expression(key.expression)));
+  }
+  if (const std::string& text = index.descriptor.predicate; !text.empty()) {
+    index.predicate = bind_index_predicate(state, table, parse_expression(text));
+  }
+  return index;
+}
+
+IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& table,
+                             const BindingContext& context) {
+  return StoredExpressionCache::load_expressions(context, table)->indexes;
+}
+
+bool has_input_column(const BoundIndex& index, uint32_t column_index) {
+  bool is_used = false;
+  const auto visit_node = [&](const Expression& node) {
+    is_used |= node.kind == ExpressionKind::kColumn && node.index == column_index;
+  };
+  for (const ExpressionPtr& key : index.keys) visit_expression(*key, visit_node);
+  if (index.predicate) visit_expression(*index.predicate, visit_node);
+  return is_used;
+}
+
+bool uses_column(const RelationDescriptor& table, uint32_t position, uint32_t column_index,
+                 const BindingContext& context) {
+  return absl::c_linear_search(table.indexes[position].included_columns, column_index) ||
+         has_input_column(bind_table_index(table, position, context), column_index);
+}
+
+}  // namespace tessera

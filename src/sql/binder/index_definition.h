@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "sql/binder/statement_state.h"
+
+// The definitions of indexes. All functions throw SqlError.
+namespace tessera {
+
+// Validates `definition` for `table`. The result has no id, and no name unless one was given.
+IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
+                                      const RelationDescriptor& table,
+                                      const BindingContext& context);
+// Returns the part of a generated index name that follows the table's name.
+std::string join_index_column_names(const ast::IndexDefinition& definition,
+                                    const BindingContext& context);
+
+// Binds a key or the predicate of an index over the columns of `table`.
+ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& table,
+                             const ast::Expression& expression);
+ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescriptor& table,
+                                   const ast::Expression& expression);
+
+// Binds RelationDescriptor::indexes[position], or the primary key.
+BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
+                            const BindingContext& context);
+// Returns the primary key, if there is one, followed by all other indexes.
+IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& table,
+                             const BindingContext& context);
+
+// Whether the entries of `index` depend on the value of the column.
+bool has_input_column(const BoundIndex& index, uint32_t column_index);
+// Whether the definition of RelationDescriptor::indexes[position] names the column anywhere.
+bool uses_column(const RelationDescriptor& table, uint32_t position, uint32_t column_index,
+                 const BindingContext& context);
+
+}  // namespace tessera

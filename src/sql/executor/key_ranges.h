@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/key_range.h"
+#include "sql/executor/execution_context.h"
+
+namespace tessera {
+
+// The key ranges that the restrictions of a scan select in one execution. They are sorted and
+// disjoint, and can include rows that the filter rejects.
+class KeyRangeSelection {
+ public:
+  // Ranges of the table's rows.
+  KeyRangeSelection(const ScanNode& scan, ExecutionContext& context);
+  // Ranges of the index entries that start with `entry_tag`.
+  KeyRangeSelection(const ScanNode& scan, const IndexAccess& access, char entry_tag,
+                    ExecutionContext& context);
+
+  // Whether each range starts with one value for each key column, and has only such keys.
+  [[nodiscard]] bool has_all_key_values() const { return has_all_key_values_; }
+  [[nodiscard]] std::span<const KeyRange> get_ranges() const { return ranges_; }
+  // Returns the ranges that can have rows on `shard_id`. Call it once for each shard of a request.
+  std::vector<KeyRange> take_ranges(ShardId shard_id);
+  // Returns the ranges whose indexes are encoded in `input`.
+  [[nodiscard]] std::vector<KeyRange> copy_numbered_ranges(std::string_view input) const;
+
+ private:
+  struct KeyColumn {
+    // Can be null.
+    const ColumnRestriction* restriction;
+    TypeId type;
+    // Null in a primary key.
+    const IndexKey* index_key;
+    bool is_distribution_column;
+  };
+  using KeyColumns = absl::InlinedVector<KeyColumn, 4>;
+
+  // `is_unique` tells that values for all `columns` are a whole key, unless one is NULL.
+  void select_ranges(const ScanNode& scan, const KeyColumns& columns, bool is_unique);
+  void append_key_columns(const KeyColumns& columns, bool is_unique);
+  // Extends each range, whose `start` is a key prefix, with each of `values`.
+  void append_key_column(std::span<const Value> values, const KeyColumn& column);
+  // Gives each range an end. `column` follows the prefix.
+  void apply_bounds(const KeyColumn& column);
+
+  ExecutionContext& context_;
+  std::vector<KeyRange> ranges_;
+  // If not empty: for each range, the only shard that can have its rows, and the range's index.
+  std::vector<std::pair<ShardId, size_t>> range_shards_;
+  bool has_all_key_values_ = false;
+};
+
+}  // namespace tessera

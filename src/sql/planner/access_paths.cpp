@@ -1,0 +1,152 @@
+#include "sql/planner/access_paths.h"
+
+#include <absl/algorithm/container.h>
+
+#include "catalog/table_indexes.h"
+#include "sql/binder/index_definition.h"
+#include "sql/executor/plan_traversal.h"
+#include "sql/executor/restrictions.h"
+#include "sql/planner/conditions.h"
+#include "sql/planner/scan_methods.h"
+
+namespace tessera {
+namespace {
+
+// What the operators above a node tell about it.
+struct Position {
+  // A Limit that counts the node's rows, or those of them that can be locked.
+  const LimitNode* limit = nullptr;
+  // The node's first Scan selects the shards of its fragment, and the others need no other shards.
+  bool selects_shards = false;
+};
+
+bool has_key_set(std::span<const ColumnRestriction> restrictions, const JoinNode& join) {
+  return absl::c_any_of(restrictions, [&](const ColumnRestriction& restriction) {
+    return is_key_set(restriction) &&
+           std::ranges::count(join.keys, restriction.subquery_index, &JoinKey::key_set_index) > 0;
+  });
+}
+
+// Whether the tree `node` reads only the index entries that the key sets of `join` select.
+bool is_index_lookup(const PlanNode& node, const JoinNode& join) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation)) {
+    return scan->index && has_key_set(scan->index->restrictions, join);
+  }
+  const auto* inner_join = std::get_if<JoinNode>(&node.operation);
+  return (inner_join != nullptr ? inner_join->is_lookup : node.inputs.size() == 1) &&
+         is_index_lookup(*node.inputs[0], join);
+}
+
+// Whether `assignments` can change the entries of `index`.
+bool is_affected(const BoundIndex& index, const RelationDescriptor& table,
+                 std::span<const Assignment> assignments) {
+  return absl::c_any_of(assignments, [&](const Assignment& assignment) {
+    return table.is_key_column(assignment.column_index) ||
+           has_input_column(index, assignment.column_index);
+  });
+}
+
+class IndexPlanner {
+ public:
+  explicit IndexPlanner(const BindingContext& context) : context_(context) {}
+
+  void plan_node(PlanNodePtr& node, Position position = {}) {
+    PlanOperation& operation = node->operation;
+    if (auto* scan = std::get_if<ScanNode>(&operation)) {
+      plan_scan(*scan, {}, position);
+      return;
+    }
+    if (std::holds_alternative<SortNode>(operation) && plan_sorted_scan(node, position)) return;
+    attach_maintained_indexes(*node);
+    auto* join = std::get_if<JoinNode>(&operation);
+    if (const auto* limit = std::get_if<LimitNode>(&operation)) {
+      position.limit = limit->count ? limit : nullptr;
+    } else if (!std::holds_alternative<ProjectNode>(operation) &&
+               !std::holds_alternative<LockNode>(operation)) {
+      position.limit = nullptr;
+    }
+    if (std::holds_alternative<GatherNode>(operation)) position.selects_shards = true;
+    if (join != nullptr && join->kind == JoinKind::kFull) position.selects_shards = false;
+    for (PlanNodePtr& input : node->inputs) plan_node(input, std::exchange(position, {}));
+    if (join != nullptr) join->is_lookup |= is_index_lookup(*node->inputs[1], *join);
+  }
+
+ private:
+  bool plan_scan(ScanNode& scan, const OrderRequest& order, Position position) {
+    const RelationDescriptor& table = *scan.relation;
+    if (scan.reads_input_keys ||
+        (table.indexes.empty() && order.keys.empty() && !has_global_primary_key(table))) {
+      return false;
+    }
+    return choose_scan_method(scan, bind_table_indexes(scan.relation, context_), order,
+                              position.selects_shards);
+  }
+
+  // Returns false, without any change, unless the input of the Sort `node` is a projected Scan.
+  bool plan_sorted_scan(PlanNodePtr& node, Position position) {
+    std::vector<SortKey> keys = std::get<SortNode>(node->operation).keys;
+    PlanNode* input = node->inputs[0].get();
+    while (const auto* project = std::get_if<ProjectNode>(&input->operation)) {
+      for (SortKey& key : keys) {
+        key.expression = replace_columns(key.expression, [&](const Expression& column) {
+          return project->expressions[column.index];
+        });
+      }
+      input = input->inputs[0].get();
+    }
+    auto* scan = std::get_if<ScanNode>(&input->operation);
+    if (scan == nullptr) return false;
+    const LimitNode* limit = position.limit;
+    const bool is_single_shard = is_single_shard_scan(*scan);
+    if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
+    if (!plan_scan(*scan, {keys, limit != nullptr}, position)) return true;
+    if (is_single_shard) {
+      node = PlanNodePtr(std::move(node->inputs[0]));
+    } else {
+      scan->shard_row_limit = limit->count;
+      scan->shard_row_offset = limit->offset;
+    }
+    return true;
+  }
+
+  [[nodiscard]] IndexList list_maintained_indexes(
+      const std::shared_ptr<const RelationDescriptor>& table) const {
+    if (table->indexes.empty() && !has_global_primary_key(*table)) return {};
+    IndexList indexes = bind_table_indexes(table, context_);
+    std::erase_if(indexes, [](const BoundIndex& index) {
+      return index.is_primary_key() && !index.is_global;
+    });
+    return indexes;
+  }
+
+  void attach_maintained_indexes(PlanNode& node) const {
+    if (auto* insert = std::get_if<RoutedInsertNode>(&node.operation)) {
+      insert->indexes = list_maintained_indexes(insert->relation);
+    } else if (auto* deletion = std::get_if<DeleteNode>(&node.operation)) {
+      deletion->indexes = list_maintained_indexes(find_scan(node)->relation);
+    } else if (auto* update = std::get_if<UpdateNode>(&node.operation)) {
+      const auto& table = find_scan(node)->relation;
+      update->indexes = list_maintained_indexes(table);
+      std::erase_if(update->indexes, [&](const BoundIndex& index) {
+        return !is_affected(index, *table, update->assignments);
+      });
+    }
+  }
+
+  const BindingContext& context_;
+};
+
+}  // namespace
+
+void apply_indexes(StatementDefinition& definition, const BindingContext& context) {
+  IndexPlanner planner(context);
+  planner.plan_node(definition.root);
+  for (Subquery& subquery : definition.subqueries) {
+    if (subquery.root) planner.plan_node(subquery.root);
+  }
+  for (CtePlan& cte : definition.ctes) {
+    if (cte.root) planner.plan_node(cte.root);
+  }
+}
+
+}  // namespace tessera
