@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "types/array.h"
 #include "types/interval.h"
+#include "types/jsonb.h"
 #include "types/key_codec.h"
 #include "types/numeric.h"
 #include "types/utf8.h"
@@ -52,6 +53,8 @@ int detail::compare_non_integer_values(const Value& left, const Value& right) {
                              get_interval_span(right.get_interval()));
     case ValueKind::kArray:
       return compare_arrays(left, right);
+    case ValueKind::kJsonb:
+      return compare_jsonb(JsonbView(left), JsonbView(right));
     default:
       return left.get_bool() - right.get_bool();
   }

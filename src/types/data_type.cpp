@@ -62,6 +62,8 @@ constexpr TypeInfo kBaseTypes[] = {
               Kind::kInteger, true),
     make_type(kInterval, 1187, "interval", "interval", 16, Category::kTimespan, Kind::kInterval,
               true),
+    make_type(kJson, 199, "json", "json", -1, Category::kUser, Kind::kString),
+    make_type(kJsonb, 3807, "jsonb", "jsonb", -1, Category::kUser, Kind::kJsonb),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
@@ -130,7 +132,7 @@ const BuiltinTypes& get_builtin_types() {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
-    " bit box cid cidr circle daterange inet int4range int8range json jsonb jsonpath line lseg "
+    " bit box cid cidr circle daterange inet int4range int8range jsonpath line lseg "
     "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
     "serial8 smallserial bigserial tid time timetz tsquery tsrange tstzrange tsvector "
     "txid_snapshot "

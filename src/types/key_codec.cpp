@@ -5,6 +5,7 @@
 #include "types/array.h"
 #include "types/byte_order.h"
 #include "types/interval.h"
+#include "types/jsonb.h"
 #include "types/numeric.h"
 #include "types/utf8.h"
 
@@ -108,6 +109,8 @@ void append_key_value(const Value& value, std::string& key, bool is_descending) 
       append_array(value, key);
       break;
     case ValueKind::kJsonb:
+      append_jsonb_key(JsonbView(value), key);
+      break;
     case ValueKind::kString:
       append_string(value.get_string(), key);
       break;

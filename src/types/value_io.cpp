@@ -12,6 +12,7 @@
 #include "types/defined_types.h"
 #include "types/float_io.h"
 #include "types/interval.h"
+#include "types/json_text.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
 #include "types/text_scanning.h"
@@ -24,6 +25,8 @@ namespace {
 using enum TypeId;
 
 constexpr size_t kMaxNameSize = 63;
+// Precedes the text in the binary format.
+constexpr char kJsonbFormatVersion = 1;
 
 bool parse_bool(std::string_view text) {
   const std::string word = convert_to_ascii_lowercase(trim_whitespace(text));
@@ -144,6 +147,11 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return Value::from_integer(parse_datetime_text(text, type.id, context));
     case kInterval:
       return Value::from_interval(parse_interval_text(text, type.typmod));
+    case kJson:
+      validate_json_text(text);
+      return Value::from_string(text);
+    case kJsonb:
+      return parse_jsonb_text(text);
     case kName:
       return make_name(text);
     case kBpchar:
@@ -196,6 +204,13 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
       return Value::from_float(std::bit_cast<double>(parse_binary_integer<uint64_t>(bytes)));
     case kNumeric:
       return parse_numeric_binary(bytes);
+    case kJsonb:
+      check_binary_size(bytes.substr(0, 1), 1);
+      if (bytes[0] != kJsonbFormatVersion) {
+        throw SqlError(SqlState::kInternalError, "unsupported jsonb version number {}",
+                       static_cast<uint8_t>(bytes[0]));
+      }
+      return parse_text_value(bytes.substr(1), type_id, {});
     case kUuid:
       check_binary_size(bytes, 16);
       return Value::from_string(bytes);
@@ -286,6 +301,8 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kName:
       output += value.get_string();
       return;
+    case kJsonb:
+      return append_jsonb_text(JsonbView(value), output);
     case kChar:
       return append_character(value.get_string(), output);
     default:
@@ -315,6 +332,7 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
       return is_array_type(type_id) ? append_array_binary(value, type_id, output)
                                     : append_record_binary(value, type_id, output);
     case ValueKind::kJsonb:
+      return append_jsonb_text(JsonbView(value), output += kJsonbFormatVersion);
     case ValueKind::kNull:
     case ValueKind::kString:
     case ValueKind::kPaddedString:

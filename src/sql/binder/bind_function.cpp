@@ -43,7 +43,7 @@ void validate_argument_names(std::span<const ast::Expression> arguments) {
 }
 
 // Returns the parameter index for each of `arguments`, or nullopt if they do not fit `function`.
-std::optional<std::vector<size_t>> match_arguments(const SessionFunctionDefinition& function,
+std::optional<std::vector<size_t>> match_arguments(const FunctionSignature& function,
                                                    std::span<const ast::Expression> arguments) {
   const size_t parameter_count = function.argument_types.size();
   std::vector<size_t> indexes;
@@ -61,6 +61,16 @@ std::optional<std::vector<size_t>> match_arguments(const SessionFunctionDefiniti
     if (!absl::c_linear_search(indexes, index)) return std::nullopt;
   }
   return indexes;
+}
+
+// Returns a list with the size of the parameter list, which is null except for the defaults.
+ExpressionList list_default_arguments(const FunctionSignature& function) {
+  const std::vector<TypeId>& types = function.argument_types;
+  ExpressionList arguments(types.size() - function.default_arguments.size());
+  for (const Value& value : function.default_arguments) {
+    arguments.push_back(make_constant(value, types[arguments.size()]));
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -83,17 +93,44 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
                      [&](const auto& function) { return function.name == call.text; })) {
     return bind_session_function(call);
   }
-  ExpressionList arguments = bind_expressions(call.arguments);
+  ExpressionList arguments = bind_builtin_arguments(call);
   // A type name can be used as a function, as in date(created_at).
   if (const auto type = find_type_by_name(call.text);
       type && is_column_type(*type) && arguments.size() == 1 && call.call == nullptr) {
     if (auto cast = builder_.try_coerce(arguments[0], *type, CastContext::kExplicit)) return cast;
   }
-  const ResolvedFunction function = resolve_function(call.text, list_types(arguments));
+  ResolvedFunction function = resolve_function(call.text, list_types(arguments));
+  if (function.result_type == TypeId::kRecord) {
+    if (rules_.record_type == TypeId::kRecord) {
+      throw SqlError(rules_.name == kFromFunctionClause ? SqlState::kSyntaxError
+                                                        : SqlState::kFeatureNotSupported,
+                     R"(a column definition list is required for functions returning "record")");
+    }
+    function.result_type = std::exchange(rules_.record_type, TypeId::kRecord);
+  }
   reject_aggregate_clauses(call);
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
   if (!function.scalar->returns_set) return result;
   return add_set_returning_call({call.text, {std::move(result)}}, function.result_type);
+}
+
+ExpressionList ExpressionBinder::bind_builtin_arguments(const ast::Expression& call) {
+  const std::span<const ScalarFunction> overloads = get_function_overloads(call.text);
+  if (overloads.empty() || overloads[0].argument_names.empty())
+    return bind_expressions(call.arguments);
+  validate_argument_names(call.arguments);
+  const std::optional<std::vector<size_t>> indexes = match_arguments(overloads[0], call.arguments);
+  if (!indexes) {
+    throw SqlError(SqlState::kUndefinedFunction, "function {} with these arguments does not exist",
+                   call.text);
+  }
+  ExpressionList arguments = list_default_arguments(overloads[0]);
+  for (size_t index = 0; index < indexes->size(); ++index) {
+    const ast::Expression& argument = call.arguments[index];
+    arguments[(*indexes)[index]] =
+        bind_expression(argument.kind == Syntax::kNamedArgument ? argument.arguments[0] : argument);
+  }
+  return arguments;
 }
 
 ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& call) {
@@ -132,14 +169,9 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
       *candidates[select_overload(call.text, candidate_types, list_types(values))];
 
   const std::vector<TypeId>& types = function.argument_types;
-  ExpressionList arguments(types.size());
-  size_t index = types.size() - function.default_arguments.size();
-  for (const Value& value : function.default_arguments) {
-    arguments[index] = make_constant(value, types[index]);
-    ++index;
-  }
+  ExpressionList arguments = list_default_arguments(function);
   const std::vector<size_t> indexes = *match_arguments(function, call.arguments);
-  for (index = 0; index < values.size(); ++index) {
+  for (size_t index = 0; index < values.size(); ++index) {
     ExpressionPtr& value = values[index];
     if (types[indexes[index]] != TypeId::kAny) {
       value = builder_.coerce(std::move(value), types[indexes[index]]);

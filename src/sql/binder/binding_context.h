@@ -14,12 +14,7 @@ namespace tessera {
 // One overload of a session function. An argument of type kAny is passed without a cast, and a
 // string literal is then a string of type kUnknown. CURRENT_USER, SESSION_USER, CURRENT_CATALOG
 // and CURRENT_SCHEMA call "current_user", "session_user", "current_database" and "current_schema".
-struct SessionFunctionDefinition : SessionFunction {
-  // Empty, or one name for each argument.
-  std::vector<std::string> argument_names;
-  // The values of the last arguments if a call omits them. A plan always passes all arguments.
-  Row default_arguments;
-};
+struct SessionFunctionDefinition : SessionFunction {};
 
 // The session function that completes a value of an OID alias type or of its array; see
 // types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.

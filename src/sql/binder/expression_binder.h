@@ -24,7 +24,11 @@ struct ClauseRules {
   WindowBinder* windows = nullptr;
   bool allows_columns = true;
   bool allows_subqueries = true;
+  // The result of a function such as json_to_record, from the column definition list.
+  TypeId record_type = TypeId::kRecord;
 };
+
+inline constexpr std::string_view kFromFunctionClause = "functions in FROM";
 
 // Resolves the names and types in the expressions of one clause. All methods throw SqlError.
 class ExpressionBinder {
@@ -85,6 +89,7 @@ class ExpressionBinder {
 
   // bind_function.cpp
   ExpressionPtr bind_function(const ast::Expression& call);
+  ExpressionList bind_builtin_arguments(const ast::Expression& call);
   ExpressionPtr bind_session_function(const ast::Expression& call);
   ExpressionPtr bind_value_function(const ast::Expression& function);
 

@@ -43,11 +43,22 @@ BoundSource build_function_source(ExpressionList values, std::vector<FunctionSca
 BoundSource FromClause::bind_function(const ast::Expression& call, const ast::FromItem& item,
                                       const Scope& lateral_scope) {
   std::vector<FunctionScanNode> calls;
-  ExpressionBinder binder(state_, lateral_scope,
-                          {.name = "functions in FROM", .set_returning_calls = &calls});
+  std::vector<RecordField> defined_fields;
+  for (const ast::TypeName& type : item.column_types) {
+    defined_fields.push_back({item.column_aliases[defined_fields.size()], bind_type(type)});
+  }
+  const TypeId record_type =
+      defined_fields.empty() ? TypeId::kRecord : intern_record_type(std::move(defined_fields));
+  ExpressionBinder binder(
+      state_, lateral_scope,
+      {.name = kFromFunctionClause, .set_returning_calls = &calls, .record_type = record_type});
   const std::vector<ast::Expression> parts = split_unnest(call);
   ExpressionList values =
       parts.empty() ? ExpressionList{binder.bind_expression(call)} : binder.bind_expressions(parts);
+  if (record_type != TypeId::kRecord && values[0]->type.id != record_type) {
+    throw SqlError(SqlState::kSyntaxError,
+                   R"(a column definition list is only allowed for functions returning "record")");
+  }
   const std::string function_name = derive_column_name(state_, call);
   const std::string& relation_name = item.alias.empty() ? function_name : item.alias;
   ExpressionList outputs;

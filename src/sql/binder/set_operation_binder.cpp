@@ -133,6 +133,9 @@ BoundSetOperation bind_set_operation(StatementState& state, const ast::SelectSta
       unify_columns(columns, operand, kNames[static_cast<size_t>(operation.kind)]);
     }
   }
+  if (!operation.is_all || operation.kind != ast::SetOperation::Kind::kUnion) {
+    for (const ResultColumn& column : columns) require_comparable_type(column.type.id);
+  }
   if (name != nullptr && name->has_recursive_reference) {
     validate_recursion(*name, select, bound.operands.back(), columns);
     bound.work_table_index = name->index;

@@ -75,6 +75,10 @@ void add_primary_key(const ast::PrimaryKeyConstraint& key, const NameSet& used_n
       throw_at_position(key.position, SqlState::kDuplicateColumn,
                         "column \"{}\" appears twice in primary key constraint", name);
     }
+    if (const DataType type = relation.columns[*index].type; !is_comparable_type(type.id)) {
+      throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
+                     format_type_name(type));
+    }
     relation.primary_key.push_back(*index);
     relation.columns[*index].is_not_null = true;
   }

@@ -102,7 +102,9 @@ uint32_t WindowBinder::add_window(const ast::WindowDefinition& syntax) {
   state_.count_plan_level();
   ExpressionBinder binder(state_, scope_, {"window definitions", &aggregates_});
   const auto bind_key = [&](const ast::Expression& key) {
-    return state_.builder.resolve_unknown(binder.bind_expression(key));
+    ExpressionPtr value = state_.builder.resolve_unknown(binder.bind_expression(key));
+    require_comparable_type(value->type.id);
+    return value;
   };
   WindowNode window;
   for (const auto& key : syntax.partition_by) window.partition_keys.push_back(bind_key(key));

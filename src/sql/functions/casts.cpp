@@ -5,6 +5,7 @@
 #include "sql/functions/datetime_conversions.h"
 #include "sql/functions/range_checks.h"
 #include "types/array.h"
+#include "types/jsonb.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
 #include "types/utf8.h"
@@ -147,6 +148,18 @@ Value convert_oid_alias(const Value& value, const Cast& cast, const FormatContex
   return convert_integer(Value::from_integer(get_alias_oid(value)), {kOid, cast.target}, context);
 }
 
+Value convert_jsonb_scalar(const Value& value, const Cast& cast, const FormatContext& context) {
+  const JsonbView scalar(value);
+  const TypeId target = cast.target.id;
+  if (scalar.get_type() != (target == kBool ? JsonType::kBool : JsonType::kNumber)) {
+    throw SqlError(SqlState::kInvalidParameterValue, "cannot cast this jsonb value to type {}",
+                   format_type_name(target));
+  }
+  if (target == kBool) return Value::from_bool(scalar.get_bool());
+  return target == kNumeric ? scalar.get_number()
+                            : convert_numeric(scalar.get_number(), {kNumeric, target}, context);
+}
+
 Value convert_character(const Value& value, const Cast& cast, const FormatContext&) {
   if (cast.source.id == kChar) {
     return Value::from_integer(
@@ -222,6 +235,11 @@ std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
     return Conversion{kAssignment, convert_integer};
   if (source == kInt4 && target == kBool) return Conversion{kExplicit, convert_integer};
   if (source == kBool && target == kInt4) return Conversion{kExplicit, convert_bool_to_integer};
+  if ((source == kJson && target == kJsonb) || (source == kJsonb && target == kJson))
+    return Conversion{kAssignment, convert_through_text};
+  if (source == kJsonb &&
+      (target == kBool || is_exact_number_type(target) || is_float_type(target)))
+    return Conversion{kExplicit, convert_jsonb_scalar};
   if (const auto conversion = find_container_conversion(source, target)) return conversion;
   if (const auto conversion = find_catalog_conversion(source, target)) return conversion;
   if (is_string_type(target)) {

@@ -87,12 +87,21 @@ struct FunctionSignature {
   TypeId result_type = TypeId::kUnknown;
   // The last argument type can be repeated.
   bool is_variadic = false;
+  // Empty, or one name for each argument. A built-in function with names has no overloads.
+  std::vector<std::string> argument_names;
+  // The values of the last arguments if a call omits them. A plan always passes all arguments.
+  Row default_arguments;
   // The names and types of the OUT parameters, if any. With several, `result_type` is kRecord.
   std::vector<RecordField> result_fields;
   // The function compares values of its first argument's type, so json is not allowed.
   bool compares_arguments = false;
   // The stable identity in serialized plans, such as "+(int4,int4)".
   std::string signature;
+
+  void set_parameters(std::vector<std::string> names, Row defaults) {
+    argument_names = std::move(names);
+    default_arguments = std::move(defaults);
+  }
 };
 
 // A scalar function or operator. Instances are immutable and live as long as the process.

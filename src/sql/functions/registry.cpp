@@ -36,6 +36,9 @@ const RegistryBuilder& get_registry() {
     register_comparison_operators(builder);
     register_integer_functions(builder);
     register_float_functions(builder);
+    register_json_access_functions(builder);
+    register_json_constructors(builder);
+    register_jsonb_operators(builder);
     register_numeric_functions(builder);
     register_string_functions(builder);
     register_pattern_functions(builder);

@@ -25,7 +25,7 @@ constexpr std::string_view kFunctionPrefixes[] = {
     "array_", "enum_",  "has_",   "inet_",   "json_", "jsonb_", "justify_", "lo_", "make_",
     "pg_",    "quote_", "range_", "regexp_", "regr_", "ts_",    "txid_",    "xml"};
 
-constexpr std::string_view kOperatorSymbols[] = {"@@", "~<~", "~<=~", "~>~", "~>=~"};
+constexpr std::string_view kOperatorSymbols[] = {"@@", "@?", "~<~", "~<=~", "~>~", "~>=~"};
 
 bool is_unsupported_function(std::string_view name, std::span<const TypeId> argument_types) {
   const auto has_argument = [&](TypeId type) {

@@ -168,6 +168,8 @@ struct FromItem {
   std::vector<std::string> column_aliases;
   bool is_lateral = false;
   bool has_ordinality = false;
+  // With a column definition list, the type for each of `column_aliases`.
+  std::vector<TypeName> column_types;
 };
 
 // CROSS JOIN is an inner join without a condition.

@@ -227,7 +227,11 @@ ast::FromItem Converter::convert_from_item(const Node* node) {
   } else if (const auto* function = get_if_tagged<RangeFunction>(node, T_RangeFunction)) {
     item.has_ordinality = function->ordinality;
     if (function->is_rowsfrom) throw_unsupported("ROWS FROM");
-    if (function->coldeflist != nullptr) throw_unsupported("a column definition list");
+    for (const ListCell& cell : get_cells(function->coldeflist)) {
+      const auto& column = cast_node<ColumnDef>(cell.ptr_value);
+      item.column_aliases.emplace_back(column.colname);
+      item.column_types.push_back(convert_type_name(*column.typeName));
+    }
     item.source = convert_expression(get_cells(linitial(function->functions))[0].ptr_value);
     alias = function->alias;
   } else {
@@ -235,7 +239,7 @@ ast::FromItem Converter::convert_from_item(const Node* node) {
   }
   if (alias != nullptr) {
     item.alias = alias->aliasname;
-    item.column_aliases = convert_names(alias->colnames);
+    if (item.column_types.empty()) item.column_aliases = convert_names(alias->colnames);
   }
   return item;
 }

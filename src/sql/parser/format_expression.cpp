@@ -47,7 +47,7 @@ class ExpressionFormatter {
         if (expression.integer >= 0) append("(", std::to_string(expression.integer), ")");
         return;
       case Kind::kCast:
-        return append_cast(arguments[0], *expression.type);
+        return append("CAST(", arguments[0], " AS ", *expression.type, ")");
       case Kind::kAnd:
         return append_list("(", arguments, " AND ");
       case Kind::kOr:
@@ -280,7 +280,13 @@ class ExpressionFormatter {
         item.source);
     if (item.has_ordinality) append(" WITH ORDINALITY");
     append_alias(item.alias);
-    append_names(" (", item.column_aliases);
+    if (item.column_types.empty()) return append_names(" (", item.column_aliases);
+    append_clause(item.alias.empty() ? " AS (" : " (", item.column_types,
+                  [&](const ast::TypeName& type) {
+                    append_quoted(item.column_aliases[&type - item.column_types.data()], '"');
+                    append(" ", type);
+                  });
+    append(")");
   }
 
   void append_locking(const ast::LockingClause& locking) {
@@ -331,13 +337,12 @@ class ExpressionFormatter {
     window.name.empty() ? append_window(window) : append_quoted(window.name, '"');
   }
 
-  void append_cast(const ast::Expression& argument, const ast::TypeName& type) {
-    append("CAST(", argument, " AS ");
+  void append_part(const ast::TypeName& type) {
     append_quoted(type.name, '"');
     for (size_t index = 0; index < type.modifiers.size(); ++index) {
       append(index == 0 ? "(" : ", ", std::to_string(type.modifiers[index]));
     }
-    append(type.modifiers.empty() ? "" : ")", type.is_array ? "[])" : ")");
+    append(type.modifiers.empty() ? "" : ")", type.is_array ? "[]" : "");
   }
 
   void append_case_branches(std::span<const ast::Expression> branches) {

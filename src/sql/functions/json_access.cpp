@@ -1,0 +1,214 @@
+#include "sql/functions/json_access.h"
+
+#include "sql/functions/array_functions.h"
+#include "sql/functions/registry_builder.h"
+#include "types/json_text.h"
+
+// The functions that read parts of json and jsonb. `View` is JsonTextView or JsonbView.
+namespace tessera {
+namespace {
+
+using enum TypeId;
+using Values = std::span<const Value>;
+
+constexpr std::string_view kTypeNames[] = {"null",    "string", "number",
+                                           "boolean", "array",  "object"};
+
+template <typename View>
+constexpr bool kIsBinary = std::is_same_v<View, JsonbView>;
+
+template <typename View>
+Value format_document(View document) {
+  if constexpr (kIsBinary<View>) {
+    std::string text;
+    append_jsonb_text(document, text);
+    return Value::from_string(text);
+  } else {
+    return document.to_value();
+  }
+}
+
+// With `kAsText`, a string loses its quotes and null becomes NULL.
+template <bool kAsText, typename View>
+Value convert_part(const std::optional<View>& part) {
+  if (!part || (kAsText && part->get_type() == JsonType::kNull)) return {};
+  if (!kAsText) return part->to_value();
+  return part->get_type() == JsonType::kString ? Value::from_string(part->get_string())
+                                               : format_document(*part);
+}
+
+template <typename View>
+std::optional<View> find_member(View document, std::string_view key) {
+  return document.get_type() == JsonType::kObject ? document.find_member(key) : std::nullopt;
+}
+
+template <typename View>
+std::optional<View> find_element(View document, std::optional<int64_t> index) {
+  if (!index || document.get_type() != JsonType::kArray) return std::nullopt;
+  const auto size = static_cast<int64_t>(document.get_size());
+  if (*index < -size || *index >= size) return std::nullopt;
+  return document.get_item(*index < 0 ? *index + size : *index);
+}
+
+template <typename View, bool kAsText>
+Value get_member(const Value& document, std::string_view key) {
+  return convert_part<kAsText>(find_member(View(document), key));
+}
+
+template <typename View, bool kAsText>
+Value get_element(const Value& document, int64_t index) {
+  const View view(document);
+  // PostgreSQL stores a jsonb scalar as an array of one element.
+  const bool is_own_element =
+      kIsBinary<View> && view.get_type() < JsonType::kArray && (index == 0 || index == -1);
+  return convert_part<kAsText>(is_own_element ? view : find_element(view, index));
+}
+
+template <typename View, bool kAsText, typename Path>
+Value follow_path(const Value& document, Path path) {
+  std::optional<View> part(document);
+  for (const Value& step : path) {
+    if (!part || step.is_null()) return {};
+    part = part->get_type() == JsonType::kArray
+               ? find_element(*part, parse_path_index(step.get_string()))
+               : find_member(*part, step.get_string());
+  }
+  return convert_part<kAsText>(part);
+}
+
+template <typename View>
+View require_type(View document, JsonType type) {
+  if (document.get_type() == type) return document;
+  throw SqlError(SqlState::kInvalidParameterValue, "expected a JSON {} but got a JSON {}",
+                 kTypeNames[static_cast<size_t>(type)],
+                 kTypeNames[static_cast<size_t>(document.get_type())]);
+}
+
+// Returns the array of `convert`(key, item) for the items of `container`, which must have `type`.
+template <typename View, typename Converter>
+Value list_items(View container, JsonType type, const Converter& convert) {
+  ArrayBuilder results;
+  require_type(container, type).visit_items([&](std::string_view key, View item) {
+    results.append_element(convert(key, item));
+  });
+  return results.build_array();
+}
+
+template <typename View, bool kAsText>
+Value list_elements(const Value& array) {
+  return list_items(View(array), JsonType::kArray,
+                    [](std::string_view, View item) { return convert_part<kAsText, View>(item); });
+}
+
+template <typename View, bool kAsText>
+Value list_members(const Value& object) {
+  return list_items(View(object), JsonType::kObject, [](std::string_view key, View item) {
+    return make_record({Value::from_string(key), convert_part<kAsText, View>(item)});
+  });
+}
+
+template <typename View>
+Value list_keys(const Value& object) {
+  return list_items(View(object), JsonType::kObject,
+                    [](std::string_view key, View) { return Value::from_string(key); });
+}
+
+template <typename View>
+Value convert_to_sql(const std::optional<View>& part, DataType type, const FormatContext& context);
+
+// Nested arrays become further dimensions if the first element is one.
+template <typename View>
+Value convert_to_sql_array(View array, DataType type, const FormatContext& context) {
+  const bool is_nested = array.get_size() > 0 && array.get_item(0).get_type() == JsonType::kArray;
+  Row elements;
+  array.visit_items([&](std::string_view, View item) {
+    if (is_nested &&
+        (item.get_type() != JsonType::kArray || item.get_size() != array.get_item(0).get_size())) {
+      throw SqlError(SqlState::kInvalidTextRepresentation, "malformed JSON array");
+    }
+    elements.push_back(convert_to_sql<View>(
+        item, {is_nested ? type.id : get_element_type(type.id), type.typmod}, context));
+  });
+  return is_nested ? stack_arrays(elements) : make_array(elements);
+}
+
+template <typename View>
+Value convert_to_sql(const std::optional<View>& part, DataType type, const FormatContext& context) {
+  if (!part || part->get_type() == JsonType::kNull) return {};
+  if (is_array_type(type.id) && part->get_type() == JsonType::kArray)
+    return convert_to_sql_array(*part, type, context);
+  const Value text =
+      type.id == kJson || type.id == kJsonb ? format_document(*part) : convert_part<true>(part);
+  return parse_text_value(text.get_string(), type, context);
+}
+
+template <typename View>
+Value convert_to_record(View object, TypeId record_type, const FormatContext& context) {
+  require_type(object, JsonType::kObject);
+  ArrayBuilder record;
+  for (const auto& [name, type] : get_record_fields(record_type)) {
+    record.append_element(convert_to_sql(object.find_member(name), type, context));
+  }
+  return record.build_array();
+}
+
+template <typename View, bool kAsText>
+void add_extractions(RegistryBuilder& builder, TypeId type, TypeId result_type,
+                     const std::string& prefix) {
+  const std::string suffix = kAsText ? "_text" : "";
+  builder.add_function(kAsText ? "->>" : "->", {type, kText}, result_type,
+                       kFunction<get_member<View, kAsText>>);
+  builder.add_function(kAsText ? "->>" : "->", {type, kInt4}, result_type,
+                       kFunction<get_element<View, kAsText>>);
+  builder.add_function(kAsText ? "#>>" : "#>", {type, kTextArray}, result_type,
+                       [](const Value& document, const Value& path) {
+                         return follow_path<View, kAsText>(document, ArrayView(path));
+                       });
+  builder
+      .add_function(prefix + "extract_path" + suffix, {type, kText}, result_type,
+                    kFunction<follow_path<View, kAsText, Values>>)
+      .is_variadic = true;
+  builder
+      .add_set_function(prefix + "array_elements" + suffix, {type}, result_type,
+                        kFunction<list_elements<View, kAsText>>)
+      .result_fields = {{"value", result_type}};
+  builder
+      .add_set_function(prefix + "each" + suffix, {type}, kRecord,
+                        kFunction<list_members<View, kAsText>>)
+      .result_fields = {{"key", kText}, {"value", result_type}};
+}
+
+template <typename View>
+void add_access_functions(RegistryBuilder& builder, TypeId type, const std::string& prefix) {
+  add_extractions<View, false>(builder, type, type, prefix);
+  add_extractions<View, true>(builder, type, kText, prefix);
+  builder.add_set_function(prefix + "object_keys", {type}, kText, kFunction<list_keys<View>>);
+  builder.add_function(prefix + "typeof", {type}, kText, [](const Value& document) {
+    return kTypeNames[static_cast<size_t>(View(document).get_type())];
+  });
+  builder.add_function(prefix + "array_length", {type}, kInt4, [](const Value& array) {
+    return require_type(View(array), JsonType::kArray).get_size();
+  });
+  builder.add_typed_function(prefix + "to_record", {type}, kRecord,
+                             [](const Value& object, FunctionContext& context) {
+                               return convert_to_record(View(object), context.result_type, context);
+                             });
+  builder
+      .add_typed_function(
+          prefix + "to_recordset", {type}, kRecord,
+          [](const Value& array, FunctionContext& context) {
+            return list_items(View(array), JsonType::kArray, [&](std::string_view, View item) {
+              return convert_to_record(item, get_element_type(context.result_type), context);
+            });
+          })
+      .returns_set = true;
+}
+
+}  // namespace
+
+void register_json_access_functions(RegistryBuilder& builder) {
+  add_access_functions<JsonTextView>(builder, kJson, "json_");
+  add_access_functions<JsonbView>(builder, kJsonb, "jsonb_");
+}
+
+}  // namespace tessera
