@@ -223,7 +223,12 @@ class Controller::Service {
   proto::NodeHeartbeatResponse handle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
                                                 ConnectionId connection_id) {
     proto::NodeHeartbeatResponse response;
-    if (!is_leader()) return response;
+    if (!is_leader()) {
+      if (get_node_role(heartbeat.node()) == NodeRole::kWorker) {
+        election_.record_unanswered_worker(heartbeat.node().id(), heartbeat.worker_count());
+      }
+      return response;
+    }
     response.set_is_leader(true);
     const RegistrationStatus registration = get_registration_status(state_, heartbeat);
     // The successor may exist only in restored metadata, and is then soon recorded as dead.

@@ -1,5 +1,6 @@
 #include "controller/leader_election.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "controller/controller_records.pb.h"
@@ -11,6 +12,9 @@ constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
+constexpr Duration kUnansweredLifetime = 600ms;
+// Longer than the workers take to find a new leader.
+constexpr Duration kPreemptionDelay = 2s;
 
 }  // namespace
 
@@ -25,10 +29,12 @@ LeaderElection::LeaderElection(EventLoop& loop, MetadataStore& store, std::strin
 Task<bool> LeaderElection::acquire_leadership() {
   std::optional<std::string> observed_value;
   TimePoint observation_time;
+  TimePoint last_unneeded_time = loop_.get_time();
   bool is_continuous = true;
   for (;; co_await loop_.sleep_for(kRetryInterval)) {
     const TimePoint read_time = loop_.get_time();
     std::optional<MetadataRecords> records = co_await store_.read_records(key_);
+    if (!records.has_value() || !is_needed_by_majority()) last_unneeded_time = loop_.get_time();
     if (!records.has_value()) continue;
     const std::string& value = (*records)[key_];
     if (observed_value != value) {
@@ -45,13 +51,27 @@ Task<bool> LeaderElection::acquire_leadership() {
     // A restarted leader replaces its predecessor at once. It does so only once, so that two
     // processes with one name do not keep deposing each other.
     const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
-    if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration) {
+    if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration ||
+        read_time - last_unneeded_time >= kPreemptionDelay) {
       expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
     } else {
       co_await loop_.sleep_for(kStandbyPollInterval - kRetryInterval);
     }
   }
+}
+
+void LeaderElection::record_unanswered_worker(NodeId worker_id, size_t worker_count) {
+  if (worker_count == 0) return;
+  unanswered_times_[worker_id] = loop_.get_time();
+  worker_count_ = worker_count;
+}
+
+bool LeaderElection::is_needed_by_majority() const {
+  const size_t count = std::ranges::count_if(unanswered_times_, [this](const auto& entry) {
+    return loop_.get_time() - entry.second < kUnansweredLifetime;
+  });
+  return count > worker_count_ / 2;
 }
 
 Task<bool> LeaderElection::write_as_leader(MetadataRecords values) {

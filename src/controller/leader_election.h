@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
+#include "common/ids.h"
 #include "metadata/metadata_store.h"
 #include "runtime/event_loop.h"
 
@@ -18,6 +20,9 @@ class LeaderElection {
   // Returns once this process has written the key. The result is false if another process may have
   // been the leader since this one last was.
   Task<bool> acquire_leadership();
+  // For a heartbeat that this process could not answer as the leader. Workers send those only while
+  // no leader answers them, so a standby that hears from most of them replaces a running leader.
+  void record_unanswered_worker(NodeId worker_id, size_t worker_count);
   // Writes `values` and renews the lease. After false, call acquire_leadership and read the state
   // again: the write may have been applied.
   Task<bool> write_as_leader(MetadataRecords values);
@@ -27,6 +32,8 @@ class LeaderElection {
   [[nodiscard]] bool needs_renewal() const;
 
  private:
+  [[nodiscard]] bool is_needed_by_majority() const;
+
   EventLoop& loop_;
   MetadataStore& store_;
   std::string key_;
@@ -35,6 +42,8 @@ class LeaderElection {
   std::string expected_value_;
   uint64_t write_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();
+  std::map<NodeId, TimePoint> unanswered_times_;
+  size_t worker_count_ = 0;
 };
 
 }  // namespace tessera

@@ -123,6 +123,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_cluster_id(newest_map_.map().cluster_id());
     if (std::exchange(is_newest_map_needed_, false))
       *request_.mutable_newest_map() = newest_map_.map();
+    request_.set_worker_count(worker_count_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
     request_.set_needs_id_block(needs_id_block());
@@ -218,6 +219,8 @@ class HeartbeatClient final : public ClusterClient {
     is_whole_map_needed_ = !has_all_replica_nodes(*map);
     if (is_whole_map_needed_) return;
     map_ = std::move(map);
+    worker_count_ = std::ranges::count_if(
+        map_->nodes, [](const auto& entry) { return entry.second.role == NodeRole::kWorker; });
     merge_map_delta(delta, newest_map_);
     map_received_.notify_all();
   }
@@ -289,6 +292,7 @@ class HeartbeatClient final : public ClusterClient {
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+  uint32_t worker_count_ = 0;
   uint64_t installed_version_ = 0;
   // Equal to `map_` once that is set, and until then the map that the previous process saved.
   proto::SavedClusterMap newest_map_;

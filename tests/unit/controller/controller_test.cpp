@@ -246,6 +246,20 @@ TEST_F(ControllerTest, FailsOverThroughTheStandby) {
   EXPECT_TRUE(wait_until_deposed(worker_, 4500ms));
 }
 
+TEST_F(ControllerTest, ReplacesALeaderThatMostWorkersCannotReach) {
+  const size_t leader_index = cluster_.find_leader();
+  SimulatedProcess& leader = *cluster_.controllers[leader_index];
+  simulator_.partition_processes(leader, *cluster_.workers[1]->process);
+  simulator_.partition_processes(leader, *cluster_.workers[2]->process);
+  simulator_.run_for(10s);
+  EXPECT_EQ(cluster_.find_leader(), leader_index);
+
+  simulator_.partition_processes(leader, *cluster_.workers[3]->process);
+  worker_.process->crash_process();
+  EXPECT_TRUE(wait_until_deposed(worker_, 10s));
+  EXPECT_NE(cluster_.find_leader(), leader_index);
+}
+
 TEST_F(ControllerTest, YieldsLeadershipWhenItLosesTheMetadataStore) {
   const size_t leader_index = cluster_.find_leader();
   cluster_.stores[leader_index]->set_reachable(false);
