@@ -16,6 +16,8 @@ class KeyValueCursor {
   virtual ~KeyValueCursor() = default;
   // Moves to the first key at or after `key`.
   virtual void seek_key(std::string_view key) = 0;
+  // Moves to the last key at or before `key`. Not for point lookups.
+  virtual void seek_backward(std::string_view key) = 0;
   // Replaces CursorOptions::end_key, which must not be empty, from the next seek_key on.
   virtual void set_end_key(std::string_view /*end_key*/) {}
   // Requires is_valid().

@@ -60,6 +60,11 @@ class BufferedMvccStore final : public MvccStore {
     return row_reader_.scan_rows(table, range, snapshot, max_row_count, rows, nullptr);
   }
 
+  Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
+                                    size_t key_count) override {
+    return version_reader_.find_tail_start(table, range, key_count);
+  }
+
   void write_record(RecordSpace space, ShardId shard_id, std::string_view key,
                     std::optional<std::string_view> value) override {
     scratch_key_.assign(make_record_prefix(space, shard_id)).append(key);

@@ -76,6 +76,11 @@ class MvccStore {
                                                      Timestamp snapshot, size_t max_row_count,
                                                      RowBuffer& rows) = 0;
 
+  // Returns a key of `range` from which on it has about `key_count` rows, deleted ones included, or
+  // its start. `range` is no single key, and `key_count` is at least 1.
+  virtual Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
+                                            size_t key_count) = 0;
+
   // An empty `value` deletes the record.
   virtual void write_record(RecordSpace space, ShardId shard_id, std::string_view key,
                             std::optional<std::string_view> value) = 0;

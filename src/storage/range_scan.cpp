@@ -64,6 +64,20 @@ ScanResult scan_cursor(KeyValueCursor& cursor, const ScanRange& range, const Sca
   return result;
 }
 
+std::string find_tail_start(KeyValueCursor& cursor, const ScanRange& range, size_t key_count) {
+  std::string row = range.end.empty() ? get_prefix_end(range.prefix)
+                                      : std::string(range.prefix).append(range.end);
+  for (; key_count > 0; --key_count) {
+    cursor.seek_backward(row);
+    if (!cursor.is_valid() || !cursor.get_key().starts_with(range.prefix))
+      return std::string(range.start);
+    row = remove_timestamp(cursor.get_key());
+    if (std::string_view(row).substr(range.prefix.size()) <= range.start)
+      return std::string(range.start);
+  }
+  return row.substr(range.prefix.size());
+}
+
 void merge_newer_result(ScanResult& result, const ScanResult& newer_result) {
   const RowBuffer& older = result.entries;
   const RowBuffer& newer = newer_result.entries;

@@ -41,6 +41,10 @@ struct ScanResult {
 // the result is meaningless.
 ScanResult scan_cursor(KeyValueCursor& cursor, const ScanRange& range, const ScanLimits& limits);
 
+// Returns the smallest of the last `key_count` row keys that `cursor` has in `range`, whatever
+// their versions are, or the start of `range` if it has fewer.
+std::string find_tail_start(KeyValueCursor& cursor, const ScanRange& range, size_t key_count);
+
 // Merges the result of a newer source for the same range into `result`. For a key that both have,
 // `newer_result` takes precedence. The merged result ends at the smaller resume key.
 void merge_newer_result(ScanResult& result, const ScanResult& newer_result);

@@ -90,6 +90,11 @@ class RocksDbCursor final : public KeyValueCursor {
     iterator_->Seek(key);
     load_entry();
   }
+  void seek_backward(std::string_view key) override {
+    const NonBlockingReadScope scope(!may_block_);
+    iterator_->SeekForPrev(key);
+    load_entry();
+  }
   void set_end_key(std::string_view end_key) override {
     end_key_ = end_key;
     upper_bound_ = end_key_;

@@ -10,6 +10,7 @@ namespace {
 
 // An open cursor keeps compacted files on the disk.
 constexpr Duration kCursorLifetime = 1s;
+constexpr size_t kMaxLoopSeekCount = 32;
 
 // Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
 std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
@@ -139,6 +140,28 @@ Task<ScanResult> VersionReader::scan_range(const ScanRange& range, ScanLimits li
   if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
   merge_buffers(*oldest_buffer, range, limits, result);
   co_return result;
+}
+
+Task<std::string> VersionReader::find_tail_start(TableShard table, const KeyRange& range,
+                                                 size_t key_count) {
+  const std::string prefix = make_table_prefix(table);
+  const std::string end_key = get_prefix_end(prefix);
+  const ScanRange stored_range{prefix, range.start, range.end, kMaxTimestamp};
+  const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
+  std::string start;
+  const auto search_store = [&](KeyValueCursor& cursor) {
+    cursor.set_end_key(end_key);
+    start = tessera::find_tail_start(cursor, stored_range, key_count);
+  };
+  if (key_count > kMaxLoopSeekCount || !try_read_on_loop(/*is_point_lookup=*/false, search_store)) {
+    co_await read_on_pool({.end_key = end_key}, search_store);
+  }
+  for (const WriteBuffer* buffer = oldest_buffer.get(); buffer != nullptr;
+       buffer = buffer->newer_buffer.get()) {
+    WriteBuffer::Cursor cursor(*buffer);
+    start = std::max(start, tessera::find_tail_start(cursor, stored_range, key_count));
+  }
+  co_return start;
 }
 
 Task<ScanResult> VersionReader::scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,

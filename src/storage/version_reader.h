@@ -32,6 +32,8 @@ class VersionReader {
   Task<ScanResult> scan_range(const ScanRange& range, ScanLimits limits, bool is_short);
   Task<ScanResult> scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
                                        ScanLimits limits);
+  // See MvccStore::find_tail_start.
+  Task<std::string> find_tail_start(TableShard table, const KeyRange& range, size_t key_count);
   // Calls `read` with a new cursor of the store, on a thread that may block.
   Task<> read_on_pool(CursorOptions options, std::function<void(KeyValueCursor&)> read);
   // Call it after every change of the store's entries of this loop.

@@ -72,6 +72,12 @@ void WriteBuffer::Cursor::seek_key(std::string_view key) {
   if (entries_ != nullptr) position_ = entries_->lower_bound(Entry(key));
 }
 
+void WriteBuffer::Cursor::seek_backward(std::string_view key) {
+  seek_key(key);
+  if (entries_ == nullptr || (is_valid() && get_key() == key)) return;
+  position_ = position_ == entries_->begin() ? entries_->end() : std::prev(position_);
+}
+
 char* WriteBuffer::append_write(std::string_view key, uint32_t value_size) {
   const size_t partition_index = get_partition_index(key);
   if (partition_index >= partitions_.size()) partitions_.resize(partition_index + 1);

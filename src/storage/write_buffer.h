@@ -66,6 +66,7 @@ class WriteBuffer {
     explicit Cursor(const WriteBuffer& buffer) : buffer_(buffer) {}
 
     void seek_key(std::string_view key) override;
+    void seek_backward(std::string_view key) override;
     void move_next() override { ++position_; }
     [[nodiscard]] bool is_valid() const override {
       return entries_ != nullptr && position_ != entries_->end();

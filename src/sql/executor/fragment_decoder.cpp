@@ -244,6 +244,7 @@ class FragmentDecoder {
       }
       restriction.like_pattern = find_expression(message.like_pattern());
       restriction.is_null = message.is_null();
+      restriction.is_not_null = message.is_not_null();
       restrictions.push_back(std::move(restriction));
     }
     return restrictions;

@@ -174,6 +174,7 @@ class FragmentEncoder {
       Message::Restriction& message = *messages.Add();
       message.set_like_pattern(encode_expression(restriction.like_pattern));
       message.set_is_null(restriction.is_null);
+      message.set_is_not_null(restriction.is_not_null);
       message.set_column_index(restriction.column_index);
       encode_expressions(restriction.equal_values, *message.mutable_equal_values());
       if (restriction.subquery_index) {

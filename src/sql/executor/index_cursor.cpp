@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "sql/executor/backward_cursor.h"
+
 namespace tessera {
 namespace {
 
@@ -45,7 +47,9 @@ std::unique_ptr<RowCursor> open_index_cursor(const ScanNode& scan, ShardId shard
                                              std::vector<KeyRange> ranges, ShardAccess& access) {
   return std::make_unique<IndexCursor>(
       scan.relation->id, shard_id,
-      access.open_cursor(shard_id, scan.index->index.descriptor.id, std::move(ranges)), access);
+      open_directed_cursor(access, shard_id, scan.index->index.descriptor.id, std::move(ranges),
+                           scan.is_backward),
+      access);
 }
 
 }  // namespace tessera

@@ -70,8 +70,7 @@ EncodedBounds encode_bounds(const ColumnRestriction& restriction, TypeId type,
   if (encode_bound(restriction.upper_bound, bounds.upper)) {
     bounds.is_upper_inclusive = restriction.is_upper_inclusive;
   }
-  if (index_key == nullptr || (bounds.lower.empty() && bounds.upper.empty())) return bounds;
-  // The missing bound excludes NULLs.
+  if (index_key == nullptr || !restriction.is_not_null) return bounds;
   if (bounds.lower.empty()) bounds.lower = kIndexValueTag;
   if (bounds.upper.empty()) bounds.upper = kIndexValueTag;
   if (index_key->is_descending) {

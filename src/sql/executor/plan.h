@@ -105,9 +105,10 @@ struct ColumnRestriction {
   ExpressionPtr upper_bound;
   bool is_lower_inclusive = true;
   bool is_upper_inclusive = true;
-  // It can also be known to match this LIKE pattern, or to be NULL.
+  // It can also be known to match this LIKE pattern, to be NULL, or not to be.
   ExpressionPtr like_pattern;
   bool is_null = false;
+  bool is_not_null = false;
 };
 
 // The entries of an index that a scan reads.

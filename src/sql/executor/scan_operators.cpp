@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/backward_cursor.h"
 #include "sql/executor/batch_sizer.h"
 #include "sql/executor/index_cursor.h"
 #include "sql/executor/index_entries.h"
@@ -109,7 +110,8 @@ class ScanOperator final : public Operator {
     if (node_.shard_row_limit) fetch_row_count_ = 0;
     cursor_ = reads_index_
                   ? open_index_cursor(node_, shard_id_, std::move(ranges), *context_.access)
-                  : context_.access->open_cursor(shard_id_, node_.relation->id, std::move(ranges));
+                  : open_directed_cursor(*context_.access, shard_id_, node_.relation->id,
+                                         std::move(ranges), node_.is_backward);
     return true;
   }
 

@@ -92,6 +92,13 @@ class ShardAccess {
   virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                                  std::vector<KeyRange> ranges) = 0;
 
+  // Returns a key of `range` from which on it has roughly `key_count` rows. Any key of it is
+  // correct.
+  virtual Task<std::string> find_tail_start(ShardId /*shard_id*/, RelationId /*relation_id*/,
+                                            const KeyRange& range, size_t /*key_count*/) {
+    co_return range.start;
+  }
+
   // The rest requires ShardRequest::takes_locks.
   // Locks a row that a cursor returned, until the transaction ends.
   virtual Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,

@@ -57,6 +57,7 @@ class IndexPlanner {
       return;
     }
     if (std::holds_alternative<SortNode>(operation) && plan_sorted_scan(node, position)) return;
+    if (plan_extreme_value(*node, position)) return;
     attach_maintained_indexes(*node);
     auto* join = std::get_if<JoinNode>(&operation);
     if (const auto* limit = std::get_if<LimitNode>(&operation)) {
@@ -106,6 +107,33 @@ class IndexPlanner {
       scan->shard_row_limit = limit->count;
       scan->shard_row_offset = limit->offset;
     }
+    return true;
+  }
+
+  // A lone min() or max() over a Scan needs only the first value of each shard, in the right order.
+  // Returns false, without any change, for any other node or if no index has that order.
+  bool plan_extreme_value(PlanNode& node, Position position) {
+    const auto* aggregate = std::get_if<AggregateNode>(&node.operation);
+    auto* scan = aggregate == nullptr ? nullptr : std::get_if<ScanNode>(&node.inputs[0]->operation);
+    if (scan == nullptr || !aggregate->group_keys.empty() || aggregate->aggregates.size() != 1)
+      return false;
+    const AggregateCall& call = aggregate->aggregates[0];
+    const bool is_maximum = call.function->name == "max";
+    if ((!is_maximum && call.function->name != "min") || call.filter ||
+        call.arguments[0]->volatility != Volatility::kImmutable)
+      return false;
+    const Expression* column = find_plain_column(*call.arguments[0]);
+    const ExpressionPtr value =
+        column == nullptr ? call.arguments[0] : make_column(column->index, column->type);
+    ScanNode ordered_scan = *scan;
+    add_conjunct(
+        make_expression(ExpressionKind::kNot, TypeId::kBool,
+                        {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value})}),
+        ordered_scan.filter);
+    const SortKey key{.expression = value, .is_descending = is_maximum};
+    if (!plan_scan(ordered_scan, {{&key, 1}, /*has_limit=*/true}, position)) return false;
+    ordered_scan.shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8);
+    *scan = std::move(ordered_scan);
     return true;
   }
 

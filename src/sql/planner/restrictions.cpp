@@ -44,6 +44,10 @@ class RestrictionBuilder {
           restriction.like_pattern = children[1];
         }
         return;
+      case ExpressionKind::kNot:
+        restriction.is_not_null |=
+            children[0]->kind == ExpressionKind::kIsNull && is_column(*children[0]->children[0]);
+        return;
       case ExpressionKind::kIsNull:
         restriction.is_null |= is_column(*children[0]);
         return;
@@ -86,6 +90,7 @@ class RestrictionBuilder {
   void add_comparison(const Expression& operand, ComparisonKind comparison,
                       const ExpressionPtr& value, ColumnRestriction& restriction) const {
     if (!is_column(operand) || !is_key_value(*value)) return;
+    restriction.is_not_null = true;
     switch (comparison) {
       case ComparisonKind::kEqual:
         return add_equal_values({value}, restriction);

@@ -63,7 +63,12 @@ class MethodChooser {
     size_t value_count = 0;
     for (const ExpressionPtr& key : index.keys) {
       ColumnRestriction restriction = derive_restriction(scan_.filter, *key);
-      if (!is_restricted(restriction)) break;
+      if (!is_restricted(restriction)) {
+        // An ordered scan must not start with many NULLs.
+        if (restriction.is_not_null && !order_.keys.empty())
+          access.restrictions.push_back(std::move(restriction));
+        break;
+      }
       method.cost *= estimate_selectivity(restriction, key->type.id);
       const ColumnRestriction& added = access.restrictions.emplace_back(std::move(restriction));
       if (is_equality(&added)) {
@@ -91,8 +96,9 @@ class MethodChooser {
   }
 
   [[nodiscard]] bool can_be_null(const Expression& expression) const {
-    return expression.kind != ExpressionKind::kColumn ||
-           !table_.columns[expression.index].is_not_null;
+    return (expression.kind != ExpressionKind::kColumn ||
+            !table_.columns[expression.index].is_not_null) &&
+           !derive_restriction(scan_.filter, expression).is_not_null;
   }
 
   // Returns the order of the entries of `index`, without the keys that have one value.
@@ -129,12 +135,10 @@ class MethodChooser {
               !can_be_null(*key.expression));
     });
     // Without a limit, a forward scan and a sort are faster than a backward scan.
-    if (is_backward && !(kHasBackward && order_.has_limit)) method.is_ordered = false;
+    if (is_backward && !order_.has_limit) method.is_ordered = false;
     method.is_backward = method.is_ordered && is_backward;
     method.cost *= !method.is_ordered ? kSortCost : order_.has_limit ? kLimitFraction : 1;
   }
-  static constexpr bool kHasBackward = false;
-
   const ScanNode& scan_;
   const RelationDescriptor& table_;
   const OrderRequest& order_;

@@ -72,6 +72,8 @@ class Execution final : public ShardAccess {
                            IncrementCallback decide_increment) override;
   std::string generate_row_key(ShardId shard_id) override;
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override;
+  Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,
+                                    size_t key_count) override;
   Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                        std::optional<std::string> value) override;
   Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,

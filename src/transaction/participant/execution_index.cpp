@@ -22,6 +22,12 @@ Task<> Execution::fix_snapshot(ShardId shard_id, RelationId relation_id) {
   snapshot_ = environment_.generate_snapshot();
 }
 
+Task<std::string> Execution::find_tail_start(ShardId shard_id, RelationId relation_id,
+                                             const KeyRange& range, size_t key_count) {
+  // The cursor that reads the rows checks the target.
+  return environment_.store.find_tail_start({relation_id, shard_id}, range, key_count);
+}
+
 Task<> Execution::overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                 std::optional<std::string> value) {
   const Target& target = get_target(shard_id);

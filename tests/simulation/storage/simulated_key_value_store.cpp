@@ -31,6 +31,11 @@ class SimulatedCursor final : public KeyValueCursor {
     if (is_point_lookup_) end_key_ = get_prefix_end(remove_timestamp(key));
     position_ = entries_->lower_bound(key);
   }
+  void seek_backward(std::string_view key) override {
+    simulate_cache_miss();
+    position_ = entries_->upper_bound(key);
+    position_ = position_ == entries_->begin() ? entries_->end() : std::prev(position_);
+  }
   void set_end_key(std::string_view end_key) override { end_key_ = end_key; }
   void move_next() override {
     TESSERA_CHECK(is_valid(), "move_next requires a valid cursor");

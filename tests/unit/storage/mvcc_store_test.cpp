@@ -189,6 +189,7 @@ class CountingCursor final : public KeyValueCursor {
     ++move_count;
     cursor_.seek_key(key);
   }
+  void seek_backward(std::string_view key) override { cursor_.seek_backward(key); }
   void move_next() override {
     ++move_count;
     cursor_.move_next();
