@@ -5,6 +5,7 @@
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
 #include "types/defined_types.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -202,7 +203,6 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_is_escrow(column.is_escrow);
     stored_column.set_identity(static_cast<uint32_t>(column.identity));
     stored_column.set_is_dropped(column.is_dropped);
-    stored_column.set_missing_value(column.missing_value);
     stored_column.set_is_generated(column.is_generated);
     stored_column.set_comment(column.comment);
   }
@@ -236,6 +236,8 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   }
   stored.set_is_reference(descriptor.placement.is_reference);
   stored.set_view_query(descriptor.view_query);
+  if (!descriptor.missing_values.empty())
+    encode_row(descriptor.missing_values, *stored.mutable_missing_values());
   encode_entry_fields(descriptor, stored);
   return stored.SerializeAsString();
 }
@@ -266,7 +268,6 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
          .is_escrow = column.is_escrow(),
          .identity = static_cast<ColumnIdentity>(column.identity()),
          .is_dropped = column.is_dropped(),
-         .missing_value = column.missing_value(),
          .is_generated = column.is_generated(),
          .comment = column.comment()});
   }
@@ -290,6 +291,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
         {{referencing.table().schema(), referencing.table().name()},
          decode_foreign_key(referencing.key())});
   }
+  if (!stored.missing_values().empty())
+    descriptor.missing_values = decode_row(stored.missing_values());
   decode_entry_fields(stored, descriptor);
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
@@ -304,6 +307,12 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
       throw make_corruption_error("no placement");
   }
   return descriptor;
+}
+
+Row decode_stored_row(const RelationDescriptor& table, std::string_view stored_row) {
+  Row row(table.columns.size());
+  decode_all_columns(stored_row, row, table.missing_values);
+  return row;
 }
 
 std::vector<ShardId> list_relation_shards(const RelationDescriptor& descriptor,

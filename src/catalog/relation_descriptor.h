@@ -10,6 +10,7 @@
 
 #include "common/ids.h"
 #include "types/data_type.h"
+#include "types/value.h"
 
 namespace tessera {
 
@@ -29,8 +30,6 @@ struct ColumnDescriptor {
   ColumnIdentity identity = ColumnIdentity::kNone;
   // A dropped column keeps its index in the row, and is invisible to SQL.
   bool is_dropped = false;
-  // The value in rows that were stored before ADD COLUMN, as an encoded row. Empty for NULL.
-  std::string missing_value{};
   // `default_expression` is that of GENERATED ALWAYS AS, over the other columns.
   bool is_generated = false;
   std::string comment{};
@@ -250,6 +249,8 @@ struct RelationDescriptor {
   std::map<std::string, std::string> options;
   // COMMENT ON, by the OID of this entry or of one of its indexes and constraints.
   std::map<uint32_t, std::string> comments;
+  // By column index, the values in rows that were stored before ADD COLUMN. Later columns are NULL.
+  Row missing_values;
 
   bool operator==(const RelationDescriptor&) const = default;
 
@@ -274,6 +275,9 @@ struct RelationDescriptor {
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
 // Throws SqlError XX001 if `bytes` is malformed or has an unknown format version.
 RelationDescriptor decode_relation_descriptor(std::string_view bytes);
+
+// Returns all columns of a stored row of `table`, also if it was stored before ADD COLUMN.
+Row decode_stored_row(const RelationDescriptor& table, std::string_view stored_row);
 
 // Returns the shards that have the relation, in ascending order.
 std::vector<ShardId> list_relation_shards(const RelationDescriptor& descriptor,

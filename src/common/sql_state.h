@@ -79,6 +79,7 @@ enum class SqlState : uint32_t {
   kUndefinedObject = encode_sqlstate("42704"),
   kReservedName = encode_sqlstate("42939"),
   kDuplicateDatabase = encode_sqlstate("42P04"),
+  kAmbiguousAlias = encode_sqlstate("42P09"),
   kDuplicateSchema = encode_sqlstate("42P06"),
   kInvalidObjectDefinition = encode_sqlstate("42P17"),
   kDuplicateObject = encode_sqlstate("42710"),

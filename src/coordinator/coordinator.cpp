@@ -31,7 +31,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         create_transaction_driver(rpc_node, view, *cluster_client),
         create_default_settings(options.user)));
     loop.spill_storage = create_spill_storage(runtime, index);
-    register_invalidation_handler(rpc_node, loop.descriptor_cache);
+    register_catalog_handlers(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }
@@ -39,8 +39,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   components_->pgwire_server = create_pgwire_server(runtime,
                                                     {.listen_address = options.sql_listen_address,
                                                      .user = options.user,
-                                                     .password = options.password,
-                                                     .database = options.database},
+                                                     .password = options.password},
                                                     *this);
 }
 

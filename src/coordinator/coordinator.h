@@ -12,7 +12,7 @@ struct CoordinatorOptions {
   NodeOptions node;
   // The "host:port" for PostgreSQL clients. Empty: sessions only come from create_session.
   std::string sql_listen_address;
-  // The only role and the only database.
+  // The only role and the first database.
   std::string user = "tessera";
   std::string password;
   std::string database = "tessera";

@@ -47,6 +47,8 @@ struct SessionContext final : SessionServices {
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   SessionSequenceValues sequence_values;
+  // Keeps the text of the last schema change's command tag.
+  std::string command_tag;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
   // Whether the running statement reads or writes a stored table.

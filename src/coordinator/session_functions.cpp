@@ -214,6 +214,14 @@ Task<Value> call_setval(Call call) {
   co_return call.arguments[1];
 }
 
+template <bool kRequiresCall>
+Task<Value> get_sequence_position(Call call) {
+  const SequencePosition position =
+      co_await read_sequence_position(call.session, parse_table_name(call.get_text(0)));
+  co_return position.is_called || !kRequiresCall ? Value::from_integer(position.last_value)
+                                                 : Value();
+}
+
 Task<Value> get_serial_sequence(Call call) {
   const DescriptorPtr table = co_await resolve_table(call.session, call.get_text(0));
   const std::optional<std::string> name =
@@ -333,6 +341,9 @@ FunctionTable::FunctionTable() {
   add_function("lastval", {}, kInt8, kVolatile, call_lastval);
   add_function("setval", {kText, kInt8, kBool}, kInt8, kVolatile, call_setval).default_arguments = {
       Value::from_bool(true)};
+  add_function("pg_sequence_last_value", {kText}, kInt8, kVolatile, get_sequence_position<true>);
+  add_function("tessera_sequence_position", {kText}, kInt8, kVolatile,
+               get_sequence_position<false>);
   add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);
 
   add_function("pg_sleep", {kFloat8}, kVoid, kVolatile, sleep_for_seconds);

@@ -89,6 +89,9 @@ class SqlSession final : public Session {
         utilities_(context_, compiler_, block_, portals_) {}
   ~SqlSession() override { cancel_idle_timer(); }
 
+  Task<> select_database(std::string name) override {
+    return context_.catalog.select_database(std::move(name));
+  }
   Task<> execute_query(std::string_view text) override;
   Task<> parse_statement(std::string_view name, std::string_view text,
                          std::span<const uint32_t> parameter_type_oids) override;

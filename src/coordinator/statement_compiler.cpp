@@ -34,6 +34,16 @@ const ast::Statement* find_query(const ast::Statement& statement) {
   return query != nullptr && query->is_plannable() ? query : nullptr;
 }
 
+void reject_copied_view(const CompiledStatement& compiled) {
+  const auto* copy = compiled.find_node<ast::CopyStatement>();
+  if (copy == nullptr || copy->table.name.empty() || compiled.relations.empty() ||
+      compiled.relations.front()->kind != RelationKind::kView) {
+    return;
+  }
+  throw SqlError(SqlState::kWrongObjectType, R"(cannot copy from view "{}")", copy->table.name)
+      .with_hint("Try the COPY (SELECT ...) TO variant.");
+}
+
 std::vector<ResultColumn> make_text_columns(std::initializer_list<std::string_view> names) {
   std::vector<ResultColumn> columns;
   for (const std::string_view name : names) {
@@ -97,6 +107,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
         co_await plan_query(*query, declared_types, policy, compiled->relations);
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
+    reject_copied_view(*compiled);
     is_cacheable = is_cacheable && planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
     compiled->parameter_types = compiled->plan->parameter_types;

@@ -128,11 +128,6 @@ class StreamPgwireServer : public PgwireServer {
     const std::string_view user = find_startup_parameter(startup, "user");
     co_await authenticate_client(channel, user, user == options_.user, verifier_,
                                  absl::Base64Escape(generate_secret(kNonceSize)));
-    std::string_view database = find_startup_parameter(startup, "database");
-    if (database.empty()) database = user;
-    if (!options_.database.empty() && database != options_.database) {
-      throw SqlError(SqlState::kInvalidCatalogName, "database \"{}\" does not exist", database);
-    }
     co_return std::move(startup);
   }
 
@@ -148,6 +143,9 @@ class StreamPgwireServer : public PgwireServer {
     ChannelSessionClient client(channel, options_.max_message_size);
     const std::unique_ptr<Session> session =
         session_factory_.create_session(state.index, startup, client);
+    const std::string_view database = find_startup_parameter(startup, "database");
+    co_await session->select_database(
+        std::string(database.empty() ? find_startup_parameter(startup, "user") : database));
 
     state.sessions.emplace(key.process_id, RegisteredSession{key.secret, session.get()});
     channel.set_disconnect_handler([&state, key] { state.schedule_cancellation(key.process_id); });

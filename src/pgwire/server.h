@@ -17,8 +17,6 @@ struct PgwireOptions {
   // The only role that can log in, with SCRAM-SHA-256. `password` must be non-empty ASCII.
   std::string user;
   std::string password;
-  // The only database name that is accepted. If it is empty, the SessionFactory decides.
-  std::string database;
   // Further logins get 53300.
   size_t max_connection_count = 20000;
   // A connection that has not logged in by then is closed.

@@ -101,6 +101,9 @@ class Session {
  public:
   virtual ~Session() = default;
 
+  // Call it first, and send its error as FATAL: 3D000 if there is no such database.
+  virtual Task<> select_database(std::string /*name*/) { co_return; }
+
   // Query: runs all statements of `text`, and ends an implicit transaction.
   virtual Task<> execute_query(std::string_view text) = 0;
 
@@ -146,8 +149,7 @@ class SessionFactory {
  public:
   virtual ~SessionFactory() = default;
   // Must be called on event loop `loop_index`. `client` must outlive the result. Throws SqlError,
-  // to be sent as FATAL: 57P03 while the node is starting, 3D000 for an unknown database, or the
-  // error of an invalid setting.
+  // to be sent as FATAL: 57P03 while the node is starting, or the error of an invalid setting.
   virtual std::unique_ptr<Session> create_session(size_t loop_index, const SessionStartup& startup,
                                                   SessionClient& client) = 0;
 };

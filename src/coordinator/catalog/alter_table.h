@@ -1,12 +1,11 @@
 #pragma once
 
 #include "coordinator/session_context.h"
+#include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
 
-Task<> alter_column_options(SessionContext& session,
-                            const ast::AlterColumnOptionsStatement& statement);
-// Rewrites the table, because rows are stored by their primary key.
-Task<> add_table_primary_key(SessionContext& session, const ast::AddPrimaryKeyStatement& statement);
+// Runs ALTER with a list of actions, on any kind of object.
+Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement);
 
 }  // namespace tessera

@@ -41,6 +41,7 @@ CatalogPlans::CatalogPlans() {
   const std::string query = "SELECT descriptor FROM tessera_catalog";
   select_row = plan_text(query + key_condition);
   lock_row = plan_text(query + key_condition + " FOR UPDATE");
+  share_row = plan_text(query + key_condition + " FOR KEY SHARE");
   insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2, $3, $4)");
   update_row = plan_text("UPDATE tessera_catalog SET descriptor = $4" + key_condition);
   delete_row = plan_text("DELETE FROM tessera_catalog" + key_condition);
@@ -65,25 +66,15 @@ CatalogPlans::CatalogPlans() {
       {sequences});
   reset_sequence = plan_internal_statement(
       "INSERT INTO tessera_sequences AS stored VALUES ($1, 1, $2, $3) ON CONFLICT (id) DO UPDATE "
-      "SET reset_count = stored.reset_count + 1, base = $2, reserved_count = $3",
+      "SET reset_count = stored.reset_count + 1, base = $2, reserved_count = $3 "
+      "RETURNING reset_count",
       {sequences});
-  select_sequence_reset_count = plan_internal_statement(
-      "SELECT reset_count FROM tessera_sequences WHERE id = $1", {sequences});
-}
-
-std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor source,
-                                                        RelationDescriptor target) {
-  source.name = "source_table";
-  target.name = "target_table";
-  // The rows have passed these checks already.
-  target.check_constraints.clear();
-  target.foreign_keys.clear();
-  for (ColumnDescriptor& column : target.columns) {
-    column.default_expression.clear();
-    column.identity = ColumnIdentity::kNone;
-  }
-  return plan_internal_statement("INSERT INTO target_table SELECT * FROM source_table",
-                                 {source, target});
+  select_sequence_state = plan_internal_statement(
+      "SELECT reset_count, base, reserved_count FROM tessera_sequences WHERE id = $1", {sequences});
+  retire_sequence = plan_internal_statement(
+      "INSERT INTO tessera_sequences VALUES ($1, -1e18, $2, 0) ON CONFLICT (id) DO UPDATE "
+      "SET reset_count = -1e18 RETURNING reset_count, base, reserved_count",
+      {sequences});
 }
 
 }  // namespace tessera

@@ -14,6 +14,7 @@ struct CatalogPlans {
 
   std::shared_ptr<const StatementPlan> select_row;
   std::shared_ptr<const StatementPlan> lock_row;
+  std::shared_ptr<const StatementPlan> share_row;
   std::shared_ptr<const StatementPlan> insert_row;
   std::shared_ptr<const StatementPlan> update_row;
   std::shared_ptr<const StatementPlan> delete_row;
@@ -26,17 +27,16 @@ struct CatalogPlans {
   // number of setval calls, a base value, and how many values from there on have been reserved.
   // Reserves $3 values, initially from base $2, and returns the three columns.
   std::shared_ptr<const StatementPlan> reserve_sequence_values;
-  // Sets the base to $2 and the reserved count to $3.
+  // Sets the base to $2 and the reserved count to $3, and returns the number of setval calls.
   std::shared_ptr<const StatementPlan> reset_sequence;
-  std::shared_ptr<const StatementPlan> select_sequence_reset_count;
+  std::shared_ptr<const StatementPlan> select_sequence_state;
+  // Makes the number of setval calls negative for good, and returns the three columns. $2 is the
+  // initial base.
+  std::shared_ptr<const StatementPlan> retire_sequence;
 };
 
 // Plans `text`, in which each of `tables` has its unqualified name.
 std::shared_ptr<const StatementPlan> plan_internal_statement(
     std::string_view text, std::initializer_list<RelationDescriptor> tables);
-
-// Plans the insertion of all rows of `source` into `target`, which has the same columns.
-std::shared_ptr<const StatementPlan> plan_relation_copy(RelationDescriptor source,
-                                                        RelationDescriptor target);
 
 }  // namespace tessera

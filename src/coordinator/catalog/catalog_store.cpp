@@ -119,8 +119,8 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source) {
   if (const auto* cached = source == Source::kCache ? cache.find_entry(key) : nullptr) {
     // The absence of a schema does not expire: the default search_path has one that does not exist,
     // and statements must not depend on the catalog's shard for that.
-    const bool is_lasting =
-        cached->descriptor ? cached->descriptor->kind == RelationKind::kTable : key.schema.empty();
+    const bool is_lasting = cached->descriptor ? cached->descriptor->kind == RelationKind::kTable
+                                               : key.schema.empty() && key.database_oid != 0;
     if (is_lasting || now - cached->read_time < kUncheckedEntryLifetime)
       co_return cached->descriptor;
   }
@@ -145,6 +145,14 @@ Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
             R"(The definition of "{}" has changed since the transaction's snapshot.)", key.name));
   }
   co_return nullptr;
+}
+
+Task<bool> CatalogStore::retain_entry(CatalogKey key) {
+  if (!co_await find_entry(key, Source::kCatalog)) co_return false;
+  if (co_await transaction_.run_plan(loop_.catalog_plans.share_row, make_key_parameters(key)))
+    co_return true;
+  // The entry can be newer than the transaction's snapshot.
+  co_return co_await find_entry(std::move(key), Source::kCatalog) != nullptr;
 }
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oid) {

@@ -27,6 +27,9 @@ class CatalogStore {
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source);
   // Locks the entry until the transaction ends, and returns its newest version.
   Task<DescriptorPtr> lock_entry(CatalogKey key);
+  // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
+  // there is none.
+  Task<bool> retain_entry(CatalogKey key);
   // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
   Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
 

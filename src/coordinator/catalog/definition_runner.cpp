@@ -1,8 +1,7 @@
 #include "coordinator/catalog/definition_runner.h"
 
-#include "coordinator/catalog/alter_table.h"
 #include "coordinator/catalog/create_table.h"
-#include "coordinator/catalog/drop.h"
+#include "coordinator/catalog/schema_change_runner.h"
 #include "coordinator/catalog/truncate.h"
 #include "coordinator/indexes/index_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
@@ -13,14 +12,12 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
                                                      const ast::Statement& statement) {
   if (const auto* create = std::get_if<ast::CreateTableStatement>(&statement.node)) {
+    session.transaction.check_writable("CREATE TABLE");
     co_await create_table(session, *create);
     co_return "CREATE TABLE";
   }
-  if (const auto* drop = std::get_if<ast::DropTableStatement>(&statement.node)) {
-    co_await drop_relations(session, *drop);
-    co_return drop->is_sequence ? "DROP SEQUENCE" : "DROP TABLE";
-  }
   if (const auto* create = std::get_if<ast::CreateSequenceStatement>(&statement.node)) {
+    session.transaction.check_writable("CREATE SEQUENCE");
     co_await create_sequence(session, *create);
     co_return "CREATE SEQUENCE";
   }
@@ -28,13 +25,9 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
     co_await truncate_tables(session, *truncate);
     co_return "TRUNCATE TABLE";
   }
-  if (const auto* alter = std::get_if<ast::AlterColumnOptionsStatement>(&statement.node)) {
-    co_await alter_column_options(session, *alter);
-    co_return "ALTER TABLE";
-  }
-  if (const auto* alter = std::get_if<ast::AddPrimaryKeyStatement>(&statement.node)) {
-    co_await add_table_primary_key(session, *alter);
-    co_return "ALTER TABLE";
+  if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node)) {
+    session.command_tag = co_await run_schema_change(session, block, *change->change);
+    co_return session.command_tag;
   }
   if (const auto* create = std::get_if<ast::CreateIndexStatement>(&statement.node)) {
     co_await create_index(session, block, *create);

@@ -1,52 +1,109 @@
 #include "coordinator/catalog/drop.h"
 
+#include <set>
+#include "coordinator/catalog/object_lookup.h"
 #include "coordinator/catalog/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
+namespace {
 
-Task<> drop_relations(SessionContext& session, const ast::DropTableStatement& statement) {
-  session.transaction.check_writable(statement.is_sequence ? "DROP SEQUENCE" : "DROP TABLE");
-  const std::string_view kind_name = statement.is_sequence ? "sequence" : "table";
-  const RelationKind kind = statement.is_sequence ? RelationKind::kSequence : RelationKind::kTable;
-  std::vector<DescriptorPtr> relations;
-  for (const ast::TableName& name : statement.tables) {
-    if (DescriptorPtr relation = co_await session.catalog.lock_relation(name)) {
-      if (relation->kind != kind) {
-        throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a {})", name.name, kind_name);
+// The locked entries that one statement drops, without duplicates.
+class DropList {
+ public:
+  DropList(SessionContext& session, DropCascade& cascade) : session_(session), cascade_(cascade) {}
+
+  // Returns false if the entry is in the list already, or no longer exists.
+  Task<bool> add_entry(CatalogKey key) {
+    if (keys_.contains(key)) co_return false;
+    DescriptorPtr entry = co_await session_.catalog.lock_entry(key);
+    if (!entry) co_return false;
+    keys_.insert(std::move(key));
+    entries_.push_back(std::move(entry));
+    co_return true;
+  }
+
+  // Adds what the entries contain or own, and the views that name them, transitively.
+  Task<> add_dependents() {
+    for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      const DescriptorPtr entry = entries_[index];
+      std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
+      if (entry->kind == RelationKind::kSchema) dependents = co_await list_contents(*entry);
+      for (const DescriptorPtr& dependent : dependents) {
+        if (!co_await add_entry(get_catalog_key(*dependent))) continue;
+        cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
       }
-      relations.push_back(std::move(relation));
-    } else if (statement.if_exists) {
-      session.send_notice(NoticeSeverity::kNotice,
-                          {SqlState::kSuccessfulCompletion, R"({} "{}" does not exist, skipping)",
-                           kind_name, name.name});
-    } else {
-      co_await session.catalog.check_schema(name);
-      throw SqlError(SqlState::kUndefinedTable, R"({} "{}" does not exist)", kind_name, name.name);
+      const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, *entry);
+      for (const DescriptorPtr& sequence : sequences)
+        co_await add_entry(get_catalog_key(*sequence));
     }
   }
-  co_await drop_entries(session, std::move(relations), statement.is_cascading);
+
+  Task<> delete_entries() {
+    co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
+    // A sequence is last, because only the defaults of tables that remain depend on it.
+    std::ranges::partition(entries_, [](const DescriptorPtr& entry) { return !entry->sequence; });
+    for (const DescriptorPtr& listed : entries_) {
+      // Dropping a foreign key has changed its tables.
+      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
+      for (const ViewSource& source : entry->view_sources) {
+        if (keys_.contains({entry->database_oid, source.relation.schema, source.relation.name}))
+          continue;
+        co_await remove_dependent(session_, source.relation, entry->get_qualified_name());
+      }
+      if (entry->sequence) co_await drop_sequence_uses(session_, *entry, cascade_);
+      if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
+      co_await session_.catalog.delete_entry(*entry);
+    }
+  }
+
+ private:
+  // Leaves out indexes and owned sequences, which are dropped with their tables.
+  Task<std::vector<DescriptorPtr>> list_contents(const RelationDescriptor& schema) {
+    std::vector<DescriptorPtr> entries =
+        co_await session_.catalog.list_entries(schema.database_oid);
+    std::erase_if(entries, [&](const DescriptorPtr& entry) {
+      return entry->schema != schema.name || entry->kind == RelationKind::kIndex ||
+             (entry->sequence && !entry->sequence->owner_table.empty());
+    });
+    co_return entries;
+  }
+
+  SessionContext& session_;
+  DropCascade& cascade_;
+  std::set<CatalogKey> keys_;
+  std::vector<DescriptorPtr> entries_;
+};
+
+}  // namespace
+
+Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement) {
+  std::vector<DescriptorPtr> entries;
+  for (const ast::ObjectName& object : statement.objects) {
+    try {
+      DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/true);
+      if (entry) entries.push_back(std::move(entry));
+    } catch (SqlError& error) {
+      if (error.sqlstate == SqlState::kUndefinedTable) {
+        error.message =
+            fmt::format(R"({} "{}" does not exist)",
+                        get_kind_name(convert_object_kind(object.kind)), object.name.name);
+      }
+      throw;
+    }
+  }
+  DropCascade cascade(statement.is_cascading);
+  co_await drop_entries(session, std::move(entries), cascade);
+  cascade.send_notice(session);
 }
 
-Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> relations,
-                    bool is_cascading) {
-  co_await drop_table_foreign_keys(session, relations, is_cascading);
-  std::vector<DescriptorPtr> sequences;
-  for (const DescriptorPtr& listed : relations) {
-    if (listed->kind == RelationKind::kSequence) sequences.push_back(listed);
-    if (listed->kind != RelationKind::kTable) continue;
-    // A name can repeat, and dropping one table can change another.
-    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
-    if (!table) continue;
-    std::ranges::move(co_await lock_owned_sequences(session, *table),
-                      std::back_inserter(sequences));
-    co_await drop_from_shards(session, *table);
-    co_await session.catalog.delete_entry(*table);
-  }
-  for (const DescriptorPtr& sequence : sequences) {
-    co_await drop_sequence(session, *sequence, is_cascading);
-  }
+Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
+                    DropCascade& cascade) {
+  DropList list(session, cascade);
+  for (const DescriptorPtr& entry : entries) co_await list.add_entry(get_catalog_key(*entry));
+  co_await list.add_dependents();
+  co_await list.delete_entries();
 }
 
 }  // namespace tessera

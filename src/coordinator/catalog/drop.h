@@ -1,14 +1,16 @@
 #pragma once
 
+#include "coordinator/catalog/dependencies.h"
 #include "coordinator/session_context.h"
+#include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
 
-Task<> drop_relations(SessionContext& session, const ast::DropTableStatement& statement);
+// Runs DROP TABLE, DROP VIEW, DROP SEQUENCE or DROP SCHEMA.
+Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement);
 
-// Drops the locked tables, views and sequences `relations` with their indexes and owned sequences.
-// Throws 2BP01 if another object depends on one of them, unless `is_cascading`.
-Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> relations,
-                    bool is_cascading);
+// Drops `entries` with their indexes, owned sequences and, for a schema, contents.
+Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
+                    DropCascade& cascade);
 
 }  // namespace tessera

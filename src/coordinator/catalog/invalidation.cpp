@@ -10,9 +10,39 @@ Task<> send_invalidation(RpcPeer& peer, const proto::InvalidateTablesRequest& re
   co_await peer.call_method<proto::InvalidateTablesResponse>(request, kUncheckedEntryLifetime);
 }
 
+Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
+                         uint64_t& total_count) {
+  const auto result =
+      co_await peer.call_method<proto::CountSessionsResponse>(request, kUncheckedEntryLifetime);
+  total_count += result.response.session_count();
+}
+
+// Runs `call` for every loop of every live coordinator, concurrently.
+Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
+                         absl::FunctionRef<Task<>(RpcPeer&)> call) {
+  TaskGroup calls(rpc_node.get_loop());
+  for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
+    if (node.role != NodeRole::kCoordinator || !node.is_alive) continue;
+    for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
+      calls.start_task(call(rpc_node.get_peer(node.rpc_address, loop_index)));
+    }
+  }
+  co_await calls.wait_for_tasks();
+}
+
 }  // namespace
 
-void register_invalidation_handler(RpcNode& rpc_node, DescriptorCache& cache) {
+void register_catalog_handlers(LoopContext& loop) {
+  RpcNode& rpc_node = loop.rpc_node;
+  DescriptorCache& cache = loop.descriptor_cache;
+  rpc_node.register_handler<proto::CountSessionsRequest>(
+      [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
+        const auto& counts = loop.catalog_state.session_counts;
+        const auto count = counts.find(request.database_oid());
+        proto::CountSessionsResponse response;
+        response.set_session_count(count == counts.end() ? 0 : count->second);
+        rpc_node.send_response(caller, response);
+      });
   rpc_node.register_handler<proto::InvalidateTablesRequest>(
       [&](const proto::InvalidateTablesRequest& request, RpcCaller caller) {
         for (const auto& key : request.keys()) {
@@ -31,14 +61,19 @@ Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view
     encoded_key.set_schema(std::move(key.schema));
     encoded_key.set_name(std::move(key.name));
   }
-  TaskGroup calls(rpc_node.get_loop());
-  for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
-    if (node.role != NodeRole::kCoordinator || !node.is_alive) continue;
-    for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
-      calls.start_task(send_invalidation(rpc_node.get_peer(node.rpc_address, loop_index), request));
-    }
-  }
-  co_await calls.wait_for_tasks();
+  co_await call_coordinators(rpc_node, cluster_view,
+                             [&](RpcPeer& peer) { return send_invalidation(peer, request); });
+}
+
+Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                       uint32_t database_oid) {
+  proto::CountSessionsRequest request;
+  request.set_database_oid(database_oid);
+  uint64_t total_count = 0;
+  co_await call_coordinators(rpc_node, cluster_view, [&](RpcPeer& peer) {
+    return add_session_count(peer, request, total_count);
+  });
+  co_return total_count;
 }
 
 }  // namespace tessera

@@ -3,8 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/catalog/descriptor_cache.h"
-#include "metadata/cluster_view.h"
+#include "coordinator/loop_context.h"
 
 // After DDL, every coordinator is told to drop the changed descriptors. The rows of a table never
 // depend on this, because shards reject stale plans. It keeps current the answers that involve no
@@ -15,10 +14,14 @@ namespace tessera {
 // name. DDL is acknowledged this much later if a coordinator does not answer.
 inline constexpr Duration kUncheckedEntryLifetime = 1s;
 
-void register_invalidation_handler(RpcNode& rpc_node, DescriptorCache& cache);
+void register_catalog_handlers(LoopContext& loop);
 
 // Returns when every loop of every coordinator has answered, or after a timeout. Never throws.
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
                               std::vector<CatalogKey> keys);
+
+// Returns the number of sessions in a database, on the loops that answer.
+Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                       uint32_t database_oid);
 
 }  // namespace tessera

@@ -4,12 +4,22 @@
 
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
+#include "sql/functions/quoting.h"
 
 namespace tessera {
 namespace {
 
-bool is_table_or_view(const RelationDescriptor& entry) {
-  return entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView;
+// A query reads a sequence as a view of its position.
+DescriptorPtr make_sequence_view(const RelationDescriptor& sequence) {
+  const auto view = std::make_shared<RelationDescriptor>(sequence);
+  view->kind = RelationKind::kView;
+  view->columns = {{.name = "last_value", .type = TypeId::kInt8},
+                   {.name = "log_cnt", .type = TypeId::kInt8},
+                   {.name = "is_called", .type = TypeId::kBool}};
+  view->view_query = fmt::format(
+      "SELECT tessera_sequence_position({0}), 0::int8, pg_sequence_last_value({0}) IS NOT NULL",
+      quote_literal(format_qualified_name(sequence.get_qualified_name())));
+  return view;
 }
 
 }  // namespace
@@ -42,6 +52,25 @@ SqlError make_undefined_schema_error(std::string_view name) {
 SqlError make_undefined_column_error(const RelationDescriptor& relation, std::string_view name) {
   return {SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name,
           relation.name};
+}
+
+SessionCatalog::~SessionCatalog() {
+  auto& counts = get_loop().catalog_state.session_counts;
+  if (database_oid_ != kInitialDatabaseOid && --counts[database_oid_] == 0)
+    counts.erase(database_oid_);
+}
+
+Task<> SessionCatalog::select_database(std::string name) {
+  // The first database needs no shard, so that sessions can start while the catalog's is down.
+  if (name == database_name_) co_return;
+  CatalogKey key{.name = name};
+  const DescriptorPtr database = co_await find_entry(std::move(key), Source::kCache);
+  if (!database)
+    throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name);
+  database_name_ = std::move(name);
+  database_oid_ = database->oid;
+  if (database_oid_ != kInitialDatabaseOid)
+    ++get_loop().catalog_state.session_counts[database_oid_];
 }
 
 std::span<const std::string> SessionCatalog::get_search_path() const {
@@ -83,7 +112,7 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
                      schema, name.name);
     }
     CatalogKey key = make_key({"", schema});
-    if (!co_await find_entry(std::move(key), Source::kCatalog)) continue;
+    if (!co_await retain_entry(std::move(key))) continue;
     co_return RelationDescriptor{
         .name = name.name, .schema = schema, .kind = kind, .database_oid = database_oid_};
   }
@@ -141,14 +170,10 @@ Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& name, So
 
 Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& name, Source source) {
   DescriptorPtr relation = co_await find_relation(name, source);
-  if (relation && !is_table_or_view(*relation))
-    relation = co_await find_relation(name, Source::kCatalog);
-  if (!relation || is_table_or_view(*relation)) co_return relation;
-  if (relation->kind == RelationKind::kIndex) {
+  if (relation && relation->kind == RelationKind::kIndex) {
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is an index)", name.name);
   }
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 R"(using sequence "{}" as a table is not supported)", name.name);
+  co_return relation && relation->sequence ? make_sequence_view(*relation) : relation;
 }
 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast::TableName> names,

@@ -13,10 +13,18 @@ class SessionCatalog : public CatalogStore {
  public:
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
                  SessionTransaction& transaction)
-      : CatalogStore(loop, transaction), settings_(settings) {}
+      : CatalogStore(loop, transaction),
+        settings_(settings),
+        database_name_(loop.options.database) {}
+  SessionCatalog(const SessionCatalog&) = delete;
+  SessionCatalog& operator=(const SessionCatalog&) = delete;
+  ~SessionCatalog();
+
+  // Call it at most once, before the first statement. Throws 3D000.
+  Task<> select_database(std::string name);
 
   [[nodiscard]] uint32_t get_database_oid() const { return database_oid_; }
-  [[nodiscard]] const std::string& get_database_name() const { return get_loop().options.database; }
+  [[nodiscard]] const std::string& get_database_name() const { return database_name_; }
   [[nodiscard]] CatalogKey make_key(QualifiedName name) const {
     return {database_oid_, std::move(name.schema), std::move(name.name)};
   }
@@ -54,7 +62,7 @@ class SessionCatalog : public CatalogStore {
   // Returns the table, view, sequence or index, or null. A system catalog also gives null.
   Task<DescriptorPtr> find_relation(const ast::TableName& name, Source source = Source::kCache);
   Task<DescriptorPtr> find_type(const ast::TableName& name, Source source = Source::kCache);
-  // Like find_relation, but throws for a sequence or an index.
+  // Like find_relation, but throws 42809 for an index, and describes a sequence as a view.
   Task<DescriptorPtr> find_table(const ast::TableName& name, Source source = Source::kCache);
   // Returns the tables and views among `names`, and those that the views use, without duplicates.
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
@@ -75,6 +83,7 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
 
   const SessionSettings& settings_;
+  std::string database_name_;
   uint32_t database_oid_ = kInitialDatabaseOid;
   uint64_t unchecked_lookup_count_ = 0;
   // The last result of get_search_path, and the scope that it is for.

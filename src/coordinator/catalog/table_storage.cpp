@@ -1,6 +1,10 @@
 #include "coordinator/catalog/table_storage.h"
 
+#include <absl/strings/str_join.h>
+
 #include "catalog/table_indexes.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
 
 namespace tessera {
 namespace {
@@ -13,7 +17,54 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
   return change_table_storage(session, relation, {relation.id, old_version, new_version});
 }
 
+Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDescriptor target,
+                 const ColumnValues& new_values) {
+  // Both keep their name, which errors show.
+  source.schema = "source";
+  target.schema = "target";
+  // The caller checks these if values change.
+  target.foreign_keys.clear();
+  target.referencing_keys.clear();
+  std::erase_if(target.check_constraints, [&](const CheckConstraint& check) {
+    return new_values.empty() || !check.is_validated;
+  });
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (uint32_t index = 0; index < source.columns.size(); ++index) {
+    ColumnDescriptor& column = target.columns[index];
+    if (column.is_dropped) continue;
+    column.default_expression.clear();
+    column.identity = ColumnIdentity::kNone;
+    column.is_generated = false;
+    names.push_back(format_name(column.name));
+    const auto value = new_values.find(index);
+    values.push_back(value != new_values.end() ? value->second
+                                               : format_name(source.columns[index].name));
+  }
+  std::string text =
+      fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
+                  names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
+                  absl::StrJoin(values, ", "), format_name(source.name));
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(source)),
+                                    std::make_shared<RelationDescriptor>(std::move(target))};
+  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
+  co_await session.transaction.run_plan(plan);
+}
+
 }  // namespace
+
+Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
+    SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
+  try {
+    co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),
+                             {}, ParameterPolicy::kDeclaredOnly)
+        .plan;
+  } catch (SqlError& error) {
+    // The client does not have this text.
+    error.position = 0;
+    throw;
+  }
+}
 
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
                             RelationChange change) {
@@ -70,11 +121,13 @@ Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr t
 }
 
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
-                                  RelationDescriptor changed, std::string_view action) {
+                                  RelationDescriptor changed, std::string_view action,
+                                  ColumnValues new_values) {
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
   co_await create_on_shards(session, changed);
-  co_await session.transaction.run_plan(plan_relation_copy(*table, changed));
+  changed.missing_values.clear();
+  co_await copy_rows(session, *table, changed, new_values);
   co_await drop_from_shards(session, *table);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }

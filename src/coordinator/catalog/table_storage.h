@@ -12,6 +12,11 @@ namespace tessera {
 // Like SessionCatalog::lock_table, but throws 42P01 or 3F000 instead of returning null.
 Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::TableName& name);
 
+// Plans `text`, a statement that DDL has composed, over `tables`.
+Task<std::shared_ptr<const StatementPlan>> plan_definition_query(SessionContext& session,
+                                                                 std::string text,
+                                                                 std::vector<DescriptorPtr> tables);
+
 // Gives `relation` and its indexes new ids and the first version.
 void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
 // These four change nothing in the catalog. The first changes one relation on the shards of
@@ -30,10 +35,13 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed);
 
+// By column index, SQL expressions over the old row.
+using ColumnValues = std::map<uint32_t, std::string>;
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
-// it. `action` is for errors.
+// it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
-                                  RelationDescriptor changed, std::string_view action);
+                                  RelationDescriptor changed, std::string_view action,
+                                  ColumnValues new_values = {});
 // Replaces `table` by a new relation without rows.
 Task<DescriptorPtr> replace_with_empty_table(SessionContext& session, DescriptorPtr table);
 

@@ -1,82 +1,131 @@
 #include "coordinator/sequences/sequence_ddl.h"
 
-#include <set>
-
+#include "common/check.h"
 #include "coordinator/catalog/create_table.h"
+#include "coordinator/catalog/object_lookup.h"
+#include "coordinator/catalog/table_storage.h"
+#include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/sequences/sequence_options.h"
-#include "sql/binder/binder.h"
-#include "sql/parser/parser.h"
 
 namespace tessera {
 namespace {
 
-using Source = SessionCatalog::Source;
-
-// Appends the literals in `expression` that name a sequence.
-void collect_sequence_names(ast::Expression& expression, std::vector<std::string*>& literals) {
-  using enum ast::ExpressionKind;
-  for (ast::Expression& argument : expression.arguments) collect_sequence_names(argument, literals);
-  if (expression.kind != kFunction || expression.arguments.empty() ||
-      (expression.text != "nextval" && expression.text != "currval" &&
-       expression.text != "setval")) {
-    return;
-  }
-  ast::Expression* name = expression.arguments.data();
-  if (name->kind == kCast && name->type->name == "regclass") name = name->arguments.data();
-  if (name->kind == kString) literals.push_back(&name->text);
+const ast::Option* find_option(std::span<const ast::Option> options, std::string_view name) {
+  const auto option = std::ranges::find(options, name, &ast::Option::name);
+  return option == options.end() ? nullptr : &*option;
 }
 
-// Returns the sequences that the defaults of `columns` name with a literal.
-std::set<QualifiedName> list_called_sequences(std::span<const ColumnDescriptor> columns) {
-  std::set<QualifiedName> names;
-  for (const ColumnDescriptor& column : columns) {
-    if (column.default_expression.empty()) continue;
-    ast::Expression expression = parse_expression(column.default_expression);
-    std::vector<std::string*> literals;
-    collect_sequence_names(expression, literals);
-    for (const std::string* literal : literals) {
-      const ast::TableName name = parse_table_name(*literal);
-      names.insert({name.schema, name.name});
-    }
+ast::TableName convert_name_parts(std::span<const std::string> parts) {
+  if (parts.size() > 2) {
+    throw SqlError(SqlState::kFeatureNotSupported, "a database-qualified name is not supported");
   }
-  return names;
+  return {.schema = parts.size() == 2 ? parts.front() : "", .name = parts.back()};
 }
 
-Task<> qualify_sequence_names(SessionContext& session, ast::Expression& expression) {
-  std::vector<std::string*> literals;
-  collect_sequence_names(expression, literals);
-  for (std::string* literal : literals) {
-    const ast::TableName name = parse_table_name(*literal);
-    const DescriptorPtr relation = co_await session.catalog.find_relation(name, Source::kCatalog);
-    if (!relation) {
-      co_await session.catalog.check_schema(name);
-      throw make_undefined_table_error(name);
-    }
-    *literal = format_qualified_name(relation->get_qualified_name());
+// Applies OWNED BY to `entry`, which the caller then stores.
+Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
+                    std::span<const std::string> parts) {
+  SequenceDefinition& sequence = get_sequence(entry);
+  CatalogKey owner_key{entry.database_oid, entry.schema, sequence.owner_table};
+  const DescriptorPtr old_owner = co_await session.catalog.lock_entry(std::move(owner_key));
+  const auto old_index = old_owner ? old_owner->find_column(sequence.owner_column) : std::nullopt;
+  if (old_index && old_owner->columns[*old_index].identity != ColumnIdentity::kNone) {
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot change ownership of identity sequence");
   }
+  sequence.owner_table.clear();
+  sequence.owner_column.clear();
+  if (parts.size() == 1) {
+    if (parts.front() == "none") co_return;
+    throw SqlError(SqlState::kSyntaxError, "invalid OWNED BY option")
+        .with_hint("Specify OWNED BY table.column or OWNED BY NONE.");
+  }
+  const ast::TableName name = convert_name_parts(parts.first(parts.size() - 1));
+  const DescriptorPtr table = co_await lock_existing_table(session, name);
+  if (table->schema != entry.schema) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "sequence must be in same schema as table it is linked to");
+  }
+  if (!table->find_column(parts.back())) throw make_undefined_column_error(*table, parts.back());
+  sequence.owner_table = table->name;
+  sequence.owner_column = parts.back();
+  if (std::ranges::count(table->owned_sequences, entry.name) > 0) co_return;
+  RelationDescriptor changed = *table;
+  changed.owned_sequences.push_back(entry.name);
+  co_await store_table_version(session, table, std::move(changed));
+}
+
+// Sets the position of `entry`, whose id is new.
+Task<> set_position(SessionContext& session, const RelationDescriptor& entry,
+                    std::span<const ast::Option> options, SequencePosition position) {
+  const SequenceDefinition& sequence = get_sequence(entry);
+  if (const ast::Option* restart = find_option(options, "restart")) {
+    position = {restart->value ? parse_option_number(*restart->value) : sequence.start_value,
+                false};
+  }
+  if (position.last_value < sequence.min_value || position.last_value > sequence.max_value) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   "RESTART value ({}) must be between MINVALUE ({}) and MAXVALUE ({})",
+                   position.last_value, sequence.min_value, sequence.max_value);
+  }
+  if (position.last_value == sequence.start_value && !position.is_called) co_return;
+  co_await store_sequence_position(session, entry.id, position);
+}
+
+Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
+                       std::span<const ast::Option> options) {
+  RelationDescriptor changed = *entry;
+  changed.sequence = resolve_sequence_options(options, std::nullopt, &get_sequence(*entry));
+  if (changed.sequence != entry->sequence || find_option(options, "restart") != nullptr) {
+    // The new definition has a state of its own, so that a rollback returns to the old one.
+    const SequencePosition position = co_await retire_sequence_state(session, *entry);
+    changed.id = session.loop.id_allocator.allocate_unique_id();
+    co_await set_position(session, changed, options, position);
+  }
+  if (const ast::Option* owner = find_option(options, "owned_by")) {
+    co_await change_owner(session, changed, owner->list);
+  }
+  co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+Task<> insert_sequence(SessionContext& session, RelationDescriptor entry,
+                       std::span<const ast::Option> options) {
+  const DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(entry));
+  co_await set_position(session, *stored, options, {get_sequence(*stored).start_value, false});
 }
 
 }  // namespace
 
+SequenceDefinition& get_sequence(RelationDescriptor& entry) {
+  TESSERA_CHECK(entry.sequence.has_value(), "{} is not a sequence", entry.name);
+  return *entry.sequence;  // NOLINT(bugprone-unchecked-optional-access)
+}
+
+const SequenceDefinition& get_sequence(const RelationDescriptor& entry) {
+  TESSERA_CHECK(entry.sequence.has_value(), "{} is not a sequence", entry.name);
+  return *entry.sequence;  // NOLINT(bugprone-unchecked-optional-access)
+}
+
 Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement) {
-  session.transaction.check_writable("CREATE SEQUENCE");
-  RelationDescriptor entry =
-      co_await session.catalog.prepare_entry(statement.sequence, RelationKind::kSequence);
+  RelationDescriptor entry = co_await prepare_relation(
+      session, statement.sequence, RelationKind::kSequence, statement.persistence);
   if (statement.if_not_exists) {
     if (co_await is_creation_skipped(session, entry, /*if_not_exists=*/true)) co_return;
   }
   entry.sequence = resolve_sequence_options(statement.options, std::nullopt);
-  co_await session.catalog.insert_entry(std::move(entry));
+  if (const ast::Option* owner = find_option(statement.options, "owned_by")) {
+    co_await change_owner(session, entry, owner->list);
+  }
+  co_await insert_sequence(session, std::move(entry), statement.options);
 }
 
-Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table,
+Task<> alter_sequence(SessionContext& session, const ast::AlterSequenceStatement& statement) {
+  DescriptorPtr entry = co_await lock_object(session, statement.object, /*requires_kind=*/true);
+  if (entry) co_await change_sequence(session, std::move(entry), statement.options);
+}
+
+Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table, TypeId type,
                               ast::ColumnDefinition& column) {
-  if (column.generation == ast::ColumnDefinition::Generation::kNone) {
-    if (column.default_value) co_await qualify_sequence_names(session, *column.default_value);
-    co_return;
-  }
-  SequenceDefinition definition =
-      resolve_sequence_options(column.sequence_options, bind_type(column.type).id);
+  SequenceDefinition definition = resolve_sequence_options(column.sequence_options, type);
   definition.owner_table = table.name;
   definition.owner_column = column.name.name;
   RelationDescriptor entry{.sequence = std::move(definition),
@@ -85,73 +134,33 @@ Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table
                            .database_oid = table.database_oid,
                            .dependents = {table.get_qualified_name()},
                            .persistence = table.persistence};
-  entry.name = co_await session.catalog.choose_relation_name(table.schema, table.name,
-                                                             column.name.name, "seq");
+  if (const ast::Option* option = find_option(column.sequence_options, "sequence_name")) {
+    const ast::TableName name = convert_name_parts(option->list);
+    if (!name.schema.empty() && name.schema != table.schema) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     "sequence must be in same schema as table it is linked to");
+    }
+    entry.name = name.name;
+  } else {
+    entry.name = co_await session.catalog.choose_relation_name(table.schema, table.name,
+                                                               column.name.name, "seq");
+  }
+  std::erase(table.owned_sequences, entry.name);
   table.owned_sequences.push_back(entry.name);
   column.default_value =
       ast::Expression{.kind = ast::ExpressionKind::kFunction,
                       .text = "nextval",
                       .arguments = {{.kind = ast::ExpressionKind::kString,
                                      .text = format_qualified_name(entry.get_qualified_name())}}};
-  co_await session.catalog.insert_entry(std::move(entry));
+  co_await insert_sequence(session, std::move(entry), column.sequence_options);
 }
 
-Task<> add_sequence_dependencies(SessionContext& session, const RelationDescriptor& table) {
-  for (const QualifiedName& name : list_called_sequences(table.columns)) {
-    const DescriptorPtr entry = co_await session.catalog.lock_entry(session.catalog.make_key(name));
-    if (!entry) throw make_undefined_table_error(make_table_name(name));
-    if (!entry->sequence || std::ranges::count(entry->dependents, table.get_qualified_name()) > 0)
-      continue;
-    RelationDescriptor changed = *entry;
-    changed.dependents.push_back(table.get_qualified_name());
-    co_await session.catalog.replace_entry(*entry, std::move(changed));
-  }
-}
-
-Task<std::vector<DescriptorPtr>> lock_owned_sequences(SessionContext& session,
-                                                      const RelationDescriptor& table) {
-  std::vector<DescriptorPtr> sequences;
-  for (const std::string& name : table.owned_sequences) {
-    CatalogKey key{table.database_oid, table.schema, name};
-    DescriptorPtr entry = co_await session.catalog.lock_entry(std::move(key));
-    if (entry && entry->sequence && entry->sequence->owner_table == table.name)
-      sequences.push_back(std::move(entry));
-  }
-  co_return sequences;
-}
-
-Task<> drop_sequence(SessionContext& session, const RelationDescriptor& relation,
-                     bool is_cascading) {
-  for (const QualifiedName& name : relation.dependents) {
-    const DescriptorPtr table =
-        co_await session.catalog.find_entry(session.catalog.make_key(name), Source::kCatalog);
-    if (!table || !list_called_sequences(table->columns).contains(relation.get_qualified_name()))
-      continue;
-    if (is_cascading) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"(CASCADE from sequence "{}" to a default of table "{}" is not supported)",
-                     relation.name, name.name);
-    }
-    throw SqlError(SqlState::kDependentObjectsStillExist,
-                   "cannot drop sequence {} because other objects depend on it", relation.name)
-        .with_detail(fmt::format(R"(A default of table "{}" calls it.)", name.name));
-  }
-  co_await session.catalog.delete_entry(relation);
-}
-
-Task<std::optional<std::string>> find_owned_sequence(SessionContext& session,
-                                                     const RelationDescriptor& table,
-                                                     std::string_view column_name) {
-  if (!table.find_column(column_name)) throw make_undefined_column_error(table, column_name);
-  for (const std::string& name : table.owned_sequences) {
-    CatalogKey key{table.database_oid, table.schema, name};
-    const DescriptorPtr entry = co_await session.catalog.find_entry(std::move(key), Source::kCache);
-    if (entry && entry->sequence && entry->sequence->owner_table == table.name &&
-        entry->sequence->owner_column == column_name) {
-      co_return format_qualified_name(entry->get_qualified_name());
-    }
-  }
-  co_return std::nullopt;
+Task<> change_column_sequence(SessionContext& session, const RelationDescriptor& table,
+                              std::string column_name, std::span<const ast::Option> options) {
+  const std::vector<DescriptorPtr> sequences =
+      co_await lock_owned_sequences(session, table, column_name);
+  for (const DescriptorPtr& sequence : sequences)
+    co_await change_sequence(session, sequence, options);
 }
 
 }  // namespace tessera

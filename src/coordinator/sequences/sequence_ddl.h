@@ -1,28 +1,47 @@
 #pragma once
 
-#include <optional>
-#include <string>
-#include <vector>
-
+#include <set>
+#include "coordinator/catalog/dependencies.h"
 #include "coordinator/session_context.h"
+#include "sql/parser/ast_schema_change.h"
 
 // Sequences in the catalog. Each function runs in the session's transaction.
 namespace tessera {
 
+// `entry` must be a sequence.
+SequenceDefinition& get_sequence(RelationDescriptor& entry);
+const SequenceDefinition& get_sequence(const RelationDescriptor& entry);
+
+// sequence_ddl.cpp
 Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement);
-// For a serial or identity column, creates a sequence that `table` owns and makes it the default.
-// Otherwise qualifies the names of the sequences that the default calls.
+Task<> alter_sequence(SessionContext& session, const ast::AlterSequenceStatement& statement);
+// Creates a sequence that `table` owns, and makes it the default of `column`, which has `type`.
+Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table, TypeId type,
+                              ast::ColumnDefinition& column);
+// Applies `options` to the sequence of an identity column.
+Task<> change_column_sequence(SessionContext& session, const RelationDescriptor& table,
+                              std::string column_name, std::span<const ast::Option> options);
+
+// sequence_uses.cpp
+// Calls create_column_sequence for a serial or identity column. Otherwise qualifies the names of
+// the sequences that the default calls.
 Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table,
                               ast::ColumnDefinition& column);
-// Records `table` in the sequences that its defaults call, which must exist.
+// Returns the sequences that the defaults of `table` name with a literal.
+std::set<QualifiedName> list_called_sequences(const RelationDescriptor& table);
+// Records `table` as a dependent of those, which must exist.
 Task<> add_sequence_dependencies(SessionContext& session, const RelationDescriptor& table);
-// Locks the sequences that belong to the columns of `table`, and returns them.
+// Locks and returns the sequences that belong to `table`, or only to its column `column_name`.
 Task<std::vector<DescriptorPtr>> lock_owned_sequences(SessionContext& session,
-                                                      const RelationDescriptor& table);
-// `relation` is a locked sequence. Throws if the default of an existing table calls it.
-Task<> drop_sequence(SessionContext& session, const RelationDescriptor& relation,
-                     bool is_cascading);
-// Returns the quoted and qualified name of the sequence of a serial or identity column.
+                                                      const RelationDescriptor& table,
+                                                      std::string column_name = {});
+// Removes the locked `sequence` from its owner and from the defaults that call it.
+Task<> drop_sequence_uses(SessionContext& session, const RelationDescriptor& sequence,
+                          DropCascade& cascade);
+// Gives it its new name in those places.
+Task<> follow_sequence_rename(SessionContext& session, const RelationDescriptor& old_sequence,
+                              const RelationDescriptor& new_sequence);
+// Returns the quoted and qualified name of the sequence that belongs to a column.
 Task<std::optional<std::string>> find_owned_sequence(SessionContext& session,
                                                      const RelationDescriptor& table,
                                                      std::string_view column_name);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
 namespace {
@@ -99,16 +100,29 @@ int64_t choose_reservation_size(const SequenceDefinition& definition, SequenceRa
                   static_cast<int64_t>(std::min<absl::int128>(range.reservation_size, limit)));
 }
 
-Task<> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
+// `state` is a row of the state table, or empty.
+SequencePosition compute_position(const Sequence& sequence, const Row& state) {
+  const SequenceDefinition& definition = *sequence.definition;
+  if (state.empty()) return {definition.start_value, false};
+  const int64_t base = state[1].get_integer();
+  absl::int128 count = state[2].get_integer();
+  if (!definition.is_cyclic) count = std::min(count, count_values_from(definition, base));
+  return {count == 0 ? base : compute_value(sequence, base, count - 1), count > 0};
+}
+
+// Returns false if the state has been retired.
+Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
   const int64_t size = choose_reservation_size(*sequence.definition, range, session.get_time());
   std::vector<int64_t> numbers{sequence.definition->start_value, size};
   const Row state =
       co_await run_state_plan(session, session.loop.catalog_plans.reserve_sequence_values,
                               sequence.relation->id, std::move(numbers));
+  if (state[0].get_integer() < 0) co_return false;
   range.reset_count = state[0].get_integer();
   range.base = state[1].get_integer();
   range.end_index = state[2].get_integer();
   range.next_index = range.end_index - size;
+  co_return true;
 }
 
 // Discards the range after a setval. Has no effect if `name` now means another sequence.
@@ -118,8 +132,8 @@ Task<> verify_range(SessionContext& session, const ast::TableName& name, Relatio
   const TimePoint start_time = session.get_time();
   if ((co_await resolve_sequence(session, name, Source::kCatalog)).relation->id != id) co_return;
   if (range.next_index < range.end_index) {
-    const Row state = co_await run_state_plan(
-        session, session.loop.catalog_plans.select_sequence_reset_count, id, {});
+    const Row state =
+        co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state, id, {});
     if (state.at(0).get_integer() != range.reset_count) range.next_index = range.end_index;
   }
   range.verified_generation = generation;
@@ -160,11 +174,14 @@ Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
         co_await verify_range(session, name, id, *range);
         continue;
       }
-      co_await reserve_values(session, sequence, *range);
+      if (!co_await reserve_values(session, sequence, *range)) {
+        session.loop.descriptor_cache.invalidate_descriptor(sequence.relation);
+        continue;
+      }
     }
     const int64_t value = compute_value(sequence, range->base, range->next_index++);
-    session.sequence_values.current_values[id] = value;
-    session.sequence_values.last_id = id;
+    session.sequence_values.current_values[sequence.relation->oid] = value;
+    session.sequence_values.last_oid = sequence.relation->oid;
     session.sequence_values.last_name = sequence.relation->get_qualified_name();
     co_return value;
   }
@@ -173,7 +190,7 @@ Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
 Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name) {
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
   const auto& values = session.sequence_values.current_values;
-  const auto value = values.find(sequence.relation->id);
+  const auto value = values.find(sequence.relation->oid);
   if (value == values.end()) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    R"(currval of sequence "{}" is not yet defined in this session)", name.name);
@@ -183,14 +200,39 @@ Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName
 
 Task<int64_t> get_last_sequence_value(SessionContext& session) {
   const SessionSequenceValues& values = session.sequence_values;
-  if (values.last_id != 0) {
+  if (values.last_oid != 0) {
     const ast::TableName name = make_table_name(values.last_name);
     const DescriptorPtr relation = co_await session.catalog.find_relation(name);
-    if (relation && relation->id == values.last_id)
-      co_return values.current_values.at(values.last_id);
+    if (relation && relation->oid == values.last_oid)
+      co_return values.current_values.at(values.last_oid);
   }
   throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                  "lastval is not yet defined in this session");
+}
+
+Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name) {
+  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  co_return compute_position(
+      sequence, co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state,
+                                        sequence.relation->id, {}));
+}
+
+Task<bool> store_sequence_position(SessionContext& session, RelationId id,
+                                   SequencePosition position) {
+  std::vector<int64_t> numbers{position.last_value, position.is_called ? 1 : 0};
+  const Row state = co_await run_state_plan(session, session.loop.catalog_plans.reset_sequence, id,
+                                            std::move(numbers));
+  co_return state.at(0).get_integer() >= 0;
+}
+
+Task<SequencePosition> retire_sequence_state(SessionContext& session,
+                                             const RelationDescriptor& relation) {
+  const Sequence sequence{std::make_shared<RelationDescriptor>(relation), &get_sequence(relation)};
+  Row parameters{Value::from_integer(static_cast<int64_t>(relation.id)),
+                 Value::from_integer(sequence.definition->start_value)};
+  const std::optional<Row> state = co_await session.transaction.run_plan(
+      session.loop.catalog_plans.retire_sequence, std::move(parameters));
+  co_return compute_position(sequence, state.value_or(Row()));
 }
 
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
@@ -204,10 +246,10 @@ Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t 
                    name.name, definition.min_value, definition.max_value);
   }
   LoopContext& loop = session.loop;
-  std::vector<int64_t> numbers{value, is_called ? 1 : 0};
-  co_await run_state_plan(session, loop.catalog_plans.reset_sequence, sequence.relation->id,
-                          std::move(numbers));
-  if (is_called) session.sequence_values.current_values[sequence.relation->id] = value;
+  if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called})) {
+    co_return co_await set_sequence_value(session, std::move(name), value, is_called);
+  }
+  if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;
   std::vector<CatalogKey> keys{get_catalog_key(*sequence.relation)};
   loop.descriptor_cache.invalidate_key(keys.front());
   co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(keys));

@@ -12,4 +12,19 @@ Task<int64_t> get_last_sequence_value(SessionContext& session);
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
                           bool is_called);
 
+struct SequencePosition {
+  // The last value that any loop has reserved, or without `is_called` the next one.
+  int64_t last_value = 0;
+  bool is_called = false;
+};
+
+Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name);
+// Returns false if the state has been retired.
+Task<bool> store_sequence_position(SessionContext& session, RelationId id,
+                                   SequencePosition position);
+// Returns the final position of a locked sequence that is about to get a new id. Unlike the other
+// changes, this one is part of the session's transaction, and reservations wait for its end.
+Task<SequencePosition> retire_sequence_state(SessionContext& session,
+                                             const RelationDescriptor& relation);
+
 }  // namespace tessera

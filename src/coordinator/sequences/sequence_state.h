@@ -35,9 +35,10 @@ using SequenceRanges = std::map<RelationId, std::shared_ptr<SequenceRange>>;
 
 // What currval and lastval return in one session.
 struct SessionSequenceValues {
-  std::map<RelationId, int64_t> current_values;
+  // By OID.
+  std::map<uint32_t, int64_t> current_values;
   // The sequence of the last nextval.
-  RelationId last_id = 0;
+  uint32_t last_oid = 0;
   QualifiedName last_name;
 };
 

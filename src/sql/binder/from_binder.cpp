@@ -6,6 +6,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_operation_binder.h"
+#include "sql/binder/view_binder.h"
 #include "sql/binder/with_binder.h"
 
 namespace tessera {
@@ -249,7 +250,12 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
     return source;
   }
   auto [relation, is_virtual] = resolve_table(state_.context, name);
-  scope_.add_table(*relation, item.alias, item.column_aliases);
+  scope_.add_table(*relation, item.alias, item.column_aliases,
+                   is_virtual ? Scope::kFullAccess : get_column_access(state_, *relation));
+  if (relation->kind == RelationKind::kView) {
+    has_subquery_ = true;
+    return std::make_unique<BoundSelect>(expand_view(state_, *relation));
+  }
   if (is_virtual) return VirtualTableNode{std::move(relation)};
   scope_.add_row_identity();
   return BoundTable{std::move(relation)};

@@ -197,10 +197,4 @@ bool has_input_column(const BoundIndex& index, uint32_t column_index) {
   return is_used;
 }
 
-bool uses_column(const RelationDescriptor& table, uint32_t position, uint32_t column_index,
-                 const BindingContext& context) {
-  return absl::c_linear_search(table.indexes[position].included_columns, column_index) ||
-         has_input_column(bind_table_index(table, position, context), column_index);
-}
-
 }  // namespace tessera

@@ -31,8 +31,5 @@ IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& ta
 
 // Whether the entries of `index` depend on the value of the column.
 bool has_input_column(const BoundIndex& index, uint32_t column_index);
-// Whether the definition of RelationDescriptor::indexes[position] names the column anywhere.
-bool uses_column(const RelationDescriptor& table, uint32_t position, uint32_t column_index,
-                 const BindingContext& context);
 
 }  // namespace tessera

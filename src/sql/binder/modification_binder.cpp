@@ -3,8 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include <map>
-#include <numeric>
-
 #include "sql/binder/binder.h"
 #include "sql/binder/conflict_target.h"
 #include "sql/binder/errors.h"
@@ -22,7 +20,7 @@ constexpr size_t kMaxInsertValueCount = size_t{1} << 24;
 std::shared_ptr<const RelationDescriptor> resolve_target_table(const BindingContext& context,
                                                                const ast::TableName& name) {
   ResolvedTable table = resolve_table(context, name);
-  if (table.is_virtual) {
+  if (table.is_virtual || table.relation->kind == RelationKind::kView) {
     throw_at_position(name.position, SqlState::kObjectNotInPrerequisiteState,
                       "cannot modify view \"{}\"", name.name);
   }
@@ -38,9 +36,11 @@ uint32_t resolve_target_column(const RelationDescriptor& relation, const ast::Co
 // An empty list stands for all columns.
 std::vector<uint32_t> resolve_target_columns(const RelationDescriptor& relation,
                                              std::span<const ast::ColumnName> columns) {
-  std::vector<uint32_t> indexes(columns.empty() ? relation.columns.size() : 0);
-  std::iota(indexes.begin(), indexes.end(), 0);
-  indexes.reserve(columns.size());
+  std::vector<uint32_t> indexes;
+  indexes.reserve(relation.columns.size());
+  for (uint32_t index = 0; columns.empty() && index < relation.columns.size(); ++index) {
+    if (!relation.columns[index].is_dropped) indexes.push_back(index);
+  }
   for (const ast::ColumnName& column : columns) {
     const uint32_t index = resolve_target_column(relation, column);
     if (absl::c_linear_search(indexes, index)) {

@@ -28,15 +28,22 @@ ExpressionPtr Correlation::capture_value(ExpressionPtr value, std::string_view q
 }
 
 void Scope::add_table(const RelationDescriptor& relation, std::string_view alias,
-                      std::span<const std::string> column_aliases) {
-  const Relation entry{alias.empty() ? relation.name : alias, &relation, column_count_};
+                      std::span<const std::string> column_aliases, ColumnAccess access) {
+  Relation entry{.name = alias.empty() ? relation.name : alias,
+                 .table = relation.kind == RelationKind::kView ? nullptr : &relation,
+                 .first_column = column_count_};
+  if (alias.empty()) entry.schema = relation.schema;
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
   int16_t column_number = 0;
   for (const ColumnDescriptor& column : relation.columns) {
+    const uint32_t index = column_count_ - entry.first_column;
     columns_.push_back({entry.name, column.name, column.type, relation.oid, ++column_number,
                         /*needs_qualifier=*/false, column_count_++, nullptr,
                         /*is_hidden=*/relation.version == 0 && column.name == "tableoid"});
+    columns_.back().schema = entry.schema;
+    if (access.uses != nullptr) columns_.back().is_used = &(*access.uses)[index];
+    if (column.is_dropped || index >= access.visible_count) columns_.pop_back();
   }
   finish_relation(entry, column_offset, column_aliases);
 }
@@ -98,6 +105,8 @@ void Scope::validate_relation_names(Mark start, Mark middle) const {
   for (size_t index = start.relation_offset; index < middle.relation_offset; ++index) {
     for (const Relation& other : get_relations().subspan(middle.relation_offset)) {
       if (other.name.empty() || other.name != relations_[index].name) continue;
+      const std::string_view schema = relations_[index].schema;
+      if (!schema.empty() && !other.schema.empty() && schema != other.schema) continue;
       throw SqlError(SqlState::kDuplicateAlias, "table name \"{}\" specified more than once",
                      other.name);
     }
@@ -119,11 +128,16 @@ std::string Scope::format_column(uint32_t index) const {
   return column == columns_.end() ? "?" : fmt::format("{}.{}", column->relation_name, column->name);
 }
 
-const Scope::Relation* Scope::find_relation(std::string_view name) const {
+const Scope::Relation* Scope::find_relation(std::string_view name, std::string_view schema) const {
+  const Relation* match = nullptr;
   for (const Relation& relation : get_relations().subspan(visible_start_.relation_offset)) {
-    if (relation.name == name) return &relation;
+    if (relation.name != name || (!schema.empty() && relation.schema != schema)) continue;
+    if (match != nullptr) {
+      throw SqlError(SqlState::kAmbiguousAlias, "table reference \"{}\" is ambiguous", name);
+    }
+    match = &relation;
   }
-  return nullptr;
+  return match;
 }
 
 const Scope::Column* Scope::find_column(const ast::Expression& reference) const {
@@ -134,6 +148,10 @@ const Scope::Column* Scope::find_column(const ast::Expression& reference) const 
                                     : column.relation_name != reference.qualifier) {
       continue;
     }
+    const std::string_view schema = get_column_schema(reference);
+    if (!schema.empty() && column.schema != schema) continue;
+    if (!reference.qualifier.empty() && find_relation(reference.qualifier, schema) == nullptr)
+      continue;
     if (match != nullptr) {
       throw SqlError(SqlState::kAmbiguousColumn, "column reference \"{}\" is ambiguous",
                      reference.text);
@@ -147,7 +165,8 @@ ExpressionPtr Scope::find_value(const ast::Expression& reference) const {
   if (const Column* column = find_column(reference)) return column->make_value();
   const bool is_qualified = !reference.qualifier.empty();
   const bool has_relation =
-      is_qualified ? find_relation(reference.qualifier) != nullptr : !relations_.empty();
+      is_qualified ? find_relation(reference.qualifier, get_column_schema(reference)) != nullptr
+                   : !relations_.empty();
   if (has_relation && is_system_column_name(reference.text)) {
     throw SqlError(SqlState::kFeatureNotSupported, "system column \"{}\" is not supported",
                    reference.text);
@@ -159,6 +178,7 @@ ExpressionPtr Scope::find_value(const ast::Expression& reference) const {
   if (parent_ == nullptr && is_qualified) throw_missing_relation(reference.qualifier);
   ExpressionPtr value = parent_ == nullptr ? nullptr : parent_->find_value(reference);
   if (value == nullptr || correlation_ == nullptr) return value;
+  if (!reference.arguments.empty()) return correlation_->capture_value(std::move(value));
   return correlation_->capture_value(std::move(value), reference.qualifier, reference.text);
 }
 
@@ -200,10 +220,12 @@ std::vector<Scope::Column> Scope::expand_star(const ast::Expression& star) const
     throw SqlError(SqlState::kSyntaxError, "SELECT * with no tables specified is not valid");
   }
   std::vector<Column> columns;
-  if (find_relation(star.qualifier) != nullptr) {
+  const std::string_view schema = get_column_schema(star);
+  if (find_relation(star.qualifier, schema) != nullptr) {
     std::copy_if(columns_.begin() + visible_start_.column_offset, columns_.end(),
                  std::back_inserter(columns), [&](const Column& column) {
-                   return column.relation_name == star.qualifier && !column.is_hidden;
+                   return (schema.empty() || column.schema == schema) &&
+                          column.relation_name == star.qualifier && !column.is_hidden;
                  });
     return columns;
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -80,8 +81,13 @@ class Scope {
     ExpressionPtr merged_value;
     // A system column, which * omits.
     bool is_hidden = false;
+    // If not null, make_value sets it.
+    bool* is_used = nullptr;
+    // That of Relation.
+    std::string_view schema{};
 
     [[nodiscard]] ExpressionPtr make_value() const {
+      if (is_used != nullptr) *is_used = true;
       return merged_value ? merged_value : make_column(index, type);
     }
   };
@@ -94,6 +100,8 @@ class Scope {
     bool is_scalar = false;
     // It is on the nullable side of an outer join.
     bool is_nullable = false;
+    // Empty unless it is a table or view without an alias.
+    std::string_view schema{};
     // A column that only an outer join makes NULL, or null.
     ExpressionPtr presence_marker = nullptr;
   };
@@ -103,6 +111,14 @@ class Scope {
     // Null unless the relation is nullable.
     ExpressionPtr presence_marker = nullptr;
   };
+  // For the tables that a view names.
+  struct ColumnAccess {
+    // Later columns have no names.
+    uint32_t visible_count;
+    // If not null, has Column::is_used for each column.
+    std::deque<bool>* uses;
+  };
+  static constexpr ColumnAccess kFullAccess{UINT32_MAX, nullptr};
   // A position between two FROM items.
   struct Mark {
     size_t column_offset = 0;
@@ -117,7 +133,8 @@ class Scope {
   // Add a FROM item whose first columns are renamed to `column_aliases`. An empty `alias` stands
   // for the table's name.
   void add_table(const RelationDescriptor& relation, std::string_view alias = {},
-                 std::span<const std::string> column_aliases = {});
+                 std::span<const std::string> column_aliases = {},
+                 ColumnAccess access = kFullAccess);
   void add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                          std::span<const std::string> column_aliases = {});
   // Numbers the shard and key columns of the last table, which have no names.
@@ -147,7 +164,8 @@ class Scope {
   [[nodiscard]] std::vector<Column> list_columns(Mark start, Mark end) const;
   // For error messages.
   [[nodiscard]] std::string format_column(uint32_t index) const;
-  [[nodiscard]] const Relation* find_relation(std::string_view name) const;
+  [[nodiscard]] const Relation* find_relation(std::string_view name,
+                                              std::string_view schema = {}) const;
 
   // Looks up a kColumn in this level only. Throws 42702 if several columns match.
   [[nodiscard]] const Column* find_column(const ast::Expression& reference) const;

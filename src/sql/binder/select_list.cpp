@@ -1,6 +1,7 @@
 #include "sql/binder/select_list.h"
 
 #include "sql/binder/errors.h"
+#include "sql/binder/view_binder.h"
 
 namespace tessera {
 namespace {
@@ -71,8 +72,11 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
   list.columns.reserve(items.size());
   for (const auto& [expression, alias] : items) {
     if (expression.kind == Syntax::kStar) {
-      for (const Scope::Column& column :
-           run_at_position(expression.position, [&] { return scope.expand_star(expression); })) {
+      const std::vector<Scope::Column> columns =
+          run_at_position(expression.position, [&] { return scope.expand_star(expression); });
+      if (state.view_recorder != nullptr)
+        state.view_recorder->record_star(scope, expression, columns);
+      for (const Scope::Column& column : columns) {
         list.outputs.push_back(column.make_value());
         list.columns.push_back(describe_column(column, column.name));
       }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <forward_list>
 #include <span>
 #include <string>
 #include <tuple>
@@ -14,6 +15,8 @@
 #include "sql/parser/ast.h"
 
 namespace tessera {
+
+struct ViewRecorder;
 
 // What all query levels of one statement share while it is bound.
 struct StatementState {
@@ -48,6 +51,14 @@ struct StatementState {
   size_t plan_level_count = 0;
   // See MissingPresenceMarker.
   bool adds_presence_markers = false;
+
+  // Not null while the query of a new view is bound.
+  ViewRecorder* view_recorder = nullptr;
+  // The views whose queries are being bound, outermost first, and the sum of their nesting.
+  std::vector<const RelationDescriptor*> expanding_views;
+  size_t view_nesting_depth = 0;
+  // The syntax trees of all expanded views, whose names scopes borrow.
+  std::forward_list<ast::SelectStatement> view_queries;
 
   // Counts a construct that makes the plan deeper without nesting in the text. Throws 54001 beyond
   // a limit for the statement.

@@ -20,7 +20,9 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
   for (const ColumnDescriptor& column : relation.columns) {
     const std::string& text = column.default_expression;
     expressions->defaults.push_back(
-        text.empty() ? nullptr : bind_default(state, column, parse_expression(text)));
+        text.empty()          ? nullptr
+        : column.is_generated ? bind_generation(state, relation, column, parse_expression(text))
+                              : bind_default(state, column, parse_expression(text)));
   }
   for (const CheckConstraint& check : relation.check_constraints) {
     expressions->checks.push_back(bind_check(state, relation, parse_expression(check.expression)));
@@ -34,21 +36,7 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
   return expressions;
 }
 
-void replace_literals(const absl::btree_map<int, std::string>& literals,
-                      ast::Expression& expression) {
-  if (expression.kind == ast::ExpressionKind::kString) {
-    const auto literal = literals.find(expression.position);
-    if (literal != literals.end()) expression.text = literal->second;
-  }
-  for (ast::Expression& argument : expression.arguments) replace_literals(literals, argument);
-}
-
 }  // namespace
-
-std::string format_stored_expression(StatementState& state, ast::Expression expression) {
-  replace_literals(state.builder.get_datetime_literals(), expression);
-  return format_expression(expression);
-}
 
 ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column,
                            const ast::Expression& expression) {
@@ -66,6 +54,45 @@ ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relati
   scope.add_table(relation);
   return ExpressionBinder(state, scope, {.name = "check constraint", .allows_subqueries = false})
       .bind_condition(condition, "CHECK");
+}
+
+ExpressionPtr bind_row_expression(StatementState& state, const RelationDescriptor& relation,
+                                  const ast::Expression& expression, std::string_view clause) {
+  Scope scope;
+  scope.add_table(relation);
+  return ExpressionBinder(state, scope, {.name = clause, .allows_subqueries = false})
+      .bind_expression(expression);
+}
+
+ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& relation,
+                              const ColumnDescriptor& column, const ast::Expression& expression) {
+  ExpressionPtr value =
+      bind_row_expression(state, relation, expression, "column generation expression");
+  visit_expression(*value, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kColumn || !relation.columns[node.index].is_generated) return;
+    throw SqlError(SqlState::kInvalidObjectDefinition,
+                   R"(cannot use generated column "{}" in column generation expression)",
+                   relation.columns[node.index].name);
+  });
+  if (value->volatility != Volatility::kImmutable) {
+    throw SqlError(SqlState::kInvalidObjectDefinition, "generation expression is not immutable");
+  }
+  return state.builder.coerce_to_column(std::move(value), column, "default expression");
+}
+
+std::string format_stored_literal(StatementState& state, const ast::Expression& node) {
+  const auto& literals = state.builder.get_datetime_literals();
+  const auto literal = literals.find(node.position);
+  if (node.kind != ast::ExpressionKind::kString || literal == literals.end()) return {};
+  return format_expression({.kind = ast::ExpressionKind::kString, .text = literal->second});
+}
+
+std::string format_stored_expression(StatementState& state, const ast::Expression& expression) {
+  return format_expression(expression, {.replace_expression = [&](const ast::Expression& node) {
+                             return node.kind == ast::ExpressionKind::kColumn
+                                        ? format_name(node.text)
+                                        : format_stored_literal(state, node);
+                           }});
 }
 
 std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions(

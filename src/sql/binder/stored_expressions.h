@@ -9,10 +9,6 @@
 // The DEFAULT, CHECK and index expressions of a table. All functions throw SqlError.
 namespace tessera {
 
-// Returns the text to store for `expression`, which has been bound with `state`. Its date and time
-// literals keep the value that they have now, in this session's time zone.
-std::string format_stored_expression(StatementState& state, ast::Expression expression);
-
 // Returns `expression` as a value of `column`.
 ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column,
                            const ast::Expression& expression);
@@ -20,9 +16,23 @@ ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column
 ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relation,
                          const ast::Expression& condition);
 
+// The same for a value. `clause` names its place in errors.
+ExpressionPtr bind_row_expression(StatementState& state, const RelationDescriptor& relation,
+                                  const ast::Expression& expression, std::string_view clause);
+// Returns the value of the generated `column`, over the other columns of `relation`.
+ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& relation,
+                              const ColumnDescriptor& column, const ast::Expression& expression);
+
+// Returns the text to store for `expression`, which is over at most one table and has been bound
+// with `state`. Its columns lose their qualifiers, and its date and time literals keep the value
+// that they have now, in this session's time zone.
+std::string format_stored_expression(StatementState& state, const ast::Expression& expression);
+// Returns such a text if `node` is a date or time literal, and otherwise an empty string.
+std::string format_stored_literal(StatementState& state, const ast::Expression& node);
+
 // A table's expressions, bound. They depend only on its descriptor and on the session functions.
 struct StoredExpressions {
-  // One for each column: null without a default.
+  // One for each column: null without a default. That of a generated column uses the others.
   ExpressionList defaults;
   // Parallel to RelationDescriptor::check_constraints.
   ExpressionList checks;

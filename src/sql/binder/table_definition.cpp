@@ -36,27 +36,10 @@ std::string choose_constraint_name(std::string_view table, std::string_view colu
   return name;
 }
 
-void add_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
-  const std::string& name = definition.name.name;
-  if (relation.find_column(name)) {
-    throw SqlError(SqlState::kDuplicateColumn, "column \"{}\" specified more than once", name);
-  }
-  if (is_system_column_name(name)) {
-    throw SqlError(SqlState::kDuplicateColumn,
-                   "column name \"{}\" conflicts with a system column name", name);
-  }
-  const DataType type = bind_type(definition.type);
-  if (!is_column_type(type.id)) {
-    throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
-                   format_type_name(type));
-  }
-  using enum ast::ColumnDefinition::Generation;
-  const ColumnIdentity identity = definition.generation == kIdentityAlways ? ColumnIdentity::kAlways
-                                  : definition.generation == kIdentityByDefault
-                                      ? ColumnIdentity::kByDefault
-                                      : ColumnIdentity::kNone;
-  relation.columns.push_back(
-      {.name = name, .type = type, .is_not_null = definition.is_not_null, .identity = identity});
+void check_column_type(std::string_view name, DataType type) {
+  if (is_column_type(type.id)) return;
+  throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
+                 format_type_name(type));
 }
 
 void add_primary_key(const ast::PrimaryKeyConstraint& key, const NameSet& used_names,
@@ -114,7 +97,8 @@ void add_check(StatementState& state, const ast::CheckConstraint& check, NameSet
   if (!used_names.insert(name).second) {
     throw SqlError(SqlState::kDuplicateObject, "check constraint \"{}\" already exists", name);
   }
-  relation.check_constraints.push_back({name, format_stored_expression(state, check.condition)});
+  relation.check_constraints.push_back(
+      {name, format_stored_expression(state, check.condition), /*oid=*/0, check.is_validated});
 }
 
 }  // namespace
@@ -128,6 +112,80 @@ std::string join_name(std::string_view table, std::string_view column, std::stri
   }
   return fmt::format("{}{}{}_{}", truncate_name(table, table_length), column.empty() ? "" : "_",
                      truncate_name(column, column_length), label);
+}
+
+uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
+  const std::string& name = column.name;
+  if (relation.columns.size() == kMaxTableColumnCount) {
+    throw SqlError(SqlState::kTooManyColumns, "tables can have at most {} columns",
+                   kMaxTableColumnCount);
+  }
+  if (relation.find_column(name)) {
+    throw SqlError(SqlState::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  }
+  if (is_system_column_name(name) && relation.kind == RelationKind::kTable) {
+    throw SqlError(SqlState::kDuplicateColumn,
+                   "column name \"{}\" conflicts with a system column name", name);
+  }
+  check_column_type(name, column.type);
+  relation.columns.push_back(std::move(column));
+  return relation.columns.size() - 1;
+}
+
+DataType bind_column_type(const ast::ColumnDefinition& definition) {
+  const DataType type = bind_type(definition.type);
+  check_column_type(definition.name.name, type);
+  return type;
+}
+
+ColumnIdentity convert_identity(ast::ColumnDefinition::Generation generation) {
+  using enum ast::ColumnDefinition::Generation;
+  return generation == kIdentityAlways      ? ColumnIdentity::kAlways
+         : generation == kIdentityByDefault ? ColumnIdentity::kByDefault
+                                            : ColumnIdentity::kNone;
+}
+
+uint32_t bind_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
+  if (definition.generation == ast::ColumnDefinition::Generation::kStored) {
+    throw SqlError(SqlState::kFeatureNotSupported, "a generated column is not supported");
+  }
+  return add_column(
+      {.name = definition.name.name,
+       .type = bind_column_type(definition),
+       .is_not_null = definition.is_not_null,
+       .identity = convert_identity(definition.generation),
+       .is_generated = definition.generation == ast::ColumnDefinition::Generation::kStored},
+      relation);
+}
+
+Volatility bind_column_default(const ast::Expression& value, const BindingContext& context,
+                               uint32_t column_index, RelationDescriptor& relation) {
+  // finish_statement is not called: an error in a constant is raised when a row needs it.
+  StatementState state(context);
+  ColumnDescriptor& column = relation.columns[column_index];
+  const ExpressionPtr bound = column.is_generated ? bind_generation(state, relation, column, value)
+                                                  : bind_default(state, column, value);
+  const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated;
+  column.default_expression = is_null ? "" : format_stored_expression(state, value);
+  return bound->volatility;
+}
+
+void validate_conversion(const ast::Expression& conversion, const BindingContext& context,
+                         const RelationDescriptor& relation) {
+  StatementState state(context);
+  bind_row_expression(state, relation, conversion, "transform expression");
+}
+
+void validate_stored_expressions(const BindingContext& context,
+                                 const RelationDescriptor& relation) {
+  try {
+    StoredExpressionCache::load_expressions(context,
+                                            std::make_shared<RelationDescriptor>(relation));
+  } catch (SqlError& error) {
+    // It refers to the stored text.
+    error.position = 0;
+    throw;
+  }
 }
 
 void bind_constraints(const ast::TableConstraints& constraints, const BindingContext& context,
@@ -155,21 +213,14 @@ void bind_constraints(const ast::TableConstraints& constraints, const BindingCon
 
 void bind_table_elements(const ast::CreateTableStatement& statement, const BindingContext& context,
                          RelationDescriptor& relation) {
-  if (statement.columns.size() > kMaxTableColumnCount) {
-    throw SqlError(SqlState::kTooManyColumns, "tables can have at most {} columns",
-                   kMaxTableColumnCount);
-  }
-  for (const ast::ColumnDefinition& column : statement.columns) add_column(column, relation);
-
-  // finish_statement is not called: an error in a constant is raised when a row needs it.
-  StatementState state(context);
-  for (size_t index = 0; index < statement.columns.size(); ++index) {
+  for (const ast::ColumnDefinition& column : statement.columns) bind_column(column, relation);
+  for (uint32_t index = 0; index < statement.columns.size(); ++index) {
     const auto& default_value = statement.columns[index].default_value;
-    if (!default_value) continue;
-    bind_default(state, relation.columns[index], *default_value);
-    relation.columns[index].default_expression = format_stored_expression(state, *default_value);
+    if (default_value) bind_column_default(*default_value, context, index, relation);
   }
   bind_constraints(statement.constraints, context, relation);
+  // The table is empty.
+  for (CheckConstraint& check : relation.check_constraints) check.is_validated = true;
 }
 
 }  // namespace tessera

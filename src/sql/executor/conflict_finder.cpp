@@ -49,7 +49,8 @@ Task<std::optional<ConflictFinder::Conflict>> ConflictFinder::find_conflict(
       continue;
     }
     IndexEntry owned_entry;
-    owned_entry.assign_row(*index, decode_row(found->value), *owner, context_);
+    owned_entry.assign_row(*index, decode_stored_row(*node_.relation, found->value), *owner,
+                           context_);
     if (owned_entry.get_local_key() == entry_.get_local_key()) {
       co_return Conflict{std::move(*owner), std::move(*found)};
     }

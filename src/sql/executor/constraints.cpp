@@ -26,6 +26,7 @@ SqlError describe_failing_row(SqlError error, const RelationDescriptor& relation
                               std::span<const Value> row, const FormatContext& context) {
   std::vector<std::string> texts;
   for (size_t index = 0; index < row.size(); ++index) {
+    if (relation.columns[index].is_dropped) continue;
     std::string text = format_value(row[index], relation.columns[index].type.id, context);
     if (text.size() > kMaxDescribedValueSize) {
       size_t size = kMaxDescribedValueSize;

@@ -22,9 +22,11 @@ namespace {
 bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
                          std::string_view stored_row, std::span<Value> row,
                          ExecutionContext& context) {
-  if (!scan.filter_columns.empty()) decode_columns(stored_row, scan.filter_columns, row);
+  if (!scan.filter_columns.empty())
+    decode_columns(stored_row, scan.filter_columns, row, scan.relation->missing_values);
   if (!evaluate_condition(filter, row, context)) return false;
-  if (!scan.output_columns.empty()) decode_columns(stored_row, scan.output_columns, row);
+  if (!scan.output_columns.empty())
+    decode_columns(stored_row, scan.output_columns, row, scan.relation->missing_values);
   return true;
 }
 
@@ -203,8 +205,9 @@ class LockOperator final : public Operator {
         throw;
       }
       if (locked_row.state == LockedRow::State::kUpdatedAfterSnapshot) {
-        if (has_changed_key(*scan_.relation, decode_row(locked_row.snapshot_value),
-                            decode_row(locked_row.value))) {
+        if (has_changed_key(*scan_.relation,
+                            decode_stored_row(*scan_.relation, locked_row.snapshot_value),
+                            decode_stored_row(*scan_.relation, locked_row.value))) {
           throw SqlError(SqlState::kSerializationFailure,
                          "could not serialize access due to concurrent update");
         }

@@ -94,7 +94,7 @@ class InsertOperator final : public Operator {
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
           .with_hint("Remove the proposed rows that have the same unique key.");
     }
-    Row row = decode_row(conflict->row.value);
+    Row row = decode_stored_row(relation_, conflict->row.value);
     std::ranges::move(row_, std::back_inserter(row));
     if (!evaluate_condition(action.condition, row, context_)) co_return false;
     RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_,

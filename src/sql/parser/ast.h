@@ -143,13 +143,13 @@ struct RejectedStatement {
 
 struct Statement {
   std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
-               CreateTableStatement, CreateSequenceStatement, DropTableStatement, TruncateStatement,
-               AlterColumnOptionsStatement, AddPrimaryKeyStatement, UnlistenStatement,
-               CreateIndexStatement, DropIndexStatement, ReindexStatement, DeclareCursorStatement,
-               FetchStatement, CloseStatement, CopyStatement, TransactionStatement,
-               SetTransactionStatement, SetStatement, ShowStatement, DiscardStatement,
-               PrepareStatement, ExecuteStatement, DeallocateStatement, VacuumStatement,
-               ExplainStatement, SetConstraintsStatement, LockTableStatement, RejectedStatement>
+               CreateTableStatement, CreateSequenceStatement, SchemaChangeStatement,
+               TruncateStatement, UnlistenStatement, CreateIndexStatement, DropIndexStatement,
+               ReindexStatement, DeclareCursorStatement, FetchStatement, CloseStatement,
+               CopyStatement, TransactionStatement, SetTransactionStatement, SetStatement,
+               ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
+               DeallocateStatement, VacuumStatement, ExplainStatement, SetConstraintsStatement,
+               LockTableStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

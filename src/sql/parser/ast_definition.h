@@ -19,10 +19,11 @@ struct Option {
 };
 
 struct ColumnDefinition {
-  enum class Generation : uint8_t { kNone, kSerial, kIdentityByDefault, kIdentityAlways };
+  enum class Generation : uint8_t { kNone, kSerial, kIdentityByDefault, kIdentityAlways, kStored };
   ColumnName name;
   TypeName type;
   bool is_not_null = false;
+  // Also the expression of a kStored column.
   std::optional<Expression> default_value;
   // The `type` of a serial column is its integer type.
   Generation generation = Generation::kNone;
@@ -40,6 +41,8 @@ struct CheckConstraint {
   // Empty without CONSTRAINT.
   std::string name;
   Expression condition;
+  // False for NOT VALID.
+  bool is_validated = true;
 };
 
 // The constraints of CREATE TABLE or ALTER TABLE ... ADD. Column constraints other than NOT NULL
@@ -51,25 +54,37 @@ struct TableConstraints {
   std::vector<ForeignKeyConstraint> foreign_keys;
 };
 
+struct LikeClause {
+  TableName table;
+  // The number of CreateTableStatement::columns that precede it.
+  size_t column_offset = 0;
+  bool includes_defaults = false;
+  bool includes_checks = false;
+  bool includes_identity = false;
+  bool includes_generated = false;
+  bool includes_indexes = false;
+  bool includes_comments = false;
+};
+
 struct CreateTableStatement {
+  enum class CommitAction : uint8_t { kNone, kPreserveRows, kDeleteRows, kDrop };
   TableName table;
   bool if_not_exists = false;
   std::vector<ColumnDefinition> columns;
   TableConstraints constraints;
+  std::vector<LikeClause> like_clauses;
+  // As in pg_class.relpersistence.
+  char persistence = 'p';
+  CommitAction commit_action = CommitAction::kNone;
+  // WITH.
+  std::vector<Option> options;
 };
 
 struct CreateSequenceStatement {
   TableName sequence;
   bool if_not_exists = false;
   std::vector<Option> options;
-};
-
-// DROP TABLE or DROP SEQUENCE.
-struct DropTableStatement {
-  std::vector<TableName> tables;
-  bool if_exists = false;
-  bool is_sequence = false;
-  bool is_cascading = false;
+  char persistence = 'p';
 };
 
 struct TruncateStatement {
@@ -78,25 +93,10 @@ struct TruncateStatement {
   bool is_cascading = false;
 };
 
-// Utility statements.
-
-// ALTER TABLE with only ALTER COLUMN ... SET (options) and RESET (options).
-struct AlterColumnOptionsStatement {
-  struct Change {
-    std::string column_name;
-    Option option;
-    bool is_reset = false;
-  };
-  TableName table;
-  bool if_exists = false;
-  std::vector<Change> changes;
-};
-
-// ALTER TABLE with only ADD of one constraint other than CHECK.
-struct AddPrimaryKeyStatement {
-  TableName table;
-  bool if_exists = false;
-  TableConstraints constraints;
+// See ast_schema_change.h.
+struct SchemaChange;
+struct SchemaChangeStatement {
+  std::shared_ptr<const SchemaChange> change;
 };
 
 }  // namespace tessera::ast

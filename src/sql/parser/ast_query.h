@@ -102,6 +102,13 @@ struct SortItem {
   bool nulls_first = false;
 };
 
+// A kColumn or kStar whose qualifier has a schema keeps it as its only argument, a kString.
+inline std::string_view get_column_schema(const Expression& node) {
+  const bool is_reference =
+      node.kind == ExpressionKind::kColumn || node.kind == ExpressionKind::kStar;
+  return is_reference && !node.arguments.empty() ? node.arguments[0].text : std::string_view();
+}
+
 struct AggregateClauses {
   bool is_star = false;
   bool is_distinct = false;

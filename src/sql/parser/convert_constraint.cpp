@@ -7,7 +7,8 @@ void reject_constraint_options(const Constraint& node) {
   const int location = node.location;
   if (node.deferrable || node.initdeferred) throw_unsupported("DEFERRABLE", location);
   if (node.is_no_inherit) throw_unsupported("NO INHERIT", location);
-  if (node.skip_validation) throw_unsupported("NOT VALID", location);
+  if (node.skip_validation && node.contype != CONSTR_CHECK)
+    throw_unsupported("NOT VALID", location);
   if (node.including != nullptr) throw_unsupported("INCLUDE", location);
   if (node.options != nullptr) throw_unsupported("a storage parameter", location);
   if (node.indexname != nullptr) throw_unsupported("USING INDEX", location);
@@ -44,7 +45,8 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
   reject_constraint_options(node);
   std::string name = copy_optional_string(node.conname);
   if (node.contype == CONSTR_CHECK) {
-    constraints.checks.push_back({std::move(name), convert_expression(node.raw_expr)});
+    constraints.checks.push_back(
+        {std::move(name), convert_expression(node.raw_expr), !node.skip_validation});
     return;
   }
   if (constraints.primary_key) {

@@ -1,33 +1,17 @@
-#include <absl/strings/numbers.h>
-
 #include "sql/parser/raw_tree.h"
 
 namespace tessera::raw_tree {
 namespace {
 
-// fillfactor only tunes the layout of heap pages, which do not exist here.
-void validate_storage_parameter(const ast::Option& option) {
-  if (option.name != "fillfactor") throw_unsupported("storage parameter " + option.name);
-  const std::string text = option.value.value_or("true");
-  int percentage = 0;
-  if (!absl::SimpleAtoi(text, &percentage) || percentage < 10 || percentage > 100) {
-    throw SqlError(SqlState::kInvalidParameterValue,
-                   R"(value {} of option "fillfactor" is not an integer from 10 to 100)", text);
-  }
-}
-
 void reject_table_options(const CreateStmt& node) {
-  if (node.relation->relpersistence == 't') throw_unsupported("a temporary table");
-  if (node.relation->relpersistence == 'u') throw_unsupported("an unlogged table");
   if (node.partbound != nullptr) throw_unsupported("PARTITION OF");
   if (node.partspec != nullptr) throw_unsupported("PARTITION BY");
   if (node.inhRelations != nullptr) throw_unsupported("INHERITS");
   if (node.ofTypename != nullptr) throw_unsupported("a typed table");
-  for (const ast::Option& option : convert_options(node.options))
-    validate_storage_parameter(option);
-  if (node.oncommit != ONCOMMIT_NOOP) throw_unsupported("ON COMMIT");
-  if (node.tablespacename != nullptr) throw_unsupported("TABLESPACE");
-  if (node.accessMethod != nullptr) throw_unsupported("a table access method");
+  if (node.tablespacename != nullptr && std::string_view(node.tablespacename) != "pg_default")
+    throw_unsupported("TABLESPACE");
+  if (node.accessMethod != nullptr && std::string_view(node.accessMethod) != "heap")
+    throw_unsupported("a table access method");
 }
 
 using Generation = ast::ColumnDefinition::Generation;
@@ -44,40 +28,56 @@ void expand_serial_type(ast::ColumnDefinition& column) {
   }
 }
 
-ast::TableName convert_dropped_table(const List* qualified_name) {
-  const auto parts = get_cells(qualified_name);
-  if (parts.size() > 2) throw_unsupported("a database-qualified name");
-  RangeVar table{};
-  table.schemaname = parts.size() == 2 ? strVal(parts[0].ptr_value) : nullptr;
-  table.relname = strVal(parts.back().ptr_value);
-  table.location = -1;
-  return convert_table_name(table);
+ast::LikeClause convert_like(const TableLikeClause& node, size_t column_offset) {
+  const auto includes = [&](TableLikeOption option) { return (node.options & option) != 0; };
+  return {.table = convert_table_name(*node.relation),
+          .column_offset = column_offset,
+          .includes_defaults = includes(CREATE_TABLE_LIKE_DEFAULTS),
+          .includes_checks = includes(CREATE_TABLE_LIKE_CONSTRAINTS),
+          .includes_identity = includes(CREATE_TABLE_LIKE_IDENTITY),
+          .includes_generated = includes(CREATE_TABLE_LIKE_GENERATED),
+          .includes_indexes = includes(CREATE_TABLE_LIKE_INDEXES),
+          .includes_comments = includes(CREATE_TABLE_LIKE_COMMENTS)};
 }
 
 }  // namespace
 
+ast::TableName convert_qualified_name(std::span<const ListCell> parts) {
+  if (parts.size() > 2) throw_unsupported("a database-qualified name");
+  return {.schema = std::string(parts.size() == 2 ? get_string(parts[0]) : ""),
+          .name = std::string(get_string(parts.back()))};
+}
+
 ast::CreateTableStatement Converter::convert_create_table(const CreateStmt& node) {
   reject_table_options(node);
-  ast::CreateTableStatement statement{.table = convert_table_name(*node.relation),
-                                      .if_not_exists = node.if_not_exists};
+  ast::CreateTableStatement statement{
+      .table = convert_table_name(*node.relation),
+      .if_not_exists = node.if_not_exists,
+      .persistence = node.relation->relpersistence,
+      .commit_action = static_cast<ast::CreateTableStatement::CommitAction>(node.oncommit),
+      .options = convert_options(node.options)};
   for (const ListCell& cell : get_cells(node.tableElts)) {
     if (const auto* column = get_if_tagged<ColumnDef>(cell.ptr_value, T_ColumnDef)) {
-      add_column(*column, statement);
+      statement.columns.push_back(
+          convert_column_definition(*column, statement.table.name, statement.constraints));
     } else if (const auto* constraint = get_if_tagged<Constraint>(cell.ptr_value, T_Constraint)) {
       add_constraint(*constraint, convert_names(constraint->keys), statement.table.name,
                      statement.constraints);
     } else {
-      throw_unsupported("CREATE TABLE with LIKE");
+      statement.like_clauses.push_back(
+          convert_like(cast_node<TableLikeClause>(cell.ptr_value), statement.columns.size()));
     }
   }
   return statement;
 }
 
-void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& statement) {
+ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node,
+                                                           std::string_view table_name,
+                                                           ast::TableConstraints& constraints) {
   if (node.collClause != nullptr) throw_unsupported("COLLATE", node.collClause->location);
   if (node.compression != nullptr) throw_unsupported("COMPRESSION", node.location);
   if (node.fdwoptions != nullptr) throw_unsupported("OPTIONS", node.location);
-  ast::ColumnDefinition column{.name = {node.colname, node.location + 1},
+  ast::ColumnDefinition column{.name = {copy_optional_string(node.colname), node.location + 1},
                                .type = convert_type_name(*node.typeName)};
   expand_serial_type(column);
   bool has_nullability = column.is_not_null;
@@ -86,7 +86,7 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
     const auto& constraint = cast_node<Constraint>(clauses[index].ptr_value);
     const auto throw_conflict = [&](std::string_view problem) {
       throw_at(SqlError(SqlState::kSyntaxError, "{} for column \"{}\" of table \"{}\"", problem,
-                        column.name.name, statement.table.name),
+                        column.name.name, table_name),
                constraint.location);
     };
     const bool has_default = column.default_value || column.generation != Generation::kNone;
@@ -108,42 +108,22 @@ void Converter::add_column(const ColumnDef& node, ast::CreateTableStatement& sta
       column.generation = constraint.generated_when == 'a' ? Generation::kIdentityAlways
                                                            : Generation::kIdentityByDefault;
       column.sequence_options = convert_options(constraint.options);
+    } else if (constraint.contype == CONSTR_GENERATED) {
+      if (has_default) throw_conflict("both default and generation expression specified");
+      column.generation = Generation::kStored;
+      column.default_value = convert_expression(constraint.raw_expr);
     } else {
-      add_constraint(constraint, {column.name.name}, statement.table.name, statement.constraints);
+      add_constraint(constraint, {column.name.name}, table_name, constraints);
       if (constraint.contype != CONSTR_FOREIGN) continue;
-      index += apply_timing_clauses(clauses.subspan(index + 1),
-                                    statement.constraints.foreign_keys.back());
+      index += apply_timing_clauses(clauses.subspan(index + 1), constraints.foreign_keys.back());
     }
   }
-  statement.columns.push_back(std::move(column));
+  return column;
 }
 
 ast::CreateSequenceStatement Converter::convert_create_sequence(const CreateSeqStmt& node) {
-  if (node.sequence->relpersistence != 'p') throw_unsupported("a temporary or unlogged sequence");
-  return {convert_table_name(*node.sequence), node.if_not_exists, convert_options(node.options)};
-}
-
-std::optional<ast::AddPrimaryKeyStatement> Converter::convert_key_addition(
-    const AlterTableStmt& node) {
-  if (node.objtype != OBJECT_TABLE || list_length(node.cmds) != 1) return std::nullopt;
-  const auto& command = cast_node<AlterTableCmd>(linitial(node.cmds));
-  if (command.subtype != AT_AddConstraint) return std::nullopt;
-  const auto& key = cast_node<Constraint>(command.def);
-  if (key.contype == CONSTR_CHECK) return std::nullopt;
-  ast::AddPrimaryKeyStatement statement{.table = convert_table_name(*node.relation),
-                                        .if_exists = node.missing_ok};
-  add_constraint(key, convert_names(key.keys), statement.table.name, statement.constraints);
-  return statement;
-}
-
-ast::DropTableStatement Converter::convert_drop(const DropStmt& node) {
-  ast::DropTableStatement statement{.if_exists = node.missing_ok,
-                                    .is_sequence = node.removeType == OBJECT_SEQUENCE,
-                                    .is_cascading = node.behavior == DROP_CASCADE};
-  for (const ListCell& cell : get_cells(node.objects)) {
-    statement.tables.push_back(convert_dropped_table(static_cast<const List*>(cell.ptr_value)));
-  }
-  return statement;
+  return {convert_table_name(*node.sequence), node.if_not_exists, convert_options(node.options),
+          node.sequence->relpersistence};
 }
 
 ast::TruncateStatement Converter::convert_truncate(const TruncateStmt& node) {

@@ -35,11 +35,9 @@ ast::Expression convert_parameter(const ParamRef& node) {
 ast::Expression convert_column(const ColumnRef& node) {
   const auto fields = get_cells(node.fields);
   if (fields.size() > 3) throw_unsupported("a database-qualified name", node.location);
-  if (fields.size() == 3 && get_string(fields[0]) != "public" &&
-      get_string(fields[0]) != "pg_catalog") {
-    throw_unsupported(fmt::format("schema \"{}\"", get_string(fields[0])), node.location);
-  }
   ast::Expression column{.kind = Kind::kStar, .position = node.location + 1};
+  if (fields.size() == 3)
+    column.arguments = {{.kind = Kind::kString, .text = std::string(get_string(fields[0]))}};
   if (fields.size() > 1) column.qualifier = get_string(fields[fields.size() - 2]);
   if (IsA(fields.back().ptr_value, String)) {
     column.kind = Kind::kColumn;

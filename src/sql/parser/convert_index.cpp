@@ -106,10 +106,12 @@ ast::IndexDefinition Converter::convert_unique_constraint(const Constraint& node
 }
 
 ast::DropIndexStatement Converter::convert_drop_index(const DropStmt& node) {
-  ast::DropIndexStatement statement{.indexes = convert_drop(node).tables,
-                                    .if_exists = node.missing_ok,
+  ast::DropIndexStatement statement{.if_exists = node.missing_ok,
                                     .is_concurrent = node.concurrent,
                                     .is_cascading = node.behavior == DROP_CASCADE};
+  for (const ListCell& cell : get_cells(node.objects)) {
+    statement.indexes.push_back(convert_qualified_name(get_cells(cell.ptr_value)));
+  }
   if (node.concurrent && (statement.indexes.size() > 1 || statement.is_cascading)) {
     throw_unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
   }

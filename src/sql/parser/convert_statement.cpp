@@ -58,32 +58,6 @@ std::vector<ast::Option> convert_options(const List* list) {
 
 namespace {
 
-bool changes_only_column_options(const AlterTableStmt& node) {
-  return node.objtype == OBJECT_TABLE &&
-         std::ranges::all_of(get_cells(node.cmds), [](const ListCell& cell) {
-           const AlterTableType type = cast_node<AlterTableCmd>(cell.ptr_value).subtype;
-           return type == AT_SetOptions || type == AT_ResetOptions;
-         });
-}
-
-ast::AlterColumnOptionsStatement convert_column_options(const AlterTableStmt& node) {
-  ast::AlterColumnOptionsStatement statement{.table = convert_table_name(*node.relation),
-                                             .if_exists = node.missing_ok};
-  for (const ListCell& cell : get_cells(node.cmds)) {
-    const auto& command = cast_node<AlterTableCmd>(cell.ptr_value);
-    for (const ListCell& option : get_cells(command.def)) {
-      if (cast_node<DefElem>(option.ptr_value).defnamespace != nullptr) {
-        throw_unsupported("a column option with a namespace");
-      }
-    }
-    for (ast::Option& option : convert_options(&cast_node<List>(command.def))) {
-      statement.changes.push_back(
-          {command.name, std::move(option), command.subtype == AT_ResetOptions});
-    }
-  }
-  return statement;
-}
-
 ast::TransactionModes convert_transaction_modes(const List* list) {
   using ast::IsolationLevel;
   ast::TransactionModes modes;
@@ -223,6 +197,10 @@ std::shared_ptr<const ast::Statement> Converter::convert_nested_statement(const 
 }
 
 void Converter::convert_statement_node(const Node* node, ast::Statement& statement) {
+  if (std::optional<ast::SchemaChangeStatement> change = convert_schema_change(node)) {
+    statement.node = std::move(*change);
+    return;
+  }
   switch (nodeTag(node)) {
     case T_SelectStmt:
       statement.node = convert_select(cast_node<SelectStmt>(node));
@@ -249,14 +227,8 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
       statement.node = convert_reindex(cast_node<ReindexStmt>(node));
       return;
     case T_DropStmt:
-      if (cast_node<DropStmt>(node).removeType == OBJECT_INDEX) {
-        statement.node = convert_drop_index(cast_node<DropStmt>(node));
-        return;
-      }
-      if (const ObjectType type = cast_node<DropStmt>(node).removeType;
-          type != OBJECT_TABLE && type != OBJECT_SEQUENCE)
-        break;
-      statement.node = convert_drop(cast_node<DropStmt>(node));
+      if (cast_node<DropStmt>(node).removeType != OBJECT_INDEX) break;
+      statement.node = convert_drop_index(cast_node<DropStmt>(node));
       return;
     case T_TruncateStmt:
       statement.node = convert_truncate(cast_node<TruncateStmt>(node));
@@ -286,14 +258,6 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
       if (const char* name = cast_node<ClosePortalStmt>(node).portalname) result.name = name;
       return;
     }
-    case T_AlterTableStmt:
-      if (auto addition = convert_key_addition(cast_node<AlterTableStmt>(node))) {
-        statement.node = std::move(*addition);
-        return;
-      }
-      if (!changes_only_column_options(cast_node<AlterTableStmt>(node))) break;
-      statement.node = convert_column_options(cast_node<AlterTableStmt>(node));
-      return;
     case T_CopyStmt:
       statement.node = convert_copy(cast_node<CopyStmt>(node));
       return;
@@ -365,8 +329,7 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
 
 void Converter::reject_statement(NodeTag tag) const {
   // The leading keywords do not identify these statements, which can also be nested.
-  if (tag == T_CreateTableAsStmt) throw_unsupported("CREATE TABLE AS or CREATE MATERIALIZED VIEW");
-  if (tag == T_ViewStmt) throw_unsupported("CREATE VIEW");
+  if (tag == T_CreateTableAsStmt) throw_unsupported("CREATE MATERIALIZED VIEW");
   if (tag == T_CreateFunctionStmt) throw_unsupported("CREATE FUNCTION or CREATE PROCEDURE");
   if (tag == T_MergeStmt) throw_unsupported("MERGE");
   if (tag == T_RefreshMatViewStmt) throw_unsupported("REFRESH MATERIALIZED VIEW");

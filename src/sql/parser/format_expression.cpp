@@ -11,9 +11,15 @@ using Kind = ast::ExpressionKind;
 // keyword list nor operator precedence.
 class ExpressionFormatter {
  public:
+  explicit ExpressionFormatter(const FormatHooks* hooks = nullptr) : hooks_(hooks) {}
+
   std::string take_text() { return std::move(text_); }
 
   void append_expression(const ast::Expression& expression) {
+    if (hooks_ != nullptr && hooks_->replace_expression) {
+      const std::string replacement = hooks_->replace_expression(expression);
+      if (!replacement.empty()) return append(replacement);
+    }
     const std::span<const ast::Expression> arguments = expression.arguments;
     const std::string_view negation = expression.is_negated ? "NOT " : "";
     switch (expression.kind) {
@@ -268,6 +274,16 @@ class ExpressionFormatter {
   }
 
   void append_from(const ast::FromItem& item) {
+    if (hooks_ == nullptr || !hooks_->change_table ||
+        !std::holds_alternative<ast::TableName>(item.source)) {
+      return append_unchanged_from(item);
+    }
+    ast::FromItem changed = item;
+    hooks_->change_table(changed);
+    append_unchanged_from(changed);
+  }
+
+  void append_unchanged_from(const ast::FromItem& item) {
     if (item.is_lateral) append("LATERAL ");
     std::visit(
         [&](const auto& source) {
@@ -301,6 +317,7 @@ class ExpressionFormatter {
   }
 
   void append_column(const ast::Expression& column) {
+    if (!get_column_schema(column).empty()) append(format_name(get_column_schema(column)), ".");
     if (!column.qualifier.empty()) {
       append_quoted(column.qualifier, '"');
       append(".");
@@ -352,13 +369,25 @@ class ExpressionFormatter {
     append(" ELSE ", branches[0], " END");
   }
 
+  const FormatHooks* hooks_;
   std::string text_;
 };
 
 }  // namespace
 
-std::string format_expression(const ast::Expression& expression) {
-  ExpressionFormatter formatter;
+std::string format_name(std::string_view name) {
+  return format_expression({.kind = Kind::kColumn, .text = std::string(name)});
+}
+
+std::string format_query(const ast::SelectStatement& select, const FormatHooks& hooks) {
+  ExpressionFormatter formatter(&hooks);
+  formatter.append_subquery(select);
+  const std::string text = formatter.take_text();
+  return text.substr(1, text.size() - 2);
+}
+
+std::string format_expression(const ast::Expression& expression, const FormatHooks& hooks) {
+  ExpressionFormatter formatter(&hooks);
   formatter.append_expression(expression);
   return formatter.take_text();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,9 +23,21 @@ std::vector<ast::Statement> parse_statements(std::string_view text);
 // Parses a result of format_expression. Throws SqlError.
 ast::Expression parse_expression(std::string_view text);
 
+// Changes to a syntax tree that are made while it is formatted. Either function can be empty.
+struct FormatHooks {
+  // Returns the text that replaces a node, or an empty string to keep it.
+  std::function<std::string(const ast::Expression&)> replace_expression;
+  // Changes a copy of each FROM item whose source is a TableName.
+  std::function<void(ast::FromItem&)> change_table;
+};
+
+// Returns `name` in double quotes.
+std::string format_name(std::string_view name);
 // Return SQL text that parses to the same tree. Trees that differ only in their positions have the
 // same text. A subquery's text is in parentheses.
-std::string format_expression(const ast::Expression& expression);
+std::string format_expression(const ast::Expression& expression, const FormatHooks& hooks = {});
+// Without the parentheses.
+std::string format_query(const ast::SelectStatement& select, const FormatHooks& hooks);
 std::string format_subquery(const ast::SelectStatement& select);
 // The same for a window, without its name.
 std::string format_window(const ast::WindowDefinition& window);

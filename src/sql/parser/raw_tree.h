@@ -52,6 +52,8 @@ inline std::string copy_optional_string(const char* text) { return text != nullp
 std::string get_builtin_name(const List* qualified_name, int location);
 std::vector<std::string> convert_names(const List* names);
 std::vector<ast::Option> convert_options(const List* list);
+// Converts [schema.]name.
+ast::TableName convert_qualified_name(std::span<const ListCell> parts);
 ast::TableName convert_table_name(const RangeVar& table);
 // Throws 0A000 unless the collation sorts by bytes.
 void validate_collation(const List* qualified_name, int location);
@@ -133,11 +135,10 @@ class Converter {
 
   // convert_definition.cpp
   ast::CreateTableStatement convert_create_table(const CreateStmt& node);
-  void add_column(const ColumnDef& node, ast::CreateTableStatement& statement);
+  ast::ColumnDefinition convert_column_definition(const ColumnDef& node,
+                                                  std::string_view table_name,
+                                                  ast::TableConstraints& constraints);
   static ast::CreateSequenceStatement convert_create_sequence(const CreateSeqStmt& node);
-  // Returns nothing for other forms of ALTER TABLE.
-  std::optional<ast::AddPrimaryKeyStatement> convert_key_addition(const AlterTableStmt& node);
-  static ast::DropTableStatement convert_drop(const DropStmt& node);
   static ast::TruncateStatement convert_truncate(const TruncateStmt& node);
 
   // convert_index.cpp
@@ -147,6 +148,10 @@ class Converter {
                                                         std::vector<std::string> key_columns);
   static ast::DropIndexStatement convert_drop_index(const DropStmt& node);
   static ast::ReindexStatement convert_reindex(const ReindexStmt& node);
+
+  // convert_schema_change.cpp. Returns nothing for another kind of statement.
+  friend class SchemaChangeConverter;
+  std::optional<ast::SchemaChangeStatement> convert_schema_change(const Node* node);
 
   // convert_constraint.cpp
   void add_constraint(const Constraint& node, std::vector<std::string> key_columns,

@@ -72,7 +72,6 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"WITH RECURSIVE w AS (SELECT 1 a) CYCLE a SET b USING c SELECT 1", "CYCLE"},
       {"SELECT 1 FROM a JOIN b USING (c) AS d", "USING"},
-      {"SELECT 1 INTO t", "SELECT INTO"},
       {"SELECT 1 FROM t TABLESAMPLE system (1)", "TABLESAMPLE"},
       {"SELECT 1 FROM t GROUP BY ROLLUP (a)", "ROLLUP"},
       {"SELECT 1 FROM t ORDER BY a USING <", "USING"},
@@ -81,17 +80,13 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT B'1'", "bit string"},
       {"INSERT INTO t VALUES (1) ON CONFLICT (a int4_ops) DO NOTHING", "ON CONFLICT"},
       {"DELETE FROM t WHERE CURRENT OF c", "CURRENT OF"},
-      {"CREATE TEMP TABLE t (a int)", "temporary"},
       {"CREATE TABLE t (a int, UNIQUE (a) DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
-      {"CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)", "generated"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
-      {"CREATE TABLE t (LIKE u)", "LIKE"},
-      {"CREATE TABLE t AS SELECT 1", "CREATE TABLE AS"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},
-      {"/* comment */ alter table t ADD b int", "ALTER TABLE"},
-      {"DROP VIEW v", "DROP VIEW"},
+      {"/* comment */ alter system SET a = 1", "ALTER SYSTEM"},
+      {"DROP ROLE v", "DROP ROLE"},
       {"COPY t FROM '/file'", "server file"},
       {"COPY t FROM STDIN WHERE a > 1", "WHERE"},
       {"PREPARE TRANSACTION 's'", "PREPARE TRANSACTION"},
@@ -126,7 +121,7 @@ TEST(Parser, ConvertsUtilityStatements) {
   EXPECT_EQ(parse_as<ast::SetStatement>("RESET ALL").kind, ast::SetStatement::Kind::kResetAll);
   EXPECT_EQ(parse_as<ast::ShowStatement>("SHOW TIME ZONE").name, "timezone");
   EXPECT_EQ(parse_as<ast::DeallocateStatement>("DEALLOCATE ALL").name, std::nullopt);
-  EXPECT_EQ(parse_as<ast::DropTableStatement>("DROP TABLE a, public.b").tables.at(1).name, "b");
+  EXPECT_EQ(parse_as<ast::TruncateStatement>("TRUNCATE a, public.b").tables.at(1).name, "b");
   EXPECT_FALSE(parse_as<ast::VacuumStatement>("ANALYZE t").is_vacuum);
 
   const auto prepare = parse_as<ast::PrepareStatement>("PREPARE p (numeric(5, 2)) AS SELECT $1");

@@ -30,6 +30,10 @@ class FakeSession : public Session {
       : loop_(loop), client_(client), counters_(counters) {
     ++counters_.open_count;
   }
+  Task<> select_database(std::string name) override {
+    if (name == "other") throw SqlError(SqlState::kInvalidCatalogName, "no database {}", name);
+    co_return;
+  }
   ~FakeSession() override {
     loop_.cancel_timer(timer_id_);
     --counters_.open_count;

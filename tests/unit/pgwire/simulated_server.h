@@ -37,7 +37,7 @@ class SimulatedServer {
         client_process(simulator.add_process("client")),
         factory(server_process.own_object(std::make_unique<FakeSessionFactory>(server_process))) {
     options.listen_address = kAddress;
-    options.user = options.database = "user";
+    options.user = "user";
     options.password = "password";
     options.secret_generator = [](std::span<char> bytes) { std::ranges::fill(bytes, 'x'); };
     server_process.own_object(create_pgwire_server(server_process, options, factory));

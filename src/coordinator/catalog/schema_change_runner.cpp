@@ -1,0 +1,84 @@
+#include "coordinator/catalog/schema_change_runner.h"
+
+#include <absl/strings/ascii.h>
+#include "coordinator/catalog/alter_table.h"
+#include "coordinator/catalog/comment.h"
+#include "coordinator/catalog/create_table.h"
+#include "coordinator/catalog/drop.h"
+#include "coordinator/catalog/namespaces.h"
+#include "coordinator/catalog/object_lookup.h"
+#include "coordinator/catalog/rename.h"
+#include "coordinator/catalog/views.h"
+#include "coordinator/sequences/sequence_ddl.h"
+
+namespace tessera {
+namespace {
+
+// Runs each kind of statement, and returns its command tag.
+class ChangeRunner {
+ public:
+  ChangeRunner(SessionContext& session, const TransactionBlock& block)
+      : session_(session), block_(block) {}
+
+  Task<std::string> operator()(const ast::DropStatement& statement) {
+    const ast::ObjectKind kind = statement.objects.front().kind;
+    if (kind != ast::ObjectKind::kDatabase)
+      return run_command(make_tag("DROP", kind), drop_objects(session_, statement));
+    block_.reject_inside_block("DROP DATABASE");
+    return run_command("DROP DATABASE", drop_database(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterStatement& statement) {
+    return run_command(make_tag("ALTER", statement.object.kind), alter_object(session_, statement));
+  }
+  Task<std::string> operator()(const ast::RenameStatement& statement) {
+    return run_command(make_tag("ALTER", statement.object.kind),
+                       rename_object(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterSequenceStatement& statement) {
+    return run_command("ALTER SEQUENCE", alter_sequence(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CommentStatement& statement) {
+    return run_command("COMMENT", store_comment(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
+    return run_command("CREATE SCHEMA", create_schema(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateDatabaseStatement& statement) {
+    block_.reject_inside_block("CREATE DATABASE");
+    return run_command("CREATE DATABASE", create_database(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateViewStatement& statement) {
+    return run_command("CREATE VIEW", create_view(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateTableAsStatement& statement) {
+    session_.transaction.check_writable("CREATE TABLE AS");
+    const std::optional<uint64_t> row_count = co_await create_table_as(session_, statement);
+    co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
+  }
+
+ private:
+  static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
+    return fmt::format(
+        "{} {}", verb,
+        absl::AsciiStrToUpper(std::string(get_kind_name(convert_object_kind(kind)))));
+  }
+
+  Task<std::string> run_command(std::string tag, Task<> command) {
+    session_.transaction.check_writable(tag);
+    co_await command;
+    co_return tag;
+  }
+
+  SessionContext& session_;
+  const TransactionBlock& block_;
+};
+
+}  // namespace
+
+Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
+                                    const ast::SchemaChange& change) {
+  ChangeRunner runner(session, block);
+  co_return co_await std::visit(runner, change.node);
+}
+
+}  // namespace tessera

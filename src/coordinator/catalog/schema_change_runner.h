@@ -1,0 +1,11 @@
+#pragma once
+
+#include "coordinator/transaction_block.h"
+
+namespace tessera {
+
+// Runs `change` in the session's transaction, and returns its command tag.
+Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
+                                    const ast::SchemaChange& change);
+
+}  // namespace tessera

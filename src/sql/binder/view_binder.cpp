@@ -1,0 +1,176 @@
+#include "sql/binder/view_binder.h"
+
+#include <absl/container/flat_hash_set.h>
+#include "sql/binder/select_binder.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/binder/table_definition.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxViewDepth = 100;
+
+// Returns the deepest nesting of parentheses, which formatted SQL has around every operator.
+size_t measure_nesting_depth(std::string_view text) {
+  size_t depth = 0;
+  size_t max_depth = 0;
+  char quote = 0;
+  for (const char character : text) {
+    if (quote != 0) {
+      if (character == quote) quote = 0;
+    } else if (character == '\'' || character == '"') {
+      quote = character;
+    } else if (character == '(') {
+      max_depth = std::max(max_depth, ++depth);
+    } else if (character == ')') {
+      --depth;
+    }
+  }
+  return max_depth;
+}
+
+bool is_same_column(const Scope::Column& left, const Scope::Column& right) {
+  return left.index == right.index && left.merged_value == right.merged_value;
+}
+
+}  // namespace
+
+void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
+                               std::span<const Scope::Column> columns) {
+  // If a column has no unambiguous name, the `*` stays. It still stands for the same columns,
+  // because the view never sees later ones.
+  std::string text;
+  for (const Scope::Column& column : columns) {
+    const ast::Expression reference{.kind = ast::ExpressionKind::kColumn,
+                                    .text = std::string(column.name),
+                                    .qualifier = std::string(column.relation_name)};
+    try {
+      const Scope::Column* match = scope.find_column(reference);
+      if (match == nullptr || !is_same_column(*match, column)) return;
+    } catch (const SqlError&) {
+      return;
+    }
+    text += (text.empty() ? "" : ", ") + format_expression(reference);
+  }
+  star_texts[&star] = std::move(text);
+}
+
+void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
+                        RelationDescriptor& relation) {
+  if (names.size() > columns.size()) {
+    throw SqlError(SqlState::kSyntaxError, "too many column names were specified");
+  }
+  for (const ResultColumn& column : columns) {
+    const size_t index = relation.columns.size();
+    add_column({.name = index < names.size() ? names[index] : column.name, .type = column.type},
+               relation);
+  }
+}
+
+void bind_view_definition(const ast::Statement& query, std::span<const std::string> column_names,
+                          const BindingContext& context, RelationDescriptor& view) {
+  const auto& select = std::get<ast::SelectStatement>(query.node);
+  for (const ast::CommonTable& table : select.with.tables) {
+    if (std::holds_alternative<ast::SelectStatement>(table.statement->node)) continue;
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "views must not contain data-modifying statements in WITH");
+  }
+  ViewRecorder recorder;
+  StatementState state(context);
+  state.view_recorder = &recorder;
+  state.adds_presence_markers = true;
+  add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
+  for (const auto& [name, column_uses] : recorder.column_uses) {
+    ViewSource& source = view.view_sources.emplace_back(
+        ViewSource{.relation = name, .column_count = static_cast<uint32_t>(column_uses.size())});
+    for (uint32_t index = 0; index < column_uses.size(); ++index) {
+      if (column_uses[index]) source.used_columns.push_back(index);
+    }
+  }
+  // The other names in FROM are those of WITH queries.
+  absl::flat_hash_set<int> table_positions;
+  for (const ast::TableName& name : query.referenced_tables) table_positions.insert(name.position);
+  const FormatHooks hooks{
+      .replace_expression =
+          [&](const ast::Expression& node) {
+            const auto star = recorder.star_texts.find(&node);
+            return star != recorder.star_texts.end() ? star->second
+                                                     : format_stored_literal(state, node);
+          },
+      .change_table =
+          [&](ast::FromItem& item) {
+            auto& name = std::get<ast::TableName>(item.source);
+            if (!name.schema.empty() || !table_positions.contains(name.position)) return;
+            const ResolvedTable table = resolve_table(context, name);
+            const bool is_in_pg_catalog =
+                table.is_virtual && table.relation->schema != "information_schema";
+            name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
+          }};
+  view.view_query = format_query(select, hooks);
+  // A construct that the formatter gets wrong must not become a view that cannot be read.
+  StatementState stored_state(context);
+  stored_state.adds_presence_markers = true;
+  expand_view(stored_state, view);
+}
+
+ast::SelectStatement parse_view_query(const RelationDescriptor& view) {
+  ast::Statement statement = std::move(parse_statements(view.view_query).at(0));
+  if (const auto* rejected = std::get_if<ast::RejectedStatement>(&statement.node))
+    throw rejected->error;
+  return std::get<ast::SelectStatement>(std::move(statement.node));
+}
+
+BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
+  if (std::ranges::count(state.expanding_views, &view) > 0) {
+    throw SqlError(SqlState::kInvalidObjectDefinition,
+                   R"(infinite recursion detected in rules for relation "{}")", view.name);
+  }
+  state.count_plan_level();
+  const ast::SelectStatement& query = state.view_queries.emplace_front(parse_view_query(view));
+  // The parser limits the nesting of each text, but not that of their combination.
+  const size_t nesting_depth = measure_nesting_depth(view.view_query);
+  state.view_nesting_depth += nesting_depth;
+  if (state.expanding_views.size() == kMaxViewDepth ||
+      state.view_nesting_depth > kMaxExpressionDepth) {
+    throw SqlError(SqlState::kStatementTooComplex, R"(view "{}" is nested too deeply)", view.name)
+        .with_detail(fmt::format(
+            "Views can be nested {} levels deep, and their expressions {} levels in all.",
+            kMaxViewDepth, kMaxExpressionDepth));
+  }
+  // The positions and literals of the view's text are not those of the statement.
+  auto outer_literals = std::exchange(state.builder.get_datetime_literals(), {});
+  auto outer_subqueries = std::exchange(state.subquery_indexes, {});
+  state.expanding_views.push_back(&view);
+  BoundSelect select;
+  try {
+    select = bind_select(state, query, nullptr);
+  } catch (SqlError& error) {
+    error.position = 0;
+    throw;
+  }
+  state.expanding_views.pop_back();
+  state.view_nesting_depth -= nesting_depth;
+  state.subquery_indexes = std::move(outer_subqueries);
+  state.builder.get_datetime_literals() = std::move(outer_literals);
+  if (select.columns.size() != view.columns.size()) {
+    throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
+  }
+  return select;
+}
+
+Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation) {
+  if (!state.expanding_views.empty()) {
+    const std::vector<ViewSource>& sources = state.expanding_views.back()->view_sources;
+    const auto source =
+        std::ranges::find(sources, relation.get_qualified_name(), &ViewSource::relation);
+    if (source != sources.end()) return {source->column_count, nullptr};
+  } else if (state.view_recorder != nullptr) {
+    std::deque<bool>& uses = state.view_recorder->column_uses[relation.get_qualified_name()];
+    uses.resize(relation.columns.size());
+    return {UINT32_MAX, &uses};
+  }
+  return Scope::kFullAccess;
+}
+
+}  // namespace tessera

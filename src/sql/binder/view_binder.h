@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include "sql/binder/statement_state.h"
+
+// Views. All functions throw SqlError.
+namespace tessera {
+
+// What binding the query of a new view finds out about it.
+struct ViewRecorder {
+  // For each table or view that the query names, whether it uses each column.
+  std::map<QualifiedName, std::deque<bool>> column_uses;
+  // The SQL text that each `*` stands for.
+  absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
+
+  void record_star(const Scope& scope, const ast::Expression& star,
+                   std::span<const Scope::Column> columns);
+};
+
+// Sets the columns, query and sources of `view`. The first columns get `column_names`.
+void bind_view_definition(const ast::Statement& query, std::span<const std::string> column_names,
+                          const BindingContext& context, RelationDescriptor& view);
+// Gives `relation` the columns of a query's result.
+void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
+                        RelationDescriptor& relation);
+
+ast::SelectStatement parse_view_query(const RelationDescriptor& view);
+// Binds the query of a stored view as part of a statement.
+BoundSelect expand_view(StatementState& state, const RelationDescriptor& view);
+// Returns how the query that is being bound sees the columns of the table or view `relation`.
+Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation);
+
+}  // namespace tessera

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <variant>
+
+#include "sql/parser/ast.h"
+
+// The syntax tree of the statements that change or remove objects, and of views, schemas and
+// databases. Only their parser and their execution include it.
+namespace tessera::ast {
+
+enum class ObjectKind : uint8_t {
+  kTable,
+  kSequence,
+  kView,
+  kIndex,
+  kType,
+  kSchema,
+  kDatabase,
+};
+
+// A schema or a database has only `name.name`.
+struct ObjectName {
+  ObjectKind kind = ObjectKind::kTable;
+  TableName name;
+  bool if_exists = false;
+};
+
+struct DropStatement {
+  // All have the same kind.
+  std::vector<ObjectName> objects;
+  bool is_cascading = false;
+};
+
+struct AlterAction {
+  // In the order of execution within a statement.
+  enum class Kind : uint8_t {
+    kDropConstraint,
+    kDropColumn,
+    kDropDefault,
+    kDropNotNull,
+    kDropExpression,
+    kDropIdentity,
+    kAlterType,
+    kAddColumn,
+    kSetNotNull,
+    kSetDefault,
+    kAddIdentity,
+    kAddConstraint,
+    kSetIdentity,
+    kSetColumnOptions,
+    kResetColumnOptions,
+    // SET STATISTICS and SET STORAGE, which have no effect.
+    kTuneColumn,
+    kValidateConstraint,
+    kAlterConstraint,
+    kSetOptions,
+    kResetOptions,
+    kSetLogged,
+    kSetUnlogged,
+    kSetOwner,
+  };
+  Kind kind = Kind::kAddColumn;
+  // A column, a constraint, or a role, which is empty for CURRENT_USER.
+  std::string name;
+  // IF EXISTS or IF NOT EXISTS.
+  bool is_optional = false;
+  bool is_cascading = false;
+  // For a new column, type, default or identity. The `default_value` of kAlterType is USING.
+  ColumnDefinition column;
+  TableConstraints constraints;
+  std::vector<Option> options;
+  // For kAlterConstraint.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+};
+
+// ALTER TABLE and its like with a list of actions, or OWNER TO of any object.
+struct AlterStatement {
+  ObjectName object;
+  std::vector<AlterAction> actions;
+};
+
+// RENAME or SET SCHEMA.
+struct RenameStatement {
+  enum class Part : uint8_t { kName, kSchema, kColumn, kConstraint };
+  ObjectName object;
+  Part part = Part::kName;
+  // For a column or a constraint.
+  std::string old_name;
+  std::string new_name;
+};
+
+struct AlterSequenceStatement {
+  ObjectName object;
+  std::vector<Option> options;
+};
+
+struct CommentStatement {
+  ObjectName object;
+  // At most one is not empty.
+  std::string column_name;
+  std::string constraint_name;
+  // Empty to remove the comment.
+  std::string text;
+};
+
+struct CreateSchemaStatement {
+  // Empty for AUTHORIZATION without a name.
+  std::string name;
+  // Empty for the current user.
+  std::string owner;
+  bool if_not_exists = false;
+};
+
+struct CreateDatabaseStatement {
+  std::string name;
+  std::vector<Option> options;
+};
+
+struct CreateViewStatement {
+  TableName view;
+  std::vector<std::string> column_names;
+  bool is_replacing = false;
+  bool is_temporary = false;
+  std::vector<Option> options;
+  std::shared_ptr<const Statement> query;
+};
+
+// CREATE TABLE AS or SELECT INTO.
+struct CreateTableAsStatement {
+  // Its columns have only names, and can be fewer than those of `query`.
+  CreateTableStatement definition;
+  std::shared_ptr<const Statement> query;
+  bool has_data = true;
+};
+
+struct SchemaChange {
+  std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
+               CommentStatement, CreateSchemaStatement, CreateDatabaseStatement,
+               CreateViewStatement, CreateTableAsStatement>
+      node;
+};
+
+}  // namespace tessera::ast

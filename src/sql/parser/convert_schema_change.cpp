@@ -1,0 +1,212 @@
+#include "sql/parser/schema_change_converter.h"
+
+namespace tessera::raw_tree {
+namespace {
+
+using ast::ObjectKind;
+using Change = std::optional<ast::SchemaChange>;
+
+// `object` is a String, a List of them or a TypeName.
+ast::TableName convert_object_name(const void* object) {
+  if (const auto* name = get_if_tagged<String>(object, T_String)) return {.name = name->sval};
+  const auto* type = get_if_tagged<TypeName>(object, T_TypeName);
+  return convert_qualified_name(get_cells(type != nullptr ? type->names : object));
+}
+
+// DROP INDEX and DROP TYPE have statements of their own.
+Change convert_drop(const DropStmt& node) {
+  const std::optional<ObjectKind> kind = convert_object_kind(node.removeType);
+  if (!kind || kind == ObjectKind::kIndex || kind == ObjectKind::kType) return std::nullopt;
+  ast::DropStatement statement{.is_cascading = node.behavior == DROP_CASCADE};
+  for (const ListCell& cell : get_cells(node.objects)) {
+    statement.objects.push_back({*kind, convert_object_name(cell.ptr_value), node.missing_ok});
+  }
+  return {{std::move(statement)}};
+}
+
+Change convert_drop_database(const DropdbStmt& node) {
+  return {{ast::DropStatement{
+      .objects = {{ObjectKind::kDatabase, {.name = node.dbname}, node.missing_ok}},
+      .is_cascading = node.options != nullptr}}};
+}
+
+Change convert_rename(const RenameStmt& node) {
+  using Part = ast::RenameStatement::Part;
+  const Part part = node.renameType == OBJECT_COLUMN          ? Part::kColumn
+                    : node.renameType == OBJECT_TABCONSTRAINT ? Part::kConstraint
+                                                              : Part::kName;
+  const std::optional<ObjectKind> kind =
+      part == Part::kConstraint
+          ? ObjectKind::kTable
+          : convert_object_kind(part == Part::kColumn ? node.relationType : node.renameType);
+  if (!kind) return std::nullopt;
+  ast::TableName name = node.relation != nullptr ? convert_table_name(*node.relation)
+                        : node.object != nullptr ? convert_object_name(node.object)
+                                                 : ast::TableName{.name = node.subname};
+  return {{ast::RenameStatement{{*kind, std::move(name), node.missing_ok},
+                                part,
+                                copy_optional_string(node.subname),
+                                node.newname}}};
+}
+
+Change convert_set_schema(const AlterObjectSchemaStmt& node) {
+  const std::optional<ObjectKind> kind = convert_object_kind(node.objectType);
+  if (!kind) return std::nullopt;
+  return {
+      {ast::RenameStatement{.object = {*kind,
+                                       node.relation != nullptr ? convert_table_name(*node.relation)
+                                                                : convert_object_name(node.object),
+                                       node.missing_ok},
+                            .part = ast::RenameStatement::Part::kSchema,
+                            .new_name = node.newschema}}};
+}
+
+Change convert_set_owner(const AlterOwnerStmt& node) {
+  const std::optional<ObjectKind> kind = convert_object_kind(node.objectType);
+  if (!kind) return std::nullopt;
+  return {{ast::AlterStatement{
+      {*kind, convert_object_name(node.object)},
+      {{.kind = ast::AlterAction::Kind::kSetOwner, .name = convert_role(*node.newowner)}}}}};
+}
+
+Change convert_comment(const CommentStmt& node) {
+  ast::CommentStatement statement{.text = copy_optional_string(node.comment)};
+  if (node.objtype == OBJECT_COLUMN || node.objtype == OBJECT_TABCONSTRAINT) {
+    const auto parts = get_cells(node.object);
+    if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
+    statement.object.name = convert_qualified_name(parts.first(parts.size() - 1));
+    (node.objtype == OBJECT_COLUMN ? statement.column_name : statement.constraint_name) =
+        get_string(parts.back());
+    return {{std::move(statement)}};
+  }
+  const std::optional<ObjectKind> kind = convert_object_kind(node.objtype);
+  if (!kind) return std::nullopt;
+  statement.object = {*kind, convert_object_name(node.object)};
+  return {{std::move(statement)}};
+}
+
+ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
+  if (node.schemaElts != nullptr) throw_unsupported("CREATE SCHEMA with elements");
+  return {copy_optional_string(node.schemaname),
+          node.authrole != nullptr ? convert_role(*node.authrole) : "", node.if_not_exists};
+}
+
+}  // namespace
+
+std::optional<ObjectKind> convert_object_kind(ObjectType type) {
+  constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
+      {OBJECT_TABLE, ObjectKind::kTable},      {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},        {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},        {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase}};
+  for (const auto& [known_type, kind] : kKinds) {
+    if (known_type == type) return kind;
+  }
+  return std::nullopt;
+}
+
+std::string convert_role(const RoleSpec& role) {
+  return role.roletype == ROLESPEC_PUBLIC ? "public" : copy_optional_string(role.rolename);
+}
+
+std::optional<ast::SchemaChangeStatement> Converter::convert_schema_change(const Node* node) {
+  Change change = SchemaChangeConverter(*this).convert_change(node);
+  if (!change) return std::nullopt;
+  return {{std::make_shared<ast::SchemaChange>(std::move(*change))}};
+}
+
+Change SchemaChangeConverter::convert_change(const Node* node) {
+  switch (nodeTag(node)) {
+    case T_SelectStmt:
+      return convert_select_into(cast_node<SelectStmt>(node));
+    case T_DropStmt:
+      return convert_drop(cast_node<DropStmt>(node));
+    case T_DropdbStmt:
+      return convert_drop_database(cast_node<DropdbStmt>(node));
+    case T_AlterTableStmt: {
+      const auto& alter = cast_node<AlterTableStmt>(node);
+      const std::optional<ObjectKind> kind = convert_object_kind(alter.objtype);
+      if (!kind || kind == ObjectKind::kType) return std::nullopt;
+      return {{convert_alter_table(alter, *kind)}};
+    }
+    case T_RenameStmt:
+      return convert_rename(cast_node<RenameStmt>(node));
+    case T_AlterObjectSchemaStmt:
+      return convert_set_schema(cast_node<AlterObjectSchemaStmt>(node));
+    case T_AlterOwnerStmt:
+      return convert_set_owner(cast_node<AlterOwnerStmt>(node));
+    case T_AlterSeqStmt: {
+      const auto& alter = cast_node<AlterSeqStmt>(node);
+      return {{ast::AlterSequenceStatement{
+          {ObjectKind::kSequence, convert_table_name(*alter.sequence), alter.missing_ok},
+          convert_options(alter.options)}}};
+    }
+    case T_CommentStmt:
+      return convert_comment(cast_node<CommentStmt>(node));
+    case T_CreateSchemaStmt:
+      return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
+    case T_CreatedbStmt:
+      return {
+          {ast::CreateDatabaseStatement{cast_node<CreatedbStmt>(node).dbname,
+                                        convert_options(cast_node<CreatedbStmt>(node).options)}}};
+    case T_ViewStmt:
+      return {{convert_view(cast_node<ViewStmt>(node))}};
+    case T_CreateTableAsStmt: {
+      const auto& create = cast_node<CreateTableAsStmt>(node);
+      if (create.objtype != OBJECT_TABLE) return std::nullopt;
+      ast::CreateTableAsStatement statement = convert_table_as(*create.into, create.query);
+      statement.definition.if_not_exists = create.if_not_exists;
+      return {{std::move(statement)}};
+    }
+    default:
+      return std::nullopt;
+  }
+}
+
+ast::CreateViewStatement SchemaChangeConverter::convert_view(const ViewStmt& node) {
+  if (node.withCheckOption != NO_CHECK_OPTION) throw_unsupported("WITH CHECK OPTION");
+  if (node.view->relpersistence == 'u') {
+    throw SqlError(SqlState::kSyntaxError,
+                   "views cannot be unlogged because they do not have storage");
+  }
+  ast::CreateViewStatement statement{convert_table_name(*node.view),
+                                     convert_names(node.aliases),
+                                     node.replace,
+                                     node.view->relpersistence == 't',
+                                     convert_options(node.options),
+                                     converter_.convert_nested_statement(node.query)};
+  if (!statement.query->is_plannable()) throw_unsupported("SELECT INTO in a view");
+  return statement;
+}
+
+ast::CreateTableAsStatement SchemaChangeConverter::convert_table_as(const IntoClause& into,
+                                                                    const Node* query) {
+  if (into.tableSpaceName != nullptr) throw_unsupported("TABLESPACE");
+  if (into.accessMethod != nullptr) throw_unsupported("a table access method");
+  ast::CreateTableAsStatement statement{
+      .definition = {.table = convert_table_name(*into.rel),
+                     .persistence = into.rel->relpersistence,
+                     .commit_action =
+                         static_cast<ast::CreateTableStatement::CommitAction>(into.onCommit),
+                     .options = convert_options(into.options)},
+      .query = converter_.convert_nested_statement(query),
+      .has_data = !into.skipData};
+  if (!statement.query->is_plannable()) throw_unsupported("CREATE TABLE AS with EXECUTE or INTO");
+  for (std::string& name : convert_names(into.colNames)) {
+    statement.definition.columns.push_back({.name = {std::move(name)}});
+  }
+  return statement;
+}
+
+Change SchemaChangeConverter::convert_select_into(const SelectStmt& node) {
+  if (node.intoClause == nullptr) return std::nullopt;
+  // A statement within a WITH query has a depth.
+  if (converter_.depth_ > 0) {
+    throw SqlError(SqlState::kSyntaxError, "SELECT ... INTO is not allowed here");
+  }
+  SelectStmt query = node;
+  query.intoClause = nullptr;
+  return {{convert_table_as(*node.intoClause, &cast_node<Node>(&query))}};
+}
+
+}  // namespace tessera::raw_tree

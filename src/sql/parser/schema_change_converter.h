@@ -1,0 +1,36 @@
+#pragma once
+
+#include "sql/parser/ast_schema_change.h"
+// Last, because of PostgreSQL's macros.
+#include "sql/parser/raw_tree.h"
+
+namespace tessera::raw_tree {
+
+// Returns nothing for a kind of object that is not supported.
+std::optional<ast::ObjectKind> convert_object_kind(ObjectType type);
+// Returns an empty string for CURRENT_USER and its synonyms.
+std::string convert_role(const RoleSpec& role);
+
+// Converts the statements of ast_schema_change.h.
+class SchemaChangeConverter {
+ public:
+  explicit SchemaChangeConverter(Converter& converter) : converter_(converter) {}
+
+  // Returns nothing for another kind of statement or object.
+  std::optional<ast::SchemaChange> convert_change(const Node* node);
+
+ private:
+  ast::CreateViewStatement convert_view(const ViewStmt& node);
+  ast::CreateTableAsStatement convert_table_as(const IntoClause& into, const Node* query);
+  std::optional<ast::SchemaChange> convert_select_into(const SelectStmt& node);
+
+  // convert_alter_table.cpp
+  ast::AlterStatement convert_alter_table(const AlterTableStmt& node, ast::ObjectKind kind);
+  void add_action(const AlterTableCmd& command, ast::AlterStatement& statement);
+  void convert_operands(const AlterTableCmd& command, std::string_view table_name,
+                        ast::AlterAction& action);
+
+  Converter& converter_;
+};
+
+}  // namespace tessera::raw_tree

@@ -1,0 +1,76 @@
+-- Views: their definition, dependencies and changes of their tables.
+SET client_min_messages = warning;
+CREATE TABLE shops (id int PRIMARY KEY, city text, unused int, rating int);
+CREATE TABLE sales (id int, shop_id int, amount int, sold_at timestamptz, PRIMARY KEY (shop_id, id));
+SELECT create_distributed_table('shops', 'id') \g /dev/null
+SELECT create_distributed_table('sales', 'shop_id') \g /dev/null
+INSERT INTO shops VALUES (1, 'Oslo', 0, 5), (2, 'Rome', 0, 3), (3, 'Oslo', 0, NULL);
+INSERT INTO sales VALUES (1, 1, 10, '2024-01-01 02:00+00'), (2, 1, 20, '2024-01-02 00:00+00'), (1, 2, 5, NULL);
+CREATE VIEW all_sales AS SELECT * FROM sales;
+CREATE VIEW totals (town, total) AS SELECT city, sum(amount), max(rating) FROM shops JOIN all_sales s ON s.shop_id = shops.id GROUP BY 1;
+CREATE VIEW literals AS WITH shops AS (SELECT 'x' AS text_value) SELECT *, NULL AS nothing FROM shops UNION ALL VALUES ('y', 'z');
+CREATE VIEW joined AS SELECT * FROM (SELECT id, city FROM shops) a NATURAL JOIN (TABLE sales) b;
+SET TIME ZONE 'America/New_York';
+CREATE VIEW recent AS SELECT id FROM sales WHERE sold_at > '2024-01-01';
+RESET TIME ZONE;
+CREATE RECURSIVE VIEW counting (n) AS VALUES (1) UNION ALL SELECT n + 1 FROM counting WHERE n < 3;
+SELECT * FROM totals ORDER BY 1;
+SELECT * FROM literals;
+SELECT * FROM recent;
+SELECT * FROM counting;
+SELECT amount FROM all_sales WHERE shop_id = 1 AND id = 2;
+WITH sales AS (SELECT 1) SELECT count(*) FROM all_sales;
+SELECT id, (SELECT count(*) FROM all_sales WHERE shop_id = shops.id) FROM shops ORDER BY 1;
+SELECT s.id, t FROM shops s LEFT JOIN totals t ON t.max = s.rating ORDER BY 1;
+SELECT public.totals.town FROM totals ORDER BY 1;
+CREATE VIEW totals AS SELECT 1;
+CREATE VIEW wrong AS SELECT id, id FROM shops;
+CREATE VIEW wrong (a, b) AS SELECT 1;
+CREATE VIEW wrong AS SELECT missing FROM shops;
+CREATE VIEW wrong AS SELECT $1;
+CREATE VIEW wrong AS WITH d AS (DELETE FROM shops RETURNING id) SELECT * FROM d;
+CREATE OR REPLACE VIEW shops AS SELECT 1;
+-- `*` and names keep their meaning.
+ALTER TABLE sales ADD city text DEFAULT 'nowhere';
+SELECT * FROM joined ORDER BY amount;
+ALTER TABLE shops DROP unused;
+ALTER TABLE shops RENAME rating TO stars;
+ALTER TABLE shops RENAME city TO rating;
+ALTER TABLE shops RENAME TO stores;
+CREATE TABLE shops (id int);
+ALTER VIEW all_sales RENAME COLUMN amount TO price;
+ALTER VIEW all_sales RENAME TO sales_view;
+SELECT * FROM totals ORDER BY 1;
+SELECT * FROM joined ORDER BY amount;
+SELECT * FROM sales_view ORDER BY price;
+DROP TABLE shops;
+-- Replacement.
+PREPARE read_recent AS SELECT id FROM recent ORDER BY 1;
+EXECUTE read_recent;
+CREATE OR REPLACE VIEW recent AS SELECT id, stars FROM stores;
+EXECUTE read_recent;
+CREATE OR REPLACE VIEW recent AS SELECT id FROM stores;
+CREATE OR REPLACE VIEW recent AS SELECT id, stars AS other FROM stores;
+CREATE OR REPLACE VIEW recent AS SELECT id, stars::bigint FROM stores;
+BEGIN;
+CREATE OR REPLACE VIEW recent AS SELECT * FROM recent;
+EXECUTE read_recent;
+ROLLBACK;
+-- Dependencies.
+ALTER TABLE stores ALTER stars TYPE bigint;
+ALTER TABLE sales ALTER city TYPE varchar(10);
+ALTER TABLE stores DROP stars;
+DROP TABLE stores;
+DROP VIEW sales_view;
+DROP VIEW sales;
+DROP TABLE totals;
+TRUNCATE totals;
+ALTER TABLE totals ADD x int;
+INSERT INTO totals VALUES ('Bern', 1);
+COPY totals TO STDOUT;
+ALTER TABLE stores DROP stars CASCADE;
+SELECT * FROM totals;
+SELECT count(*) FROM sales_view;
+DROP VIEW IF EXISTS totals, literals, counting;
+DROP TABLE stores, sales CASCADE;
+SELECT * FROM joined;
