@@ -137,7 +137,7 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
   std::vector<Row> values = co_await decode_values(session_, change);
   const bool is_update = change.kind == Kind::kReferencedUpdate;
   if (is_update && action == ReferentialAction::kCascade &&
-      values.size() > statements.get_max_value_count()) {
+      values.size() > statements.get_chunk_size(values)) {
     values = order_updates(std::move(values), change.get_key());
   }
   co_await statements.run_action(values, is_update, session_.transaction.is_repeatable_read());

@@ -2,45 +2,39 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
 #include "coordinator/statement_compiler.h"
+#include "sql/executor/execution_context.h"
+#include "sql/functions/quoting.h"
+#include "types/array.h"
 
 namespace tessera {
 namespace {
 
-// Lists are padded with NULL to a power of this number, so that a key needs few cached plans.
-constexpr size_t kListGrowthFactor = 8;
-constexpr size_t kMaxListSize = 4096;
-constexpr size_t kMaxParameterCount = 65535;
+constexpr size_t kMaxChunkValueCount = 65536;
+constexpr size_t kMaxChunkByteCount = size_t{4} << 20;
 // Each further attempt needs another concurrent change of a table's definition.
 constexpr int kMaxAttemptCount = 8;
 
-// Unlike quote_identifier, it also protects keywords.
-std::string quote_name(const std::string& name) {
-  return absl::StrCat("\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}), "\"");
-}
-
 std::string quote_table(const RelationDescriptor& table) {
-  return absl::StrCat(quote_name(table.schema), ".", quote_name(table.name));
+  return absl::StrCat(quote_identifier(table.schema), ".", quote_identifier(table.name));
 }
 
-// A single value is a list of parameters, and several are the rows of `keys`.
-std::string format_operand(size_t column_index, size_t value_count) {
-  return value_count == 1 ? fmt::format("${}", column_index + 1)
-                          : fmt::format("keys.c{}", column_index);
+std::string quote_column(const RelationDescriptor& table, uint32_t index) {
+  return quote_identifier(table.columns[index].name);
 }
 
-std::string format_match(const RelationDescriptor& table, std::span<const uint32_t> columns,
-                         size_t value_count, std::string_view comparison = "=") {
-  std::vector<std::string> conditions;
-  for (const uint32_t column : columns) {
-    conditions.push_back(fmt::format("target.{} {} {}", quote_name(table.columns[column].name),
-                                     comparison, format_operand(conditions.size(), value_count)));
+// Returns one array for each column of `values`.
+Row transpose_values(std::span<const Row> values) {
+  Row arrays;
+  for (size_t index = 0; index < values.front().size(); ++index) {
+    ArrayBuilder array;
+    for (const Row& value : values) array.append_element(value[index]);
+    arrays.push_back(array.build_array());
   }
-  return absl::StrJoin(conditions, " AND ");
+  return arrays;
 }
 
 bool has_columns(const DescriptorPtr& table, std::span<const uint32_t> columns) {
@@ -91,10 +85,14 @@ KeyStatements::KeyStatements(SessionContext& session, QualifiedName table, const
   for (DataType& type : value_types_) type = type.id;
 }
 
-size_t KeyStatements::get_max_value_count() const {
-  return value_types_.size() * kMaxListSize <= kMaxParameterCount
-             ? kMaxListSize
-             : kMaxListSize / kListGrowthFactor;
+size_t KeyStatements::get_chunk_size(std::span<const Row> values) const {
+  // There are no arrays of arrays.
+  if (std::ranges::any_of(value_types_, is_array_type, &DataType::id)) return 1;
+  size_t value_count = 0;
+  for (size_t byte_count = 0; value_count < std::min(values.size(), kMaxChunkValueCount) && byte_count < kMaxChunkByteCount; ++value_count) {
+    byte_count += get_row_memory_size(values[value_count]);
+  }
+  return value_count;
 }
 
 Task<std::vector<Row>> KeyStatements::lock_referenced_rows(std::span<const Row> values,
@@ -147,41 +145,43 @@ Task<> KeyStatements::run_action(std::span<const Row> values, bool is_update,
 
 Task<> KeyStatements::validate_table() {
   const std::vector<Row> rows =
-      co_await run_statement(Kind::kValidate, 0, {}, IsolationLevel::kReadCommitted);
+      co_await run_statement(Kind::kValidate, Form::kSingle, {}, IsolationLevel::kReadCommitted);
   if (!rows.empty()) throw make_missing_row_error(rows.front());
 }
 
 Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<const Row> values,
                                                         std::optional<IsolationLevel> level) {
   std::vector<size_t> indexes;
-  for (size_t start = 0; start < values.size(); start += get_max_value_count()) {
-    const auto chunk =
-        values.subspan(start, std::min(get_max_value_count(), values.size() - start));
-    size_t value_count = 1;
-    while (value_count < chunk.size()) value_count *= kListGrowthFactor;
-    Row parameters;
-    parameters.reserve(value_count * value_types_.size());
-    for (const Row& value : chunk) parameters.insert(parameters.end(), value.begin(), value.end());
-    parameters.resize(value_count * value_types_.size());
-    const std::vector<Row> rows =
-        co_await run_statement(kind, value_count, std::move(parameters), level);
-    for (const Row& row : rows) indexes.push_back(start + row.front().get_integer());
+  for (size_t start = 0; start < values.size();) {
+    const auto chunk = values.subspan(start, get_chunk_size(values.subspan(start)));
+    const bool uses_new_value = kind == Kind::kUpdateAction && key_.on_update == ReferentialAction::kCascade;
+    const Form form = chunk.size() == 1 ? Form::kSingle : key_.columns.size() == 1 && !uses_new_value ? Form::kSet : Form::kJoin;
+    const Row parameters = form == Form::kSingle ? chunk.front() : transpose_values(chunk);
+    std::vector<Row> rows = co_await run_statement(kind, form, parameters, level);
+    // A set does not tell which values have rows, unless all or none have.
+    const bool has_found_all = kind == Kind::kLockReferenced && rows.size() == chunk.size();
+    if (form == Form::kSet && !rows.empty() && !has_found_all && kind != Kind::kLockReferencing) {
+      rows = co_await run_statement(kind, Form::kJoin, parameters, level);
+    }
+    for (size_t index = 0; index < rows.size(); ++index) {
+      indexes.push_back(start + (has_found_all ? index : rows[index].front().get_integer()));
+    }
     if (kind == Kind::kFindReferencing && !indexes.empty()) break;
+    start += chunk.size();
   }
   co_return indexes;
 }
 
 // kStalePlan must not escape: the session would run the client's statement again.
-Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, size_t value_count, Row parameters,
+Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row parameters,
                                                     std::optional<IsolationLevel> level) {
-  std::vector<DataType> parameter_types;
-  parameter_types.reserve(parameters.size());
-  for (size_t index = 0; index < value_count; ++index) {
-    parameter_types.insert(parameter_types.end(), value_types_.begin(), value_types_.end());
+  std::vector<DataType> parameter_types = value_types_;
+  if (form != Form::kSingle) {
+    for (DataType& type : parameter_types) type = get_array_type(type.id);
   }
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
     co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
-    const std::string text = format_statement(kind, value_count);
+    const std::string text = format_statement(kind, form);
     std::shared_ptr<const StatementPlan> plan;
     try {
       plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
@@ -216,47 +216,56 @@ Task<> KeyStatements::load_tables(bool bypasses_cache) {
   throw make_changed_table_error(key_);
 }
 
-std::string KeyStatements::format_value_list(size_t value_count) const {
-  std::string text = "(VALUES ";
-  size_t parameter_number = 0;
-  for (size_t row_index = 0; row_index < value_count; ++row_index) {
-    absl::StrAppend(&text, row_index == 0 ? "(" : ",(", row_index);
-    for (size_t index = 0; index < value_types_.size(); ++index) {
-      absl::StrAppend(&text, ",$", ++parameter_number);
-    }
-    text += ')';
+std::string KeyStatements::format_key_table() const {
+  std::vector<std::string> parameters;
+  std::string columns;
+  for (size_t index = 0; index < value_types_.size(); ++index) {
+    parameters.push_back(format_operand(index, Form::kSingle));
+    absl::StrAppend(&columns, "c", index, ", ");
   }
-  text += ") AS keys (ordinal";
-  for (size_t index = 0; index < value_types_.size(); ++index) absl::StrAppend(&text, ", c", index);
-  return text + ")";
+  return fmt::format("unnest({}) WITH ORDINALITY AS keys ({}ordinal)", absl::StrJoin(parameters, ", "), columns);
 }
 
-std::string KeyStatements::format_statement(Kind kind, size_t value_count) const {
+std::string KeyStatements::format_operand(size_t index, Form form) {
+  if (form == Form::kJoin) return fmt::format("keys.c{}", index);
+  return form == Form::kSet ? "ANY ($1)" : fmt::format("${}", index + 1);
+}
+
+std::string KeyStatements::format_match(const RelationDescriptor& table, std::span<const uint32_t> columns,
+                         Form form, std::string_view comparison) {
+  std::vector<std::string> conditions;
+  for (const uint32_t column : columns) {
+    conditions.push_back(fmt::format("target.{} {} {}", quote_column(table, column), comparison, format_operand(conditions.size(), form)));
+  }
+  return absl::StrJoin(conditions, " AND ");
+}
+
+std::string KeyStatements::format_statement(Kind kind, Form form) const {
   if (kind == Kind::kValidate) return format_validation();
   if (kind == Kind::kDeleteAction || kind == Kind::kUpdateAction) {
-    return format_action(kind == Kind::kUpdateAction, value_count);
+    return format_action(kind == Kind::kUpdateAction, form);
   }
   const bool is_referenced = kind == Kind::kLockReferenced;
   const RelationDescriptor& table = is_referenced ? *referenced_table_ : *table_;
   return fmt::format(
       "SELECT {} {} AS target WHERE {} {} OF target",
-      value_count == 1 ? "0 FROM" : "ordinal FROM " + format_value_list(value_count) + ",",
+      form != Form::kJoin ? "0 FROM" : "ordinal - 1 FROM " + format_key_table() + ",",
       quote_table(table),
-      format_match(table, is_referenced ? key_.referenced_columns : key_.columns, value_count,
+      format_match(table, is_referenced ? key_.referenced_columns : key_.columns, form,
                    kind == Kind::kFindStored ? "IS NOT DISTINCT FROM" : "="),
       is_referenced                    ? "FOR KEY SHARE"
       : kind == Kind::kLockReferencing ? "FOR NO KEY UPDATE"
                                        : "LIMIT 1 FOR KEY SHARE");
 }
 
-std::string KeyStatements::format_action(bool is_update, size_t value_count) const {
+std::string KeyStatements::format_action(bool is_update, Form form) const {
   using enum ReferentialAction;
   const ReferentialAction action = is_update ? key_.on_update : key_.on_delete;
   const auto format_clauses = [&](std::string_view list_keyword) {
     return fmt::format(
         "{} WHERE {}",
-        value_count == 1 ? "" : fmt::format("{} {}", list_keyword, format_value_list(value_count)),
-        format_match(*table_, key_.columns, value_count));
+        form != Form::kJoin ? "" : fmt::format("{} {}", list_keyword, format_key_table()),
+        format_match(*table_, key_.columns, form));
   };
   if (action == kCascade && !is_update) {
     return fmt::format("DELETE FROM {} AS target {}", quote_table(*table_),
@@ -266,8 +275,8 @@ std::string KeyStatements::format_action(bool is_update, size_t value_count) con
   for (const uint32_t column :
        is_update || key_.delete_set_columns.empty() ? key_.columns : key_.delete_set_columns) {
     assignments.push_back(fmt::format(
-        "{} = {}", quote_name(table_->columns[column].name),
-        action == kCascade   ? format_operand(key_.columns.size() + assignments.size(), value_count)
+        "{} = {}", quote_column(*table_, column),
+        action == kCascade   ? format_operand(key_.columns.size() + assignments.size(), form)
         : action == kSetNull ? "NULL"
                              : "DEFAULT"));
   }
@@ -279,10 +288,10 @@ std::string KeyStatements::format_validation() const {
   std::vector<std::string> columns;
   std::vector<std::string> matches;
   for (size_t index = 0; index < key_.columns.size(); ++index) {
-    columns.push_back("source." + quote_name(table_->columns[key_.columns[index]].name));
+    columns.push_back("source." + quote_column(*table_, key_.columns[index]));
     matches.push_back(
         fmt::format("target.{} = {}",
-                    quote_name(referenced_table_->columns[key_.referenced_columns[index]].name),
+                    quote_column(*referenced_table_, key_.referenced_columns[index]),
                     columns.back()));
   }
   return fmt::format(

@@ -37,8 +37,8 @@ class KeyStatements {
   [[nodiscard]] SqlError make_missing_row_error(const Row& value) const;
   [[nodiscard]] SqlError make_referenced_row_error(const Row& value) const;
 
-  // The number of values that one statement takes.
-  [[nodiscard]] size_t get_max_value_count() const;
+  // Returns how many of `values` the first statement takes.
+  [[nodiscard]] size_t get_chunk_size(std::span<const Row> values) const;
 
  private:
   enum class Kind : uint8_t {
@@ -51,17 +51,28 @@ class KeyStatements {
     kValidate,
   };
 
+  // How a statement receives its values.
+  enum class Form : uint8_t {
+    // One value, with a parameter for each column.
+    kSingle,
+    // An array for each column. A key with one column is compared with ANY, in one pass.
+    kSet,
+    // The same arrays as a table, which tells the index of each value that has a row.
+    kJoin,
+  };
+
   // Returns the indexes of the values that the statements return.
   Task<std::vector<size_t>> run_for_values(Kind kind, std::span<const Row> values,
                                            std::optional<IsolationLevel> level);
-  // `parameters` has `value_count` values.
-  Task<std::vector<Row>> run_statement(Kind kind, size_t value_count, Row parameters,
+  Task<std::vector<Row>> run_statement(Kind kind, Form form, Row parameters,
                                        std::optional<IsolationLevel> level);
   Task<> load_tables(bool bypasses_cache);
-  [[nodiscard]] std::string format_statement(Kind kind, size_t value_count) const;
-  [[nodiscard]] std::string format_action(bool is_update, size_t value_count) const;
+  [[nodiscard]] std::string format_statement(Kind kind, Form form) const;
+  [[nodiscard]] std::string format_action(bool is_update, Form form) const;
   [[nodiscard]] std::string format_validation() const;
-  [[nodiscard]] std::string format_value_list(size_t value_count) const;
+  [[nodiscard]] std::string format_key_table() const;
+  static std::string format_operand(size_t index, Form form);
+  static std::string format_match(const RelationDescriptor& table, std::span<const uint32_t> columns, Form form, std::string_view comparison = "=");
   [[nodiscard]] std::string format_key(const RelationDescriptor& relation,
                                        std::span<const uint32_t> columns, const Row& value) const;
 

@@ -16,12 +16,12 @@ CREATE TABLE fk_bad (a int CONSTRAINT k REFERENCES fk_parent CONSTRAINT k REFERE
 
 CREATE TABLE fk_child (id int PRIMARY KEY, parent bigint REFERENCES fk_parent);
 SELECT create_distributed_table('fk_child', 'id') \g /dev/null
-INSERT INTO fk_parent SELECT n, 'p' || n FROM generate_series(1, 6000) AS n;
+INSERT INTO fk_parent SELECT n, 'p' || n FROM generate_series(1, 600) AS n;
 INSERT INTO fk_child VALUES (1, 1), (2, NULL), (3, 1);
 INSERT INTO fk_child VALUES (4, 0) RETURNING id;
 INSERT INTO fk_child VALUES (4, 5000000000);
-INSERT INTO fk_child SELECT 10 + n, n FROM generate_series(2, 6001) AS n;
-INSERT INTO fk_child SELECT 10 + n, n FROM generate_series(2, 5000) AS n;
+INSERT INTO fk_child SELECT 10 + n, n FROM generate_series(2, 601) AS n;
+INSERT INTO fk_child SELECT 10 + n, n FROM generate_series(2, 500) AS n;
 COPY fk_child FROM STDIN;
 5	2
 6	-1
@@ -35,8 +35,8 @@ UPDATE fk_parent SET id = id, label = 'same key' WHERE id = 1;
 UPDATE fk_parent SET id = 0 WHERE id = 1;
 INSERT INTO fk_parent VALUES (1) ON CONFLICT (id) DO UPDATE SET label = 'again';
 DELETE FROM fk_parent WHERE id = 1;
-DELETE FROM fk_parent WHERE id >= 5000;
-DELETE FROM fk_parent WHERE id > 5000;
+DELETE FROM fk_parent WHERE id >= 500;
+DELETE FROM fk_parent WHERE id > 500;
 WITH parent AS (INSERT INTO fk_parent VALUES (0)) INSERT INTO fk_child VALUES (9, 0);
 WITH child AS (INSERT INTO fk_child VALUES (10, -5)) SELECT 1;
 WITH child AS (DELETE FROM fk_child WHERE id = 9) DELETE FROM fk_parent WHERE id = 0;
@@ -54,11 +54,11 @@ INSERT INTO fk_child VALUES (0, -1);
 ROLLBACK;
 DROP TABLE fk_child;
 
--- Cascades that need several statements, where one key replaces another.
+-- Cascades where one key replaces another.
 CREATE TABLE fk_child (id int, parent int REFERENCES fk_parent ON UPDATE CASCADE ON DELETE CASCADE);
 SELECT create_distributed_table('fk_child', 'parent') \g /dev/null
 TRUNCATE fk_parent, fk_child;
-INSERT INTO fk_parent SELECT generate_series(1, 5000);
+INSERT INTO fk_parent SELECT generate_series(1, 500);
 INSERT INTO fk_child SELECT id, id FROM fk_parent;
 UPDATE fk_parent SET id = id - 1;
 SELECT id - parent, count(*) FROM fk_child GROUP BY 1;
@@ -66,6 +66,16 @@ DELETE FROM fk_parent WHERE id > 2;
 SELECT * FROM fk_child ORDER BY 1;
 DROP TABLE fk_child;
 DELETE FROM fk_parent;
+
+-- An array key takes one statement for each value.
+CREATE TABLE fk_bad (path int[] PRIMARY KEY);
+CREATE TABLE fk_child (id int, path int[] REFERENCES fk_bad ON UPDATE CASCADE);
+INSERT INTO fk_bad SELECT ARRAY[n] FROM generate_series(1, 12) AS n;
+INSERT INTO fk_child SELECT path[1], path FROM fk_bad;
+UPDATE fk_bad SET path = ARRAY[path[1] - 1];
+SELECT * FROM fk_child ORDER BY 1;
+INSERT INTO fk_child VALUES (1, '{1}'), (2, '{1,2}');
+DROP TABLE fk_child, fk_bad;
 
 CREATE TABLE fk_pair (a int, b text, PRIMARY KEY (a, b));
 SELECT create_distributed_table('fk_pair', 'b') \g /dev/null
