@@ -89,7 +89,9 @@ size_t KeyStatements::get_chunk_size(std::span<const Row> values) const {
   // There are no arrays of arrays.
   if (std::ranges::any_of(value_types_, is_array_type, &DataType::id)) return 1;
   size_t value_count = 0;
-  for (size_t byte_count = 0; value_count < std::min(values.size(), kMaxChunkValueCount) && byte_count < kMaxChunkByteCount; ++value_count) {
+  for (size_t byte_count = 0; value_count < std::min(values.size(), kMaxChunkValueCount) &&
+                              byte_count < kMaxChunkByteCount;
+       ++value_count) {
     byte_count += get_row_memory_size(values[value_count]);
   }
   return value_count;
@@ -154,8 +156,11 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
   std::vector<size_t> indexes;
   for (size_t start = 0; start < values.size();) {
     const auto chunk = values.subspan(start, get_chunk_size(values.subspan(start)));
-    const bool uses_new_value = kind == Kind::kUpdateAction && key_.on_update == ReferentialAction::kCascade;
-    const Form form = chunk.size() == 1 ? Form::kSingle : key_.columns.size() == 1 && !uses_new_value ? Form::kSet : Form::kJoin;
+    const bool uses_new_value =
+        kind == Kind::kUpdateAction && key_.on_update == ReferentialAction::kCascade;
+    const Form form = chunk.size() == 1                             ? Form::kSingle
+                      : key_.columns.size() == 1 && !uses_new_value ? Form::kSet
+                                                                    : Form::kJoin;
     const Row parameters = form == Form::kSingle ? chunk.front() : transpose_values(chunk);
     std::vector<Row> rows = co_await run_statement(kind, form, parameters, level);
     // A set does not tell which values have rows, unless all or none have.
@@ -223,7 +228,8 @@ std::string KeyStatements::format_key_table() const {
     parameters.push_back(format_operand(index, Form::kSingle));
     absl::StrAppend(&columns, "c", index, ", ");
   }
-  return fmt::format("unnest({}) WITH ORDINALITY AS keys ({}ordinal)", absl::StrJoin(parameters, ", "), columns);
+  return fmt::format("unnest({}) WITH ORDINALITY AS keys ({}ordinal)",
+                     absl::StrJoin(parameters, ", "), columns);
 }
 
 std::string KeyStatements::format_operand(size_t index, Form form) {
@@ -231,11 +237,13 @@ std::string KeyStatements::format_operand(size_t index, Form form) {
   return form == Form::kSet ? "ANY ($1)" : fmt::format("${}", index + 1);
 }
 
-std::string KeyStatements::format_match(const RelationDescriptor& table, std::span<const uint32_t> columns,
-                         Form form, std::string_view comparison) {
+std::string KeyStatements::format_match(const RelationDescriptor& table,
+                                        std::span<const uint32_t> columns, Form form,
+                                        std::string_view comparison) {
   std::vector<std::string> conditions;
   for (const uint32_t column : columns) {
-    conditions.push_back(fmt::format("target.{} {} {}", quote_column(table, column), comparison, format_operand(conditions.size(), form)));
+    conditions.push_back(fmt::format("target.{} {} {}", quote_column(table, column), comparison,
+                                     format_operand(conditions.size(), form)));
   }
   return absl::StrJoin(conditions, " AND ");
 }
@@ -289,10 +297,9 @@ std::string KeyStatements::format_validation() const {
   std::vector<std::string> matches;
   for (size_t index = 0; index < key_.columns.size(); ++index) {
     columns.push_back("source." + quote_column(*table_, key_.columns[index]));
-    matches.push_back(
-        fmt::format("target.{} = {}",
-                    quote_column(*referenced_table_, key_.referenced_columns[index]),
-                    columns.back()));
+    matches.push_back(fmt::format("target.{} = {}",
+                                  quote_column(*referenced_table_, key_.referenced_columns[index]),
+                                  columns.back()));
   }
   return fmt::format(
       "SELECT {} FROM {} AS source WHERE ({} IS NOT NULL) AND NOT EXISTS (SELECT FROM {} AS target "
