@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/session_activity.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
@@ -32,6 +33,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         create_default_settings(options.user)));
     loop.spill_storage = create_spill_storage(runtime, index);
     register_catalog_handlers(loop);
+    register_activity_handler(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }

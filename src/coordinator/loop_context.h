@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "coordinator/catalog/catalog_plans.h"
@@ -16,6 +17,7 @@
 namespace tessera {
 
 class CatalogSnapshot;
+class SessionActivity;
 
 struct CatalogState {
   // The catalog's initial rows are known to have been inserted.
@@ -41,12 +43,13 @@ struct LoopContext {
   CatalogPlans catalog_plans{};
   CatalogState catalog_state{};
   DescriptorCache descriptor_cache{};
-  // The last one without uncommitted changes, or null.
-  std::shared_ptr<const CatalogSnapshot> catalog_snapshot{};
+  // By database OID: a result of CatalogStore::fetch_digest, and the snapshot of those entries.
+  std::map<uint32_t, std::pair<Value, std::shared_ptr<const CatalogSnapshot>>> catalog_snapshots{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};
   SequenceRanges sequence_ranges{};
+  std::list<SessionActivity*> sessions{};
   std::unique_ptr<SpillStorage> spill_storage{};
 };
 

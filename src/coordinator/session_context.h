@@ -6,6 +6,7 @@
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
 #include "coordinator/loop_context.h"
+#include "coordinator/session_activity.h"
 #include "coordinator/session_transaction.h"
 #include "coordinator/settings.h"
 #include "coordinator/system_catalogs/session_system_catalog.h"
@@ -44,6 +45,7 @@ struct SessionContext final : SessionServices {
   SessionTransaction transaction;
   SessionCatalog catalog;
   SessionSystemCatalog system_catalog{*this};
+  SessionActivity activity{*this};
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   SessionSequenceValues sequence_values;

@@ -234,6 +234,12 @@ Task<Value> release_advisory_locks(Call /*call*/) { co_return make_void(); }
 
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
+template <bool kIsTermination>
+Task<Value> signal_backend(Call call) {
+  co_return Value::from_bool(co_await signal_session(
+      call.session, static_cast<int32_t>(call.arguments[0].get_integer()), kIsTermination));
+}
+
 Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
 
 Task<Value> get_database(Call call) {
@@ -353,6 +359,8 @@ FunctionTable::FunctionTable() {
       false;
   add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
+  add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
+  add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);
   add_function("current_user", {}, kName, kStable, get_user);
   add_function("session_user", {}, kName, kStable, get_user);
   add_function("current_database", {}, kName, kStable, get_database);

@@ -34,6 +34,7 @@ class SessionTransaction {
   // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
   void update_timestamps();
   [[nodiscard]] FormatContext get_format_context() const;
+  [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
   // Counts the StatementScopes.
   [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
   // Whether the transaction has started a plan.

@@ -43,6 +43,10 @@ std::vector<DataType> resolve_parameter_types(std::span<const uint32_t> type_oid
   return types;
 }
 
+SqlError make_termination_error() {
+  return {SqlState::kAdminShutdown, "terminating connection due to administrator command"};
+}
+
 void check_bind_counts(const BindRequest& request, const CompiledStatement& compiled) {
   const size_t parameter_count = request.parameters.size();
   if (request.parameter_formats.size() > 1 && request.parameter_formats.size() != parameter_count) {
@@ -86,7 +90,9 @@ class SqlSession final : public Session {
       : context_(loop, startup, client),
         compiler_(context_),
         block_(context_, portals_),
-        utilities_(context_, compiler_, block_, portals_) {}
+        utilities_(context_, compiler_, block_, portals_) {
+ context_.activity.terminate_session = [this] { terminate_session(); };
+}
   ~SqlSession() override { cancel_idle_timer(); }
 
   Task<> select_database(std::string name) override {
@@ -117,11 +123,16 @@ class SqlSession final : public Session {
   Task<> run_portal(Portal& portal, size_t max_row_count, bool ends_implicit_transaction);
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
+  void terminate_session();
+  // Sends `error` as FATAL and closes the connection if the session is still idle after `delay`.
+  void schedule_termination(Duration delay, SqlError error);
   void admit_statement(const ast::Statement* syntax) {
     cancel_idle_timer();
+    if (is_terminating_) throw make_termination_error();
     block_.admit_statement(syntax);
   }
   void cancel_idle_timer() {
+    is_idle_ = false;
     if (idle_timer_id_ != 0)
       context_.loop.event_loop.cancel_timer(std::exchange(idle_timer_id_, 0));
   }
@@ -133,6 +144,9 @@ class SqlSession final : public Session {
   TransactionBlock block_;
   UtilityRunner utilities_;
   TimerId idle_timer_id_ = 0;
+  // No message has arrived since ReadyForQuery.
+  bool is_idle_ = false;
+  bool is_terminating_ = false;
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
@@ -288,6 +302,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
                               bool ends_implicit_transaction) {
   // Keeps the syntax tree alive if the statement is planned again or replaced.
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  context_.activity.record_statement(compiled->source->text);
   const auto* copy = compiled->find_node<ast::CopyStatement>();
   CommandTag tag;
   if (const auto* control = compiled->find_node<ast::TransactionStatement>()) {
@@ -352,18 +367,34 @@ Task<> SqlSession::synchronize_pipeline() {
 BlockStatus SqlSession::enter_idle_state() {
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
+  is_idle_ = true;
+  context_.activity.record_idle_state(block_.get_status());
   const Duration timeout = context_.settings.get_values().idle_in_transaction_timeout;
-  if (timeout != Duration::zero() && block_.get_status() != BlockStatus::kIdle) {
-    EventLoop& loop = context_.loop.event_loop;
-    idle_timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
-      idle_timer_id_ = 0;
-      block_.fail_whole_transaction();
-      context_.client.terminate_connection(
-          {SqlState::kIdleInTransactionSessionTimeout,
-           "terminating connection due to idle-in-transaction timeout"});
-    });
+  if (is_terminating_) {
+    schedule_termination({}, make_termination_error());
+  } else if (timeout != Duration::zero() && block_.get_status() != BlockStatus::kIdle) {
+    schedule_termination(timeout, {SqlState::kIdleInTransactionSessionTimeout,
+                                   "terminating connection due to idle-in-transaction timeout"});
   }
   return block_.get_status();
+}
+
+void SqlSession::terminate_session() {
+  is_terminating_ = true;
+  if (is_idle_) {
+    enter_idle_state();
+  } else {
+    context_.transaction.cancel_statement(make_termination_error());
+  }
+}
+
+void SqlSession::schedule_termination(Duration delay, SqlError error) {
+  EventLoop& loop = context_.loop.event_loop;
+  idle_timer_id_ = loop.start_timer(loop.get_time() + delay, [this, error = std::move(error)] {
+    idle_timer_id_ = 0;
+    block_.fail_whole_transaction();
+    context_.client.terminate_connection(error);
+  });
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ struct LoopState {
   ChannelGroup channels;
   // By process id, which modulo the loop count is `index`.
   absl::flat_hash_map<int32_t, RegisteredSession> sessions;
-  size_t process_id_counter = 0;
+  // A random start keeps the ids of different coordinators apart.
+  size_t process_id_counter = loop.generate_random();
 };
 
 // Cancels a statement on loop `target`, and resumes on `source` when that has happened. Clients

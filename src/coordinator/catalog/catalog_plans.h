@@ -20,6 +20,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> delete_row;
   // Returns the entries of database $1.
   std::shared_ptr<const StatementPlan> select_rows;
+  // Returns a value that changes whenever the result of `select_rows` does.
+  std::shared_ptr<const StatementPlan> select_digest;
   // Inserts four rows, of four parameters each, unless this plan has ever committed.
   std::shared_ptr<const StatementPlan> insert_initial_rows;
 

@@ -176,6 +176,13 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oi
   co_return descriptors;
 }
 
+Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
+  co_await initialize_catalog();
+  Row parameters{Value::from_integer(database_oid)};
+  const std::vector<Row> rows = co_await transaction_.read_rows_separately(loop_.catalog_plans.select_digest, std::move(parameters));
+  co_return rows[0][0];
+}
+
 Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
   if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
   if (entry.id == 0) {

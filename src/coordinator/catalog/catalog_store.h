@@ -33,6 +33,9 @@ class CatalogStore {
   // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
   Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
 
+  // Returns a hash of the committed entries of a database, which takes less time than listing them.
+  Task<Value> fetch_digest(uint32_t database_oid);
+
   // These three also assign the OIDs that are 0, and keep the kIndex entries of a table equal to
   // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.
   // Gives `entry` an id and version 1 if it has no id.

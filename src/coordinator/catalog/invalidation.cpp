@@ -17,7 +17,8 @@ Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& reque
   total_count += result.response.session_count();
 }
 
-// Runs `call` for every loop of every live coordinator, concurrently.
+}  // namespace
+
 Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
                          absl::FunctionRef<Task<>(RpcPeer&)> call) {
   TaskGroup calls(rpc_node.get_loop());
@@ -29,8 +30,6 @@ Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
   }
   co_await calls.wait_for_tasks();
 }
-
-}  // namespace
 
 void register_catalog_handlers(LoopContext& loop) {
   RpcNode& rpc_node = loop.rpc_node;

@@ -16,6 +16,10 @@ inline constexpr Duration kUncheckedEntryLifetime = 1s;
 
 void register_catalog_handlers(LoopContext& loop);
 
+// Runs `call` for every loop of every live coordinator, concurrently.
+Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
+                         absl::FunctionRef<Task<>(RpcPeer&)> call);
+
 // Returns when every loop of every coordinator has answered, or after a timeout. Never throws.
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
                               std::vector<CatalogKey> keys);

@@ -77,7 +77,15 @@ SystemValue get_view_definition(const CatalogCall& call) {
   const RelationObject* view =
       find_object(call.catalog.get_objects().relations, call.get_object_oid(0, kRegclass));
   if (view == nullptr || view->descriptor->view_query.empty()) return {};
-  return format_view(*view);
+  return format_view(call.catalog, *view);
+}
+
+SystemValue get_rule_definition(const CatalogCall& call) {
+  const RelationObject* view =
+      find_object(call.catalog.get_objects().relations, call.arguments[0].get_integer() - 1);
+  if (view == nullptr || view->descriptor->view_query.empty()) return {};
+  return fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {} DO INSTEAD {}",
+                     format_with_schema(*view->schema, view->name), format_view(call.catalog, *view));
 }
 
 template <auto kObjects>
@@ -142,6 +150,8 @@ void add_definition_functions(CatalogFunctionList& list) {
   list.add_function("pg_get_indexdef", {kOid, kInt4, kBool}, kText, get_index_definition)
       .definition.default_arguments = {Value::from_integer(0), no_flag};
   list.add_function("pg_get_constraintdef", {kOid, kBool}, kText, get_constraint_definition)
+      .definition.default_arguments = {no_flag};
+  list.add_function("pg_get_ruledef", {kOid, kBool}, kText, get_rule_definition)
       .definition.default_arguments = {no_flag};
   for (const TypeId type : {kOid, kText}) {
     list.add_function("pg_get_viewdef", {type, kBool}, kText, get_view_definition)

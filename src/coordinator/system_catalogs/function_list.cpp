@@ -15,7 +15,8 @@ class FunctionList {
  public:
   FunctionList() {
     for (const ScalarFunction& function : get_all_functions()) {
-      if (!absl::ascii_isalpha(function.name[0]) && function.name[0] != '_') continue;
+      const bool is_operator = !absl::ascii_isalpha(function.name[0]) && function.name[0] != '_';
+      if (is_operator || function.name.find(' ') != std::string::npos) continue;
       add_function({0, function, false, function.is_strict, function.volatility});
     }
     for (const AggregateFunction& function : get_all_aggregates()) {

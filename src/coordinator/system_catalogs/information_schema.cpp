@@ -47,7 +47,7 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
     if (view.kind != Kind::kView) continue;
     add_named_row(catalog, *view.schema, view.name, rows);
-    if (!view.is_system()) rows.set_fields({{"view_definition", format_view(view)}});
+    if (!view.is_system()) rows.set_fields({{"view_definition", format_view(catalog, view)}});
   }
 }
 

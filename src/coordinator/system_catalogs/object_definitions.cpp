@@ -5,8 +5,11 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <numeric>
+
 #include "coordinator/catalog/session_catalog.h"
 #include "sql/binder/deparser.h"
+#include "sql/binder/view_binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
 
@@ -237,11 +240,20 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
                      format_included_columns(*constraint.index));
 }
 
-std::string format_view(const RelationObject& view) {
-  std::string_view query = view.descriptor->view_query;
-  // The stored text is that of a subquery.
-  if (query.starts_with('(')) query = query.substr(1, query.size() - 2);
-  return fmt::format(" {};", remove_unneeded_quotes(query));
+std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
+  const RelationDescriptor& descriptor = *view.descriptor;
+  BindingContext context = catalog.create_binding_context();
+  context.tables = catalog.get_objects().get_entries();
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  const std::string query = remove_unneeded_quotes(descriptor.view_query);
+  if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {}, &ResultColumn::name, &ColumnDescriptor::name)) {
+    return fmt::format(" {};", query);
+  }
+  // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
+  std::vector<uint32_t> columns(descriptor.columns.size());
+  std::iota(columns.begin(), columns.end(), 0);
+  return fmt::format(" SELECT * FROM ({}) {}{};", query, quote_identifier(view.name), format_columns(descriptor, columns));
 }
 
 std::string_view format_referential_action(ReferentialAction action) {

@@ -42,7 +42,7 @@ std::string format_index_column(const CatalogReader& catalog, const RelationObje
                                 size_t number, bool is_pretty);
 std::string format_constraint(const CatalogReader& catalog, const ConstraintObject& constraint,
                               bool is_pretty);
-std::string format_view(const RelationObject& view);
+std::string format_view(const CatalogReader& catalog, const RelationObject& view);
 
 std::string_view format_referential_action(ReferentialAction action);
 

@@ -5,6 +5,8 @@
 namespace tessera {
 namespace {
 
+constexpr size_t kMaxCachedDatabaseCount = 16;
+
 class SystemTableSource final : public RowSource {
  public:
   SystemTableSource(SessionContext& session, const SystemTable& table,
@@ -61,14 +63,27 @@ Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_reader() {
 }
 
 Task<> SessionSystemCatalog::load_snapshot() {
-  // The descriptors of unchanged entries keep their addresses.
-  std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
-  if (snapshot_ && snapshot_->get_entries() == entries) co_return;
-  auto& cached = session_.loop.catalog_snapshot;
-  snapshot_ = cached && cached->get_entries() == entries
-                  ? cached
-                  : std::make_shared<CatalogSnapshot>(std::move(entries));
-  if (!session_.catalog.has_changes()) cached = snapshot_;
+  SessionCatalog& catalog = session_.catalog;
+  if (catalog.has_changes()) {
+    // The descriptors of unchanged entries keep their addresses.
+    std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+    if (!snapshot_ || snapshot_->get_entries() != entries) {
+      snapshot_ = std::make_shared<CatalogSnapshot>(std::move(entries));
+    }
+    co_return;
+  }
+  const uint32_t database_oid = catalog.get_database_oid();
+  auto& cache = session_.loop.catalog_snapshots;
+  const Value digest = co_await catalog.fetch_digest(database_oid);
+  if (const auto cached = cache.find(database_oid); cached != cache.end() && cached->second.first == digest) {
+    snapshot_ = cached->second.second;
+    co_return;
+  }
+  snapshot_ = std::make_shared<CatalogSnapshot>(co_await catalog.list_entries());
+  // Otherwise DDL has committed in between, and may be undone later.
+  const bool matches_digest = co_await catalog.fetch_digest(database_oid) == digest;
+  if (cache.size() == kMaxCachedDatabaseCount) cache.clear();
+  if (matches_digest) cache[database_oid] = {digest, snapshot_};
 }
 
 std::unique_ptr<RowSource> SessionSystemCatalog::open_table(const RelationDescriptor& relation,

@@ -60,6 +60,7 @@ class SystemTableList {
 };
 
 void add_cluster_views(SystemTableList& list);
+void add_activity_view(SystemTableList& list);
 void add_empty_catalogs(SystemTableList& list);
 void add_relation_catalogs(SystemTableList& list);
 void add_constraint_catalogs(SystemTableList& list);

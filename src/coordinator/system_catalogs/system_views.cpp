@@ -1,5 +1,7 @@
 // The views of pg_catalog that describe relations.
 
+#include <absl/strings/str_join.h>
+
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/session_context.h"
 #include "coordinator/system_catalogs/object_definitions.h"
@@ -49,40 +51,54 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
     if (view.kind != Kind::kView) continue;
     rows.add_values({view.schema->name, view.name, catalog.get_user_name()});
-    if (!view.is_system()) rows.set_fields({{"definition", format_view(view)}});
+    if (!view.is_system()) rows.set_fields({{"definition", format_view(catalog, view)}});
   }
 }
 
 Task<> write_sequences(SessionContext& session, SystemRows& rows) {
-  const CatalogReader& catalog = *co_await session.system_catalog.load_reader();
+  const auto reader = co_await session.system_catalog.load_reader();
+  const CatalogReader& catalog = *reader;
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const auto& sequence = relation.descriptor->sequence;
     if (!sequence) continue;
+    ast::TableName name = make_table_name(relation.descriptor->get_qualified_name());
+    const SequencePosition position = co_await read_sequence_position(session, std::move(name));
     rows.add_values({relation.schema->name, relation.name, catalog.get_user_name(),
                      make_oid_alias(get_type_oid(sequence->type), format_type_name(sequence->type)),
                      sequence->start_value, sequence->min_value, sequence->max_value,
-                     sequence->increment, sequence->is_cyclic, sequence->cache_size});
+                     sequence->increment, sequence->is_cyclic, sequence->cache_size, position.is_called ? SystemValue(position.last_value) : SystemValue()});
   }
+}
+
+// Returns the statements that give `table` the properties that pg_dump does not know.
+std::vector<std::string> list_distribution_commands(const RelationObject& table) {
+  const RelationDescriptor& descriptor = *table.descriptor;
+  const std::string name = format_with_schema(*table.schema, table.name);
+  std::vector<std::string> commands;
+  if (descriptor.is_hash_distributed()) {
+    commands.push_back(fmt::format("SELECT create_distributed_table({}, {})", quote_literal(name),
+        quote_literal(descriptor.columns[descriptor.placement.distribution_column].name)));
+  } else if (descriptor.placement.is_reference) {
+    commands.push_back(fmt::format("SELECT create_reference_table({})", quote_literal(name)));
+  }
+  for (const ColumnDescriptor& column : descriptor.columns) {
+    if (!column.is_escrow || column.is_dropped) continue;
+    commands.push_back(fmt::format("ALTER TABLE {} ALTER COLUMN {} SET (escrow = true)", name, quote_identifier(column.name)));
+  }
+  return commands;
 }
 
 void write_distributions(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
     if (table.kind != Kind::kTable || table.is_system()) continue;
     const RelationPlacement& placement = table.descriptor->placement;
-    const std::string name = quote_literal(format_with_schema(*table.schema, table.name));
-    rows.add_values({make_oid_alias(oid, catalog.format_relation(table))});
+    rows.add_row({{"table_name", make_oid_alias(oid, catalog.format_relation(table))},
+                  {"command", make_optional_text(absl::StrJoin(list_distribution_commands(table), "; "))}});
     if (table.descriptor->is_hash_distributed()) {
-      const std::string& column = table.descriptor->columns[placement.distribution_column].name;
       rows.set_fields({{"table_type", "distributed"},
-                       {"distribution_column", column},
-                       {"command", fmt::format("SELECT create_distributed_table({}, {})", name,
-                                               quote_literal(column))}});
-      continue;
-    }
-    rows.set_fields({{"shard_id", placement.shard_id}});
-    if (placement.is_reference) {
-      rows.set_fields({{"table_type", "reference"},
-                       {"command", fmt::format("SELECT create_reference_table({})", name)}});
+                       {"distribution_column", table.descriptor->columns[placement.distribution_column].name}});
+    } else {
+      rows.set_fields({{"table_type", placement.is_reference ? "reference" : "local"}, {"shard_id", placement.shard_id}});
     }
   }
 }
@@ -122,7 +138,7 @@ void add_system_views(SystemTableList& list) {
       "autovacuum_count int8, analyze_count int8, autoanalyze_count int8",
       write_table_statistics<false>);
   list.add_view(kSystemSchemaName, "tessera_tables",
-                "table_name regclass, table_type text=local, distribution_column name, "
+                "table_name regclass, table_type text, distribution_column name, "
                 "shard_id int8, command text",
                 write_distributions);
 }

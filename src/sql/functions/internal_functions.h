@@ -20,6 +20,8 @@ inline constexpr std::string_view kGetArraySlice = "get slice";
 inline constexpr std::string_view kSetArrayElement = "set element";
 inline constexpr std::string_view kSetArraySlice = "set slice";
 inline constexpr int64_t kOmittedSliceBound = INT64_MIN;
+// (name): its 64 bytes as a zero-based array of "char".
+inline constexpr std::string_view kSplitName = "split name";
 // (jsonb, value, path elements...)
 inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 // (record, whether the test is IS NULL rather than IS NOT NULL)

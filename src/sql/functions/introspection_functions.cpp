@@ -1,8 +1,10 @@
 // The functions of catalog queries that need no catalog.
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include "sql/functions/casts.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry_builder.h"
 #include "types/array.h"
@@ -56,12 +58,22 @@ Value list_keywords() {
   return rows.build_array();
 }
 
+Value split_name(std::string_view name) {
+  ArrayBuilder bytes;
+  for (size_t index = 0; std::cmp_less(index, get_type_info(kName).length); ++index) {
+    bytes.append_element(Value::from_string(name.substr(std::min(index, name.size()), 1)));
+  }
+  return bytes.build_array(/*lower_bound=*/0);
+}
+
 // For functions that describe a kind of object that does not exist here.
 Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*context*/) { return {}; }
 
 }  // namespace
 
 void register_introspection_functions(RegistryBuilder& builder) {
+  builder.add_function(kSplitName, {kName}, kCharArray, kFunction<split_name>);
+  builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); });
   builder.add_function("pg_size_pretty", {kInt8}, kText, kFunction<format_size>);
   builder.add_function(
       "pg_size_pretty", {kNumeric}, kText, [](const Value& size, FunctionContext& context) {

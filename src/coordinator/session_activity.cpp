@@ -1,0 +1,140 @@
+#include "coordinator/session_activity.h"
+
+#include "coordinator/catalog/invalidation.h"
+#include "coordinator/session_activity.pb.h"
+#include "coordinator/session_context.h"
+#include "types/time_zone.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+using Request = proto::SessionActivityRequest;
+using Response = proto::SessionActivityResponse;
+
+// As with PostgreSQL's default track_activity_query_size.
+constexpr size_t kMaxQuerySize = 1023;
+constexpr Duration kActivityTimeout = 2s;
+
+Task<> add_sessions(RpcPeer& peer, const Request& request, Response& merged) {
+  merged.MergeFrom((co_await peer.call_method<Response>(request, kActivityTimeout)).response);
+}
+
+// Omits the sessions of coordinators that do not answer.
+Task<Response> fetch_sessions(LoopContext& loop, Request request) {
+  Response merged;
+  co_await call_coordinators(loop.rpc_node, loop.cluster_view,
+                             [&](RpcPeer& peer) { return add_sessions(peer, request, merged); });
+  co_return merged;
+}
+
+Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
+  const Response response = co_await fetch_sessions(caller.loop, {});
+  for (const Response::Session& session : response.sessions()) {
+    rows.add_row({{"datid", session.database_oid()},
+                  {"datname", session.database_name()},
+                  {"pid", session.process_id()},
+                  {"usesysid", kRoleOid},
+                  {"usename", caller.loop.options.user},
+                  {"application_name", session.application_name()},
+                  {"backend_start", session.start_time()},
+                  {"state_change", session.state_change_time()},
+                  {"state", session.state()},
+                  {"query", session.query()},
+                  {"backend_type", "client backend"}});
+    if (session.has_transaction_start_time()) {
+      rows.set_fields({{"xact_start", session.transaction_start_time()}});
+    }
+    if (session.has_query_start_time()) rows.set_fields({{"query_start", session.query_start_time()}});
+  }
+}
+
+}  // namespace
+
+SessionActivity::SessionActivity(SessionContext& session)
+    : session_(session), position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {}
+
+SessionActivity::~SessionActivity() { session_.loop.sessions.erase(position_); }
+
+int64_t SessionActivity::read_clock() const {
+  return convert_unix_nanoseconds_to_timestamp(
+      static_cast<int64_t>(session_.loop.event_loop.get_wall_time()));
+}
+
+void SessionActivity::record_statement(std::string_view text) {
+  size_t size = std::min(text.size(), kMaxQuerySize);
+  while (size < text.size() && is_continuation_byte(text[size])) --size;
+  query_.assign(text.substr(0, size));
+  idle_status_.reset();
+  query_start_time_ = state_change_time_ = session_.transaction.get_statement_timestamp();
+  if (!transaction_start_time_) transaction_start_time_ = query_start_time_;
+}
+
+void SessionActivity::record_idle_state(BlockStatus status) {
+  idle_status_ = status;
+  state_change_time_ = read_clock();
+  if (status == BlockStatus::kIdle) transaction_start_time_.reset();
+}
+
+void SessionActivity::describe_session(Response::Session& description) const {
+  description.set_process_id(session_.process_id);
+  description.set_database_oid(session_.catalog.get_database_oid());
+  description.set_database_name(session_.catalog.get_database_name());
+  description.set_application_name(session_.settings.get_setting("application_name"));
+  description.set_state(!idle_status_                          ? "active"
+                        : idle_status_ == BlockStatus::kIdle   ? "idle"
+                        : idle_status_ == BlockStatus::kFailed ? "idle in transaction (aborted)"
+                                                               : "idle in transaction");
+  description.set_query(query_);
+  description.set_start_time(start_time_);
+  description.set_state_change_time(state_change_time_);
+  if (transaction_start_time_) description.set_transaction_start_time(*transaction_start_time_);
+  if (query_start_time_) description.set_query_start_time(*query_start_time_);
+}
+
+void register_activity_handler(LoopContext& loop) {
+  loop.rpc_node.register_handler<Request>([&loop](const Request& request, RpcCaller caller) {
+    Response response;
+    for (SessionActivity* activity : loop.sessions) {
+      SessionContext& session = activity->get_session();
+      if (request.process_id() != 0 && request.process_id() != session.process_id) continue;
+      activity->describe_session(*response.add_sessions());
+      if (request.signal() == Request::TERMINATE) {
+        activity->terminate_session();
+      } else if (request.signal() == Request::CANCEL) {
+        session.transaction.cancel_statement(
+            {SqlState::kQueryCanceled, "canceling statement due to user request"});
+      }
+    }
+    loop.rpc_node.send_response(caller, response);
+  });
+}
+
+Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination) {
+  Request request;
+  request.set_process_id(process_id);
+  int session_count = 0;
+  if (process_id != 0) session_count = (co_await fetch_sessions(caller.loop, request)).sessions_size();
+  // Coordinators number their sessions independently, from random starts.
+  if (session_count > 1) {
+    throw SqlError(SqlState::kCardinalityViolation, "{} sessions have PID {}", session_count, process_id);
+  }
+  if (session_count == 0) {
+    caller.send_notice(NoticeSeverity::kWarning,
+                       {SqlState::kWarning, "PID {} is not a PostgreSQL backend process", process_id});
+    co_return false;
+  }
+  request.set_signal(is_termination ? Request::TERMINATE : Request::CANCEL);
+  co_return (co_await fetch_sessions(caller.loop, request)).sessions_size() > 0;
+}
+
+void add_activity_view(SystemTableList& list) {
+  list.add_session_view("pg_stat_activity",
+"datid oid, datname name, pid int4, leader_pid int4, usesysid oid, usename name, "
+"application_name text, client_addr text, client_hostname text, client_port int4, "
+"backend_start timestamptz, xact_start timestamptz, query_start timestamptz, "
+"state_change timestamptz, wait_event_type text, wait_event text, state text, "
+"backend_xid xid, backend_xmin xid, query_id int8, query text, backend_type text", write_sessions);
+}
+
+}  // namespace tessera

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "pgwire/session.h"
+
+namespace tessera {
+
+namespace proto {
+class SessionActivityResponse_Session;
+}  // namespace proto
+
+struct LoopContext;
+struct SessionContext;
+
+// What pg_stat_activity shows of one session. It is listed in its loop while it exists.
+class SessionActivity {
+ public:
+  explicit SessionActivity(SessionContext& session);
+  SessionActivity(const SessionActivity&) = delete;
+  SessionActivity& operator=(const SessionActivity&) = delete;
+  ~SessionActivity();
+
+  // Keeps the start of `text`.
+  void record_statement(std::string_view text);
+  void record_idle_state(BlockStatus status);
+  void describe_session(proto::SessionActivityResponse_Session& description) const;
+  [[nodiscard]] SessionContext& get_session() const { return session_; }
+
+  // Makes the session close its connection once its statement, if any, has been canceled.
+  absl::AnyInvocable<void()> terminate_session;
+
+ private:
+  [[nodiscard]] int64_t read_clock() const;
+
+  SessionContext& session_;
+  std::list<SessionActivity*>::iterator position_;
+  std::string query_;
+  // Empty while a statement runs.
+  std::optional<BlockStatus> idle_status_ = BlockStatus::kIdle;
+  // These are timestamptz values.
+  const int64_t start_time_ = read_clock();
+  int64_t state_change_time_ = start_time_;
+  std::optional<int64_t> transaction_start_time_;
+  std::optional<int64_t> query_start_time_;
+};
+
+void register_activity_handler(LoopContext& loop);
+
+// pg_cancel_backend and pg_terminate_backend. Returns false if no coordinator has the session.
+Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination);
+
+}  // namespace tessera

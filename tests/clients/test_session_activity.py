@@ -1,0 +1,46 @@
+"""Observes and signals sessions, and shares snapshots, across two coordinators."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+
+
+def test_lists_cancels_and_terminates_sessions(shared_cluster: LocalCluster) -> None:
+    observer = shared_cluster.open_connection(0)
+    observer.execute("CREATE TABLE locked (id int PRIMARY KEY); INSERT INTO locked VALUES (1)")
+
+    def get_activity() -> list[tuple[int, str, str, bool]]:
+        return observer.execute(
+            "SELECT pid, state, query, xact_start IS NOT NULL FROM pg_stat_activity"
+            " WHERE application_name = 'observed'"
+        ).fetchall()
+
+    def signal_session(function: str, pid: int) -> object:
+        return observer.execute(f"SELECT {function}(%s)", (pid,)).fetchone()
+
+    session = shared_cluster.open_connection(1, application_name="observed")
+    pid = session.info.backend_pid
+    assert get_activity() == [(pid, "idle", "", False)]
+    with ThreadPoolExecutor() as executor:
+        for function, error in (
+            ("pg_cancel_backend", psycopg.errors.QueryCanceled),
+            ("pg_terminate_backend", psycopg.OperationalError),
+        ):
+            result = executor.submit(session.execute, "SELECT pg_sleep(100)")
+            wait_until(lambda: get_activity() == [(pid, "active", "SELECT pg_sleep(100)", True)])
+            assert signal_session(function, pid) == (True,)
+            assert isinstance(result.exception(), error)
+    wait_until(lambda: get_activity() == [])
+    assert signal_session("pg_terminate_backend", pid) == (False,)
+
+    session = shared_cluster.open_connection(1, autocommit=False, application_name="observed")
+    pid = session.info.backend_pid
+    session.execute("DELETE FROM locked")
+    assert get_activity() == [(pid, "idle in transaction", "DELETE FROM locked", True)]
+    assert signal_session("pg_terminate_backend", pid) == (True,)
+    assert observer.execute("SELECT id FROM locked FOR UPDATE").fetchall() == [(1,)]
+    with pytest.raises(psycopg.OperationalError):
+        session.commit()
