@@ -6,8 +6,11 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
   libutf8proc-dev libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
-TEST_PACKAGES := iproute2 postgresql-15 python3-asyncpg python3-psycopg python3-psycopg2 \
-  python3-pytest python3-pytest-xdist
+TEST_PACKAGES := default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
+  python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \
+  python3-pytest-xdist python3-sqlalchemy sysbench
+# Debian has only some of these packages, and its npm conflicts with other builds of Node.js.
+NODE_MODULES := tests/clients/node/node_modules
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
 
@@ -22,7 +25,7 @@ THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
 SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload $(wildcard bench))
-PYTHON_FILES = $(shell find tests $(wildcard bench) -name '*.py')
+PYTHON_FILES = $(shell find tests $(wildcard bench) -name '*.py' -not -path '*/node_modules/*')
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build demo test test-asan test-tsan fuzz lint format clean
@@ -36,7 +39,11 @@ build:
 demo: build
 	@scripts/demo
 
-test: build
+$(NODE_MODULES): tests/clients/node/package-lock.json
+	@command -v npm >/dev/null || scripts/install-packages npm
+	cd $(@D) && npm ci --ignore-scripts --no-audit --no-fund
+
+test: build $(NODE_MODULES)
 	@scripts/install-packages $(TEST_PACKAGES)
 	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release

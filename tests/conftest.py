@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from client_database import ClientDatabase
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer, run_postgres_server
 
@@ -66,3 +67,32 @@ def postgres() -> Iterator[PostgresServer]:
     """A running PostgreSQL server, as the oracle."""
     with run_postgres_server() as server:
         yield server
+
+
+@pytest.fixture(scope="session")
+def client_databases(
+    tmp_path_factory: pytest.TempPathFactory, postgres: PostgresServer
+) -> Iterator[tuple[ClientDatabase, ClientDatabase]]:
+    """The databases of `database` and `postgres_database`."""
+    with manage_clusters(tmp_path_factory) as factory:
+        environment = {**factory().get_environment(), "PGDATABASE": "shop"}
+        with postgres.open_connection() as connection:
+            connection.execute(f"CREATE ROLE {environment['PGUSER']} SUPERUSER LOGIN")
+        postgres_environment = {**environment, "PGPORT": str(postgres.port)}
+        yield ClientDatabase(environment), ClientDatabase(postgres_environment)
+
+
+@pytest.fixture(params=[False, True], ids=["undistributed", "distributed"])
+def database(
+    client_databases: tuple[ClientDatabase, ClientDatabase], request: pytest.FixtureRequest
+) -> ClientDatabase:
+    """An empty database on a cluster. Its `distribute_tables` has an effect in one of two runs."""
+    client_databases[0].recreate_database()
+    return ClientDatabase(client_databases[0].environment, is_distributed=request.param)
+
+
+@pytest.fixture
+def postgres_database(client_databases: tuple[ClientDatabase, ClientDatabase]) -> ClientDatabase:
+    """An empty database on PostgreSQL, with the same name and owner as `database`."""
+    client_databases[1].recreate_database()
+    return client_databases[1]

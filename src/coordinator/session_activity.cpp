@@ -45,14 +45,16 @@ Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
     if (session.has_transaction_start_time()) {
       rows.set_fields({{"xact_start", session.transaction_start_time()}});
     }
-    if (session.has_query_start_time()) rows.set_fields({{"query_start", session.query_start_time()}});
+    if (session.has_query_start_time())
+      rows.set_fields({{"query_start", session.query_start_time()}});
   }
 }
 
 }  // namespace
 
 SessionActivity::SessionActivity(SessionContext& session)
-    : session_(session), position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {}
+    : session_(session),
+      position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {}
 
 SessionActivity::~SessionActivity() { session_.loop.sessions.erase(position_); }
 
@@ -114,14 +116,17 @@ Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_te
   Request request;
   request.set_process_id(process_id);
   int session_count = 0;
-  if (process_id != 0) session_count = (co_await fetch_sessions(caller.loop, request)).sessions_size();
+  if (process_id != 0)
+    session_count = (co_await fetch_sessions(caller.loop, request)).sessions_size();
   // Coordinators number their sessions independently, from random starts.
   if (session_count > 1) {
-    throw SqlError(SqlState::kCardinalityViolation, "{} sessions have PID {}", session_count, process_id);
+    throw SqlError(SqlState::kCardinalityViolation, "{} sessions have PID {}", session_count,
+                   process_id);
   }
   if (session_count == 0) {
-    caller.send_notice(NoticeSeverity::kWarning,
-                       {SqlState::kWarning, "PID {} is not a PostgreSQL backend process", process_id});
+    caller.send_notice(
+        NoticeSeverity::kWarning,
+        {SqlState::kWarning, "PID {} is not a PostgreSQL backend process", process_id});
     co_return false;
   }
   request.set_signal(is_termination ? Request::TERMINATE : Request::CANCEL);
@@ -129,12 +134,14 @@ Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_te
 }
 
 void add_activity_view(SystemTableList& list) {
-  list.add_session_view("pg_stat_activity",
-"datid oid, datname name, pid int4, leader_pid int4, usesysid oid, usename name, "
-"application_name text, client_addr text, client_hostname text, client_port int4, "
-"backend_start timestamptz, xact_start timestamptz, query_start timestamptz, "
-"state_change timestamptz, wait_event_type text, wait_event text, state text, "
-"backend_xid xid, backend_xmin xid, query_id int8, query text, backend_type text", write_sessions);
+  list.add_session_view(
+      "pg_stat_activity",
+      "datid oid, datname name, pid int4, leader_pid int4, usesysid oid, usename name, "
+      "application_name text, client_addr text, client_hostname text, client_port int4, "
+      "backend_start timestamptz, xact_start timestamptz, query_start timestamptz, "
+      "state_change timestamptz, wait_event_type text, wait_event text, state text, "
+      "backend_xid xid, backend_xmin xid, query_id int8, query text, backend_type text",
+      write_sessions);
 }
 
 }  // namespace tessera

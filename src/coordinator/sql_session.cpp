@@ -91,8 +91,8 @@ class SqlSession final : public Session {
         compiler_(context_),
         block_(context_, portals_),
         utilities_(context_, compiler_, block_, portals_) {
- context_.activity.terminate_session = [this] { terminate_session(); };
-}
+    context_.activity.terminate_session = [this] { terminate_session(); };
+  }
   ~SqlSession() override { cancel_idle_timer(); }
 
   Task<> select_database(std::string name) override {

@@ -46,7 +46,8 @@ CatalogPlans::CatalogPlans() {
   update_row = plan_text("UPDATE tessera_catalog SET descriptor = $4" + key_condition);
   delete_row = plan_text("DELETE FROM tessera_catalog" + key_condition);
   select_rows = plan_text(query + " WHERE database_oid = $1");
-  select_digest = plan_text("SELECT sum(tessera_hash(descriptor)) FROM tessera_catalog WHERE database_oid = $1");
+  select_digest = plan_text(
+      "SELECT sum(tessera_hash(descriptor)) FROM tessera_catalog WHERE database_oid = $1");
   insert_initial_rows = plan_text(
       "WITH marker AS (INSERT INTO tessera_catalog VALUES (-1, '', '', '') ON CONFLICT DO NOTHING "
       "RETURNING name) INSERT INTO tessera_catalog SELECT initial.* FROM marker, (VALUES "

@@ -179,7 +179,8 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oi
 Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
   co_await initialize_catalog();
   Row parameters{Value::from_integer(database_oid)};
-  const std::vector<Row> rows = co_await transaction_.read_rows_separately(loop_.catalog_plans.select_digest, std::move(parameters));
+  const std::vector<Row> rows = co_await transaction_.read_rows_separately(
+      loop_.catalog_plans.select_digest, std::move(parameters));
   co_return rows[0][0];
 }
 

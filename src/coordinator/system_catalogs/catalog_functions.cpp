@@ -85,7 +85,8 @@ SystemValue get_rule_definition(const CatalogCall& call) {
       find_object(call.catalog.get_objects().relations, call.arguments[0].get_integer() - 1);
   if (view == nullptr || view->descriptor->view_query.empty()) return {};
   return fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {} DO INSTEAD {}",
-                     format_with_schema(*view->schema, view->name), format_view(call.catalog, *view));
+                     format_with_schema(*view->schema, view->name),
+                     format_view(call.catalog, *view));
 }
 
 template <auto kObjects>

@@ -247,13 +247,15 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   StatementState state(context);
   state.adds_presence_markers = true;
   const std::string query = remove_unneeded_quotes(descriptor.view_query);
-  if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {}, &ResultColumn::name, &ColumnDescriptor::name)) {
+  if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {},
+                         &ResultColumn::name, &ColumnDescriptor::name)) {
     return fmt::format(" {};", query);
   }
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
   std::vector<uint32_t> columns(descriptor.columns.size());
   std::iota(columns.begin(), columns.end(), 0);
-  return fmt::format(" SELECT * FROM ({}) {}{};", query, quote_identifier(view.name), format_columns(descriptor, columns));
+  return fmt::format(" SELECT * FROM ({}) {}{};", query, quote_identifier(view.name),
+                     format_columns(descriptor, columns));
 }
 
 std::string_view format_referential_action(ReferentialAction action) {

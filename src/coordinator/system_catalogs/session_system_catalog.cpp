@@ -75,7 +75,8 @@ Task<> SessionSystemCatalog::load_snapshot() {
   const uint32_t database_oid = catalog.get_database_oid();
   auto& cache = session_.loop.catalog_snapshots;
   const Value digest = co_await catalog.fetch_digest(database_oid);
-  if (const auto cached = cache.find(database_oid); cached != cache.end() && cached->second.first == digest) {
+  if (const auto cached = cache.find(database_oid);
+      cached != cache.end() && cached->second.first == digest) {
     snapshot_ = cached->second.second;
     co_return;
   }

@@ -67,9 +67,10 @@ void SystemTableList::add_session_view(std::string_view name, std::string_view c
 const SystemTableList& get_system_tables() {
   static const SystemTableList kList = [] {
     SystemTableList list;
-    for (const auto add_tables : {add_cluster_views, add_activity_view, add_relation_catalogs, add_constraint_catalogs,
-                                  add_dependency_catalogs, add_type_catalogs, add_server_catalogs,
-                                  add_empty_catalogs, add_system_views, add_information_schema}) {
+    for (const auto add_tables :
+         {add_cluster_views, add_activity_view, add_relation_catalogs, add_constraint_catalogs,
+          add_dependency_catalogs, add_type_catalogs, add_server_catalogs, add_empty_catalogs,
+          add_system_views, add_information_schema}) {
       add_tables(list);
     }
     return list;

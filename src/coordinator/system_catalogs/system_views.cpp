@@ -66,7 +66,8 @@ Task<> write_sequences(SessionContext& session, SystemRows& rows) {
     rows.add_values({relation.schema->name, relation.name, catalog.get_user_name(),
                      make_oid_alias(get_type_oid(sequence->type), format_type_name(sequence->type)),
                      sequence->start_value, sequence->min_value, sequence->max_value,
-                     sequence->increment, sequence->is_cyclic, sequence->cache_size, position.is_called ? SystemValue(position.last_value) : SystemValue()});
+                     sequence->increment, sequence->is_cyclic, sequence->cache_size,
+                     position.is_called ? SystemValue(position.last_value) : SystemValue()});
   }
 }
 
@@ -76,14 +77,16 @@ std::vector<std::string> list_distribution_commands(const RelationObject& table)
   const std::string name = format_with_schema(*table.schema, table.name);
   std::vector<std::string> commands;
   if (descriptor.is_hash_distributed()) {
-    commands.push_back(fmt::format("SELECT create_distributed_table({}, {})", quote_literal(name),
+    commands.push_back(fmt::format(
+        "SELECT create_distributed_table({}, {})", quote_literal(name),
         quote_literal(descriptor.columns[descriptor.placement.distribution_column].name)));
   } else if (descriptor.placement.is_reference) {
     commands.push_back(fmt::format("SELECT create_reference_table({})", quote_literal(name)));
   }
   for (const ColumnDescriptor& column : descriptor.columns) {
     if (!column.is_escrow || column.is_dropped) continue;
-    commands.push_back(fmt::format("ALTER TABLE {} ALTER COLUMN {} SET (escrow = true)", name, quote_identifier(column.name)));
+    commands.push_back(fmt::format("ALTER TABLE {} ALTER COLUMN {} SET (escrow = true)", name,
+                                   quote_identifier(column.name)));
   }
   return commands;
 }
@@ -92,13 +95,16 @@ void write_distributions(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
     if (table.kind != Kind::kTable || table.is_system()) continue;
     const RelationPlacement& placement = table.descriptor->placement;
-    rows.add_row({{"table_name", make_oid_alias(oid, catalog.format_relation(table))},
-                  {"command", make_optional_text(absl::StrJoin(list_distribution_commands(table), "; "))}});
+    rows.add_row(
+        {{"table_name", make_oid_alias(oid, catalog.format_relation(table))},
+         {"command", make_optional_text(absl::StrJoin(list_distribution_commands(table), "; "))}});
     if (table.descriptor->is_hash_distributed()) {
-      rows.set_fields({{"table_type", "distributed"},
-                       {"distribution_column", table.descriptor->columns[placement.distribution_column].name}});
+      rows.set_fields(
+          {{"table_type", "distributed"},
+           {"distribution_column", table.descriptor->columns[placement.distribution_column].name}});
     } else {
-      rows.set_fields({{"table_type", placement.is_reference ? "reference" : "local"}, {"shard_id", placement.shard_id}});
+      rows.set_fields({{"table_type", placement.is_reference ? "reference" : "local"},
+                       {"shard_id", placement.shard_id}});
     }
   }
 }

@@ -112,7 +112,8 @@ ExpressionList ExpressionBinder::bind_jsonb_subscripts(const ast::Expression& su
 ExpressionPtr ExpressionBinder::bind_subscript(const ast::Expression& subscript) {
   ExpressionPtr container = bind_expression(subscript.arguments[0]);
   if (container->type.id == TypeId::kName && !is_slice(subscript)) {
-    container = builder_.build_internal_call(kSplitName, TypeId::kCharArray, {std::move(container)});
+    container =
+        builder_.build_internal_call(kSplitName, TypeId::kCharArray, {std::move(container)});
   }
   const DataType type = container->type;
   ExpressionList arguments = bind_subscripts(subscript, type.id);

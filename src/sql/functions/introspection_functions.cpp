@@ -73,7 +73,9 @@ Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*conte
 
 void register_introspection_functions(RegistryBuilder& builder) {
   builder.add_function(kSplitName, {kName}, kCharArray, kFunction<split_name>);
-  builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); });
+  builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
+    return XXH3_64bits(bytes.data(), bytes.size());
+  });
   builder.add_function("pg_size_pretty", {kInt8}, kText, kFunction<format_size>);
   builder.add_function(
       "pg_size_pretty", {kNumeric}, kText, [](const Value& size, FunctionContext& context) {
