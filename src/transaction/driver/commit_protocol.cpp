@@ -1,10 +1,15 @@
 #include "transaction/driver/commit_protocol.h"
 
 #include "runtime/task_group.h"
+#include "transaction/parallel_commit.h"
 #include "transaction/peer_groups.h"
 
 namespace tessera {
 namespace {
+
+// Every shard of a parallel commit logs a vote, even if it has no writes, and recovery needs them
+// all.
+constexpr size_t kMaxParallelShardCount = 6;
 
 // Returns one request per worker event loop, which names its participants.
 template <typename Request>
@@ -20,8 +25,9 @@ PeerGroups<Request> group_participants(const TransactionRecord& transaction, boo
 }
 
 // `commit_timestamp` is 0 for an abort.
-void send_outcome(const TransactionRecord& transaction, Timestamp commit_timestamp) {
-  auto groups = group_participants<proto::FinishRequest>(transaction, commit_timestamp == 0);
+void send_outcome(const TransactionRecord& transaction, Timestamp commit_timestamp,
+                  bool includes_home) {
+  auto groups = group_participants<proto::FinishRequest>(transaction, includes_home);
   for (auto& [peer, request] : groups.get_groups()) {
     request.set_commit_timestamp(commit_timestamp);
     peer->send_message(request);
@@ -33,41 +39,85 @@ SqlError make_refusal_error(ShardId shard_id, RpcStatus status, const SqlError& 
   return status == RpcStatus::kRemoteError ? error : make_unreachable_error(shard_id, error);
 }
 
-Task<> collect_vote(RpcPeer& peer, const proto::PrepareRequest& request,
-                    Timestamp& max_prepare_timestamp) {
-  const auto result = co_await peer.call_method<proto::PrepareResponse>(request);
-  if (result.status != RpcStatus::kOk) {
-    throw make_refusal_error(request.shard_ids(0), result.status, *result.error);
-  }
-  max_prepare_timestamp = std::max(max_prepare_timestamp, result.response.max_prepare_timestamp());
+template <typename Response>
+bool is_outcome_unknown(const RpcResult<Response>& result) {
+  return result.status == RpcStatus::kOutcomeUnknown ||
+         (result.error && result.error->sqlstate == SqlState::kTransactionResolutionUnknown);
 }
 
-// Returns 0 if no participant had anything to prepare.
-Task<Timestamp> prepare_participants(DriverSession& session) {
-  auto groups = group_participants<proto::PrepareRequest>(session.transaction, false);
-  Timestamp max_prepare_timestamp = 0;
-  TaskGroup votes(session.context.loop);
-  for (const auto& [peer, request] : groups.get_groups()) {
-    votes.start_task(collect_vote(*peer, request, max_prepare_timestamp));
+// The answers to the PrepareRequests of one transaction.
+struct Votes {
+  // 0 if no participant had anything to prepare.
+  Timestamp max_timestamp = 0;
+  // A vote of a parallel commit may or may not have been logged.
+  bool has_unknown_vote = false;
+};
+
+Task<> collect_vote(RpcPeer& peer, const proto::PrepareRequest& request, Votes& votes) {
+  const auto result = co_await peer.call_method<proto::PrepareResponse>(request);
+  if (is_outcome_unknown(result) && !request.participant_shard_ids().empty()) {
+    votes.has_unknown_vote = true;
+  } else if (result.status != RpcStatus::kOk) {
+    throw make_refusal_error(request.shard_ids(0), result.status, *result.error);
+  }
+  votes.max_timestamp = std::max(votes.max_timestamp, result.response.max_prepare_timestamp());
+}
+
+// Aborts the transaction and throws after a no vote.
+Task<Votes> collect_votes(DriverSession& session, PeerGroups<proto::PrepareRequest> requests) {
+  Votes votes;
+  TaskGroup calls(session.context.loop);
+  for (const auto& [peer, request] : requests.get_groups()) {
+    calls.start_task(collect_vote(*peer, request, votes));
   }
   try {
-    co_await votes.wait_for_tasks();
+    co_await calls.wait_for_tasks();
   } catch (const SqlError&) {
     send_abort(session.transaction);
     throw;
   }
-  co_return max_prepare_timestamp;
+  co_return votes;
 }
 
-}  // namespace
+// A prepared transaction moves with its shard.
+void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includes_home) {
+  ClusterView& view = session.context.cluster_view;
+  for (auto& [shard_id, participant] : session.transaction.participants) {
+    participant.peer = &view.get_primary_peer(shard_id);
+  }
+  send_outcome(session.transaction, commit_timestamp, includes_home);
+}
 
-void send_abort(const TransactionRecord& transaction) { send_outcome(transaction, 0); }
+bool can_commit_in_parallel(const TransactionRecord& transaction) {
+  return transaction.participants.size() > 1 &&
+         transaction.participants.size() <= kMaxParallelShardCount &&
+         !transaction.has_changed_relation;
+}
 
-Task<> run_commit_protocol(DriverSession& session) {
+Task<> commit_in_parallel(DriverSession& session) {
+  const TransactionRecord& transaction = session.transaction;
+  auto requests = group_participants<proto::PrepareRequest>(transaction, /*includes_home=*/true);
+  for (auto& [peer, request] : requests.get_groups()) {
+    request.set_min_timestamp(session.latest_timestamp);
+    for (const auto& [shard_id, participant] : transaction.participants) {
+      if (shard_id != get_home_shard(transaction.id)) request.add_participant_shard_ids(shard_id);
+    }
+  }
+  const Votes votes = co_await collect_votes(session, std::move(requests));
+  Timestamp commit_timestamp = compute_commit_timestamp(votes.max_timestamp);
+  if (votes.has_unknown_vote) commit_timestamp = co_await resolve_commit(session);
+  session.observe_timestamp(commit_timestamp);
+  send_commit(session, commit_timestamp, /*includes_home=*/true);
+}
+
+Task<> commit_sequentially(DriverSession& session) {
   const TransactionRecord& transaction = session.transaction;
   const ShardId home_shard = get_home_shard(transaction.id);
-  const Timestamp max_prepare_timestamp =
-      transaction.participants.size() > 1 ? co_await prepare_participants(session) : 0;
+  Timestamp max_prepare_timestamp = 0;
+  if (transaction.participants.size() > 1) {
+    auto requests = group_participants<proto::PrepareRequest>(transaction, /*includes_home=*/false);
+    max_prepare_timestamp = (co_await collect_votes(session, std::move(requests))).max_timestamp;
+  }
 
   proto::CommitRequest request;
   request.set_transaction_id(transaction.id);
@@ -77,22 +127,25 @@ Task<> run_commit_protocol(DriverSession& session) {
                           .peer->call_method<proto::CommitResponse>(request);
 
   Timestamp commit_timestamp = result.response.commit_timestamp();
-  if (result.status != RpcStatus::kOk) {
-    if (result.status != RpcStatus::kOutcomeUnknown &&
-        result.error->sqlstate != SqlState::kTransactionResolutionUnknown) {
-      send_abort(transaction);
-      throw make_refusal_error(home_shard, result.status, *result.error);
-    }
+  if (is_outcome_unknown(result)) {
     commit_timestamp = co_await resolve_commit(session);
+  } else if (result.status != RpcStatus::kOk) {
+    send_abort(transaction);
+    throw make_refusal_error(home_shard, result.status, *result.error);
   }
   session.observe_timestamp(commit_timestamp);
-  if (max_prepare_timestamp == 0) co_return;
-  // A prepared transaction moves with its shard.
-  ClusterView& view = session.context.cluster_view;
-  for (auto& [shard_id, participant] : session.transaction.participants) {
-    participant.peer = &view.get_primary_peer(shard_id);
-  }
-  send_outcome(transaction, commit_timestamp);
+  if (max_prepare_timestamp != 0) send_commit(session, commit_timestamp, /*includes_home=*/false);
+}
+
+}  // namespace
+
+void send_abort(const TransactionRecord& transaction) {
+  send_outcome(transaction, 0, /*includes_home=*/true);
+}
+
+Task<> run_commit_protocol(DriverSession& session) {
+  return can_commit_in_parallel(session.transaction) ? commit_in_parallel(session)
+                                                     : commit_sequentially(session);
 }
 
 Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, bool force_abort) {
@@ -118,8 +171,8 @@ Task<Timestamp> resolve_commit(DriverSession& session) {
   if (verdict.status() != proto::Verdict::ABORTED) throw make_unknown_outcome_error(id);
   send_abort(session.transaction);
   throw SqlError(SqlState::kSerializationFailure,
-                 "could not commit: shard {} lost its primary or its connection",
-                 get_home_shard(id))
+                 "could not commit: a shard of transaction {} lost its primary or its connection",
+                 id)
       .with_hint("The transaction did not commit and can be retried.");
 }
 

@@ -5,10 +5,15 @@
 
 namespace tessera {
 
-// Presumed-abort two-phase commit, from the coordinator's side. The participants other than the
-// home shard prepare in parallel. Then the home shard logs its own writes and the decision in one
-// entry, which is the commit point. The second phase is a message without a response. The
-// coordinator stores nothing, so participants never depend on its return.
+// Presumed-abort two-phase commit, from the coordinator's side, in one of two forms:
+// - Parallel, for a few shards. All of them log their votes at once, and the home shard's vote
+// lists
+//   the others. The commit point is when the last vote is durable.
+// - Sequential. The participants other than the home shard prepare. Then the home shard logs its
+// own
+//   writes and the decision in one entry, which is the commit point.
+// The second phase is a message without a response. The coordinator stores nothing, so participants
+// never depend on its return.
 //
 // The home shard must be a participant. Throws 40001 after aborting the transaction, or 08007.
 Task<> run_commit_protocol(DriverSession& session);

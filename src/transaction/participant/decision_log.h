@@ -16,8 +16,8 @@ struct Decision {
   Timestamp commit_timestamp = 0;
 };
 
-// The replicated outcomes of the transactions whose home is one shard. Recent commits are in
-// memory; older ones are in the store, in batches keyed by their highest transaction id.
+// The replicated outcomes of the transactions that one shard has decided or voted for. Recent
+// commits are in memory; older ones are in the store, in batches keyed by their highest id.
 class DecisionLog {
  public:
   DecisionLog(MvccStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}

@@ -134,20 +134,29 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
 }
 
 Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRequest request) {
+  shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   proto::PrepareResponse response;
   TimeSlice time_slice(rpc_node_.get_loop());
   TaskGroup votes(rpc_node_.get_loop());
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
-    votes.start_task(prepare_shard(request.transaction_id(), shard_id, response));
+    votes.start_task(prepare_shard(request, shard_id, response));
   }
   co_await votes.wait_for_tasks();
   co_return response;
 }
 
-Task<> ParticipantService::prepare_shard(TransactionId id, ShardId shard_id,
+Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
                                          proto::PrepareResponse& response) {
-  const Timestamp timestamp = co_await get_primary(shard_id)->prepare_transaction(id);
+  const TransactionId id = request.transaction_id();
+  const auto primary = get_primary(shard_id);
+  proto::Vote vote;
+  if (shard_id == get_home_shard(id)) {
+    *vote.mutable_participant_shard_ids() = request.participant_shard_ids();
+  }
+  const Timestamp timestamp =
+      co_await (request.participant_shard_ids().empty() ? primary->prepare_transaction(id)
+                                                        : primary->vote_for_transaction(id, vote));
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
 }
 

@@ -31,7 +31,8 @@ class ParticipantService {
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
   Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
-  Task<> prepare_shard(TransactionId id, ShardId shard_id, proto::PrepareResponse& response);
+  Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
+                       proto::PrepareResponse& response);
   Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
   Task<> finish_shards(proto::FinishRequest request);
   void handle_disconnect(ConnectionId connection_id);

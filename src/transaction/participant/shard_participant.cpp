@@ -58,11 +58,9 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
   transaction.has_increments = true;
 }
 
-proto::Verdict make_verdict(proto::Verdict::Status status, Timestamp commit_timestamp = 0) {
-  proto::Verdict verdict;
-  verdict.set_status(status);
-  verdict.set_commit_timestamp(commit_timestamp);
-  return verdict;
+SqlError make_lost_entry_error(ShardId shard_id) {
+  return {SqlState::kTransactionResolutionUnknown, "shard {} lost its primary during the commit",
+          shard_id};
 }
 
 }  // namespace
@@ -146,7 +144,7 @@ Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
 
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
                                         Timestamp timestamp, std::string write_set,
-                                        bool has_increments) {
+                                        bool has_increments, const proto::Vote* vote) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   entry.Clear();
   entry.set_kind(kind);
@@ -154,6 +152,7 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   entry.set_timestamp(timestamp);
   entry.set_write_set(std::move(write_set));
   entry.set_has_increments(has_increments);
+  if (vote != nullptr) *entry.mutable_vote() = *vote;
   return replica_.append_entry(entry.SerializeAsString());
 }
 
@@ -183,9 +182,25 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   co_return co_await log_prepare(*transaction);
 }
 
+Task<Timestamp> ShardParticipant::vote_for_transaction(TransactionId id, const proto::Vote& vote) {
+  const auto self = shared_from_this();
+  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  co_return co_await log_prepare(*transaction, &vote);
+}
+
+void ShardParticipant::abort_if_fenced(ShardTransaction& transaction) {
+  const TransactionId id = transaction.id;
+  if (fencing_ids_.contains(id) || state_.get_decisions().is_fenced(id)) {
+    finish_transaction(transaction, 0);
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not commit: transaction {} has been resolved as aborted", id);
+  }
+}
+
 // A transaction that loses its primary between two PREPARE entries has not voted, so the next
 // primary, which takes it for prepared, learns that it aborted.
-Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction) {
+Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
+                                              const proto::Vote* vote) {
   transaction.state = State::kPreparing;
   Timestamp timestamp = 0;
   size_t row_index = 0;
@@ -194,10 +209,18 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction) {
     timestamp = environment_.clock.generate_timestamp();
     if (transaction.chunk_count == 0) transaction.timestamp = timestamp;
     std::string chunk = encode_chunk(transaction, row_index, environment_.write_set_buffer);
+    if (vote != nullptr && row_index == transaction.rows.size()) {
+      abort_if_fenced(transaction);
+      transaction.has_voted = true;
+    }
     ++transaction.chunk_count;
     co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp,
-                                             std::move(chunk), transaction.has_increments));
-    if (transaction.state != State::kPreparing) throw make_unavailable_error(shard_id_);
+                                             std::move(chunk), transaction.has_increments,
+                                             transaction.has_voted ? vote : nullptr));
+    if (transaction.state != State::kPreparing) {
+      throw transaction.has_voted ? make_lost_entry_error(shard_id_)
+                                  : make_unavailable_error(shard_id_);
+    }
   } while (row_index < transaction.rows.size());
   transaction.state = State::kPrepared;
   transaction.prepare_time = environment_.loop.get_time();
@@ -220,11 +243,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
     write_set.clear();
     co_await log_prepare(*transaction);
   }
-  if (fencing_ids_.contains(id) || state_.get_decisions().is_fenced(id)) {
-    finish_transaction(*transaction, 0);
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not commit: transaction {} has been resolved as aborted", id);
-  }
+  abort_if_fenced(*transaction);
 
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
   transaction->state = State::kCommitting;
@@ -234,8 +253,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   }
   if (!co_await wait_until_applied(
           append_entry(proto::ShardEntry::COMMIT, id, commit_timestamp, std::move(write_set)))) {
-    throw SqlError(SqlState::kTransactionResolutionUnknown,
-                   "shard {} lost its primary during the commit", shard_id_);
+    throw make_lost_entry_error(shard_id_);
   }
   if (is_stopped_) co_return commit_timestamp;
   if (is_chunked) {
@@ -323,7 +341,7 @@ Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
 
 void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
   transaction.connection_id = 0;
-  if (transaction.state < State::kPrepared) finish_transaction(transaction, 0);
+  if (transaction.can_abort_locally()) finish_transaction(transaction, 0);
 }
 
 void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
@@ -346,63 +364,6 @@ Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transac
   do {
     co_await environment_.loop.yield_thread();
   } while (!locks_.release_locks(*transaction, kChunkRowCount));
-}
-
-Task<proto::Verdict> ShardParticipant::resolve_transaction(TransactionId id, bool force_abort) {
-  const auto self = shared_from_this();
-  // The second pass runs once the fence is applied, and with it any earlier COMMIT entry.
-  while (!is_stopped_) {
-    const bool was_fenced = state_.get_decisions().is_fenced(id);
-    const auto is_in_progress = [&] {
-      const ShardTransactionPointer transaction = locks_.find_transaction(id);
-      return !force_abort && !was_fenced && transaction && transaction->connection_id != 0 &&
-             transaction->state != State::kApplying;
-    };
-    if (!is_in_progress()) {
-      if (const auto timestamp = co_await state_.get_decisions().find_commit(id)) {
-        co_return make_verdict(proto::Verdict::COMMITTED, *timestamp);
-      }
-      if (is_stopped_) break;
-    }
-    if (is_in_progress()) {
-      if (!has_lease(0)) break;
-      co_return make_verdict(proto::Verdict::IN_PROGRESS);
-    }
-    if (was_fenced) {
-      if (const auto transaction = locks_.find_transaction(id)) finish_transaction(*transaction, 0);
-      co_return make_verdict(state_.get_decisions().is_expired(id) ? proto::Verdict::EXPIRED
-                                                                   : proto::Verdict::ABORTED);
-    }
-    fencing_ids_.insert(id);
-    co_await wait_until_applied(append_entry(proto::ShardEntry::FENCE, id, 0));
-    fencing_ids_.erase(id);
-  }
-  co_return make_verdict(proto::Verdict::UNAVAILABLE);
-}
-
-Task<Timestamp> ShardParticipant::find_settled_timestamp() {
-  const auto self = shared_from_this();
-  const Timestamp now = environment_.clock.generate_timestamp();
-  co_await wait_for_lease(now);
-  Timestamp settled = now;
-  // The replicated state keeps a transaction until its last entry is durable.
-  for (const auto& [id, prepared] : state_.get_prepared_transactions()) {
-    settled = std::min(settled, prepared.prepare_timestamp);
-  }
-  for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (transaction->is_undecided()) settled = std::min(settled, transaction->timestamp);
-  }
-  co_return settled;
-}
-
-Task<> ShardParticipant::expire_decisions(Timestamp cutoff) {
-  const auto self = shared_from_this();
-  const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
-  if (batch_ids.empty() || is_stopped_) co_return;
-  proto::ShardEntry entry;
-  entry.set_kind(proto::ShardEntry::EXPIRE);
-  entry.mutable_expired_batch_ids()->Assign(batch_ids.begin(), batch_ids.end());
-  replica_.append_entry(entry.SerializeAsString());
 }
 
 }  // namespace tessera

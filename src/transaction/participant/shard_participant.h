@@ -27,7 +27,8 @@ SqlError make_draining_error(ShardId shard_id);
 //
 // Invariants:
 // 1. A transaction commits on its home shard only while that primary has it in memory and no fence
-//    for it has been appended. So a fence without an earlier COMMIT entry is a final abort.
+//    for it has been appended. So a fence without an earlier COMMIT entry is a final abort. The
+//    same holds for each shard's vote in a parallel commit, which that shard cannot take back.
 // 2. A prepare or commit timestamp comes from the clock when the writes become undecided, and a
 //    reader advances the clock first. So once a reader has waited for the undecided writes at or
 //    below its snapshot, no version at or below that snapshot can still appear.
@@ -79,6 +80,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Makes the transaction's writes and locks durable and returns its prepare timestamp, or ends it
   // and returns 0 if it has none. Throws 40001 for a no vote.
   Task<Timestamp> prepare_transaction(TransactionId id);
+  // Like prepare_transaction, for any shard of a parallel commit: it logs `vote` even without
+  // writes. Throws 08007 if the primary stopped after appending it.
+  Task<Timestamp> vote_for_transaction(TransactionId id, const proto::Vote& vote);
   // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
   // and 08007 if the primary stopped after appending the decision.
   Task<Timestamp> commit_transaction(TransactionId id, bool must_log);
@@ -86,8 +90,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
   // Aborts the transaction unless it is prepared, in which case only the home shard can decide.
   void disconnect_transaction(ShardTransaction& transaction);
-  // On the home shard: returns the outcome, after making a commit impossible if the transaction
-  // has no connected coordinator or `force_abort` is set.
+  // On the home shard, or a participant of a parallel commit: returns VOTED or the outcome, after
+  // making a commit impossible if the transaction has no connected coordinator or `force_abort` is
+  // set.
   Task<proto::Verdict> resolve_transaction(TransactionId id, bool force_abort);
   // Returns a timestamp below which no transaction is or will be prepared on this shard.
   Task<Timestamp> find_settled_timestamp();
@@ -98,11 +103,14 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
   ShardTransactionPointer get_idle_transaction(TransactionId id);
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
-                        std::string write_set = {}, bool has_increments = false);
+                        std::string write_set = {}, bool has_increments = false,
+                        const proto::Vote* vote = nullptr);
+  // Throws 40001 if it aborts the transaction.
+  void abort_if_fenced(ShardTransaction& transaction);
   // Returns false if the primary stopped first.
   Task<bool> wait_until_applied(LogIndex index);
-  // Returns the timestamp of the last entry.
-  Task<Timestamp> log_prepare(ShardTransaction& transaction);
+  // Returns the timestamp of the last entry, which carries `vote`.
+  Task<Timestamp> log_prepare(ShardTransaction& transaction, const proto::Vote* vote = nullptr);
   // For a transaction with increments. `commit_timestamp` is 0 for an abort.
   Task<> apply_outcome(ShardTransactionPointer transaction, Timestamp commit_timestamp);
   // Call it just before appending the first entry that applies the transaction's writes.

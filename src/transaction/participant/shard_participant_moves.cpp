@@ -50,7 +50,7 @@ bool ShardParticipant::is_drained() const {
 void ShardParticipant::abort_unprepared_transactions() {
   std::vector<ShardTransactionPointer> transactions;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (transaction->state < State::kPrepared) transactions.push_back(transaction);
+    if (transaction->can_abort_locally()) transactions.push_back(transaction);
   }
   for (const auto& transaction : transactions) finish_transaction(*transaction, 0);
 }

@@ -51,6 +51,11 @@ void ShardState::apply_prepare(const proto::ShardEntry& entry) {
   PreparedTransaction& prepared = prepared_transactions_[entry.transaction_id()];
   if (prepared.write_sets.empty()) prepared.prepare_timestamp = entry.timestamp();
   prepared.write_sets.push_back(entry.write_set());
+  if (entry.has_vote()) {
+    const auto& shard_ids = entry.vote().participant_shard_ids();
+    prepared.vote_timestamp = entry.timestamp();
+    prepared.participant_shard_ids.assign(shard_ids.begin(), shard_ids.end());
+  }
   if (!entry.has_increments()) return;
   for (const proto::RowWrite& row : parse_write_set(entry.write_set()).rows()) {
     if (row.has_increment()) {
@@ -76,7 +81,16 @@ void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timest
     apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
   }
   prepared.write_sets.pop_front();
-  if (prepared.write_sets.empty()) prepared_transactions_.erase(found);
+  if (!prepared.write_sets.empty()) return;
+  // The home shard of a parallel commit can still ask for this shard's vote.
+  if (prepared.vote_timestamp != 0) decisions_.record_commit({id, commit_timestamp});
+  prepared_transactions_.erase(found);
+}
+
+const ShardState::PreparedTransaction* ShardState::find_vote(TransactionId id) const {
+  const auto found = prepared_transactions_.find(id);
+  return found != prepared_transactions_.end() && found->second.vote_timestamp != 0 ? &found->second
+                                                                                    : nullptr;
 }
 
 void ShardState::apply_commit_early(TransactionId id, Timestamp commit_timestamp) {
@@ -150,6 +164,9 @@ std::string ShardState::save_state() const {
     saved.set_transaction_id(id);
     saved.set_prepare_timestamp(prepared.prepare_timestamp);
     saved.mutable_write_sets()->Assign(prepared.write_sets.begin(), prepared.write_sets.end());
+    saved.set_vote_timestamp(prepared.vote_timestamp);
+    saved.mutable_participant_shard_ids()->Assign(prepared.participant_shard_ids.begin(),
+                                                  prepared.participant_shard_ids.end());
   }
   decisions_.save_state(state);
   increments_.save_state(state);
@@ -174,7 +191,10 @@ void ShardState::restore_state(std::string_view bytes) {
   for (const auto& saved : state.prepared_transactions()) {
     prepared_transactions_[saved.transaction_id()] = {
         .prepare_timestamp = saved.prepare_timestamp(),
-        .write_sets = {saved.write_sets().begin(), saved.write_sets().end()}};
+        .write_sets = {saved.write_sets().begin(), saved.write_sets().end()},
+        .vote_timestamp = saved.vote_timestamp(),
+        .participant_shard_ids = {saved.participant_shard_ids().begin(),
+                                  saved.participant_shard_ids().end()}};
   }
   decisions_.restore_state(state);
   increments_.restore_state(state);

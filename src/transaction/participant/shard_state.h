@@ -5,6 +5,7 @@
 #include <list>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
@@ -48,6 +49,9 @@ class ShardState {
     Timestamp prepare_timestamp = 0;
     // Serialized WriteSets that have not been applied.
     std::list<std::string> write_sets;
+    // The timestamp of the PREPARE entry that has a Vote, or 0.
+    Timestamp vote_timestamp = 0;
+    std::vector<ShardId> participant_shard_ids;
     // apply_commit_early has written the only remaining WriteSet. Not replicated.
     bool is_applied_early = false;
   };
@@ -75,6 +79,8 @@ class ShardState {
   get_prepared_transactions() const {
     return prepared_transactions_;
   }
+  // Returns null unless the transaction is prepared with a vote of a parallel commit.
+  [[nodiscard]] const PreparedTransaction* find_vote(TransactionId id) const;
   // No row version of this shard is newer.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
   // No update of a primary key on this shard is newer.

@@ -115,6 +115,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   [[nodiscard]] bool is_undecided() const {
     return state != State::kActive && state != State::kEnded;
   }
+  // True if this shard may abort it without asking the home shard.
+  [[nodiscard]] bool can_abort_locally() const { return state < State::kPrepared && !has_voted; }
   // True if its only request is running and has changed nothing, so that it could start again on
   // another primary.
   [[nodiscard]] bool can_restart() const {
@@ -148,6 +150,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   bool has_increments = false;
   // LOCK TABLE has given it a mode that excludes others.
   bool has_explicit_lock = false;
+  // Its vote in a parallel commit has been appended.
+  bool has_voted = false;
   TimePoint start_time;
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.

@@ -16,6 +16,7 @@ MessageReplayer::MessageReplayer(SimulatedCluster& cluster, MessageTap& tap)
     schedule_replay<proto::CommitRequest>(frame);
     schedule_replay<proto::FinishRequest>(frame);
     schedule_replay<proto::ResolveRequest>(frame);
+    schedule_replay<proto::VoteRequest>(frame);
     schedule_replay<proto::SnapshotRequest>(frame);
     schedule_replay<proto::SettlementRequest>(frame);
     schedule_replay<proto::DeadlockProbe>(frame);
