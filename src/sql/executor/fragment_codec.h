@@ -15,6 +15,7 @@ struct FragmentProgram {
   PlanNodePtr root;
   uint32_t parameter_count = 0;
   uint32_t subquery_count = 0;
+  std::optional<ProvisionalUpdate> provisional_update = std::nullopt;
 };
 
 // Serializes the tree `root`, which reads or writes `relation`. Equal trees give equal programs.

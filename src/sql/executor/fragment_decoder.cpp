@@ -5,6 +5,7 @@
 #include "sql/executor/fragment.pb.h"
 #include "sql/executor/fragment_codec.h"
 #include "sql/executor/plan_traversal.h"
+#include "sql/executor/provisional_update.h"
 #include "sql/functions/registry.h"
 #include "types/row_codec.h"
 
@@ -82,7 +83,9 @@ class FragmentDecoder {
       const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
       if (scan != nullptr) update->escrow = analyze_escrow_update(*update, *scan);
     }
-    return {std::move(root), program_.parameter_count(), program_.subquery_count()};
+    auto provisional_update = analyze_provisional_update(*root);
+    return {std::move(root), program_.parameter_count(), program_.subquery_count(),
+            std::move(provisional_update)};
   }
 
  private:

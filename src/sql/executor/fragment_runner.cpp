@@ -65,6 +65,9 @@ class FragmentExecution final : public ProgramExecution {
     if (!root_) {
       program_ = cache_.find_or_decode_program(program_bytes_);
       decode_arguments(arguments_, *program_, context_);
+      if (const auto& update = program_->provisional_update) {
+        context_.access->accept_provisional_versions(*update);
+      }
       root_ = create_operator(*program_->root, context_);
     }
     begin_result_batch(batch);

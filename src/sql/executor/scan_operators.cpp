@@ -225,6 +225,8 @@ class LockOperator final : public Operator {
            decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_))) {
         if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);
         batch.move_row(index, kept_count++);
+      } else if (locked_row.state == LockedRow::State::kUpdated) {
+        co_await context_.access->confirm_provisional_versions();
       }
     }
     batch.truncate_rows(kept_count);

@@ -50,6 +50,15 @@ struct LockedRow {
   std::string snapshot_value;
 };
 
+// An UPDATE that can start from a row's provisional version: the write of a transaction that is
+// committing, and has released the row's lock early.
+struct ProvisionalUpdate {
+  // The columns of the old row on which the statement's output depends.
+  std::vector<uint32_t> revealed_columns;
+  // The filter uses only the primary key, so it gives the same result for every version of a row.
+  bool filters_by_key = false;
+};
+
 // The newest version of a row whose key an INSERT ... ON CONFLICT proposes.
 struct ConflictingRow {
   std::string value;
@@ -134,6 +143,10 @@ class ShardAccess {
   // Lets this request's cursors return outdated values of escrow columns instead of waiting for
   // other transactions' increments. lock_row still returns the newest version.
   virtual void ignore_pending_increments() {}
+  // Lets lock_row return provisional versions. `update` must outlive the program.
+  virtual void accept_provisional_versions(const ProvisionalUpdate& /*update*/) {}
+  // Waits until the versions that lock_row has returned are committed. Throws 40001 if one is not.
+  virtual Task<> confirm_provisional_versions() { co_return; }
   // Increments a row that a cursor returned, under a lock that only other increments share. Returns
   // false if the row needs lock_row and write_row instead, which is correct for every row.
   virtual Task<bool> increment_row(ShardId /*shard_id*/, RelationId /*relation_id*/,

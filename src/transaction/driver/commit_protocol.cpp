@@ -99,6 +99,7 @@ Task<> commit_in_parallel(DriverSession& session) {
   auto requests = group_participants<proto::PrepareRequest>(transaction, /*includes_home=*/true);
   for (auto& [peer, request] : requests.get_groups()) {
     request.set_min_timestamp(session.latest_timestamp);
+    session.add_predecessor_ids(request);
     for (const auto& [shard_id, participant] : transaction.participants) {
       if (shard_id != get_home_shard(transaction.id)) request.add_participant_shard_ids(shard_id);
     }

@@ -39,6 +39,8 @@ struct TransactionRecord {
   // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
   std::vector<ShardId> missed_shard_ids;
   absl::btree_map<ShardId, ParticipantShard> participants;
+  // Transactions that were committing when this one took a row lock over from them, and theirs.
+  std::vector<TransactionId> predecessor_ids;
 };
 
 struct StatementRecord {
@@ -77,6 +79,10 @@ struct DriverSession {
     if (transaction.oldest_snapshot != 0) return;
     transaction.oldest_snapshot = snapshot;
     context.snapshots.insert(snapshot);
+  }
+  template <typename Request>
+  void add_predecessor_ids(Request& request) const {
+    for (const TransactionId id : transaction.predecessor_ids) request.add_predecessor_ids(id);
   }
   void throw_if_canceled() const {
     if (statement.cancellation && !transaction.is_committed)

@@ -134,6 +134,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_command_id(command_id_);
   request.set_is_pipelined(follows_unanswered_call());
   request.set_waits_for_writers_of(request_.waits_for_writers_of);
+  session_.add_predecessor_ids(request);
   if (!request_.takes_locks) return;
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
@@ -223,6 +224,10 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     session_.observe_timestamp(response.timestamp());
     session_.statement.has_accepted_locking_request |= request_.takes_locks;
     session_.transaction.is_committed |= response.is_committed();
+    for (const TransactionId id : response.predecessor_ids()) {
+      auto& known_ids = session_.transaction.predecessor_ids;
+      if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);
+    }
     if (response.has_more()) {
       call->has_received_batch = true;
       proto::FetchRequest fetch;

@@ -24,6 +24,7 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
   for (auto& [peer, group] : groups.get_groups()) {
     proto::SnapshotRequest request = prototype;
     request.mutable_shard_ids()->Assign(group.begin(), group.end());
+    session.add_predecessor_ids(request);
     ++round->pending_count;
     peer->start_call<proto::SnapshotResponse>(
         request, kNoTimeout,

@@ -59,6 +59,9 @@ void Execution::check_target(const Target& target) const {
         target.transaction->state != ShardTransaction::State::kActive) {
       throw make_unavailable_error(target.primary->get_shard_id());
     }
+    if (target.transaction->has_aborted_predecessor()) {
+      throw make_predecessor_error(target.primary->get_shard_id());
+    }
   } else if (target.primary->is_stopped() && !target.is_settled) {
     throw SqlError(SqlState::kNotPrimary, "shard {} lost its primary",
                    target.primary->get_shard_id());
@@ -151,8 +154,11 @@ Task<> Execution::open_relation() {
     co_await environment_.loop.sleep_for(kOverloadPollInterval);
     check_draining(targets_.front());
   }
+  // A given snapshot can be too old to wait for them, and would still see the transaction's writes.
+  if (snapshot_ != 0) co_await confirm_provisional_versions();
   for (const Target& target : targets_) {
     check_target(target);
+    if (!request_.predecessor_ids().empty()) co_await wait_for_preparations(target);
     LockTable& locks = target.primary->get_locks();
     if (request_.takes_locks()) {
       if (target.transaction->request_count == 1 &&
@@ -207,6 +213,7 @@ Task<> Execution::stabilize_ranges(Target& target, RelationId relation_id,
     auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
                                                     !ignores_pending_increments_);
     must_wait = !undecided.empty();
+    if (must_wait && co_await take_snapshot_before_updates(target, relation_id, ranges)) co_return;
     if (must_wait) co_await wait_until_ended(target, std::move(undecided));
     snapshot_ = environment_.generate_snapshot();
   }
@@ -313,15 +320,21 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
 }
 
 Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId relation_id,
-                                            std::string_view key, LockPolicy policy) {
+                                            std::string_view key, LockPolicy policy,
+                                            bool accepts_provisional_version) {
   TESSERA_CHECK(request_.takes_locks(), "a request without takes_locks locked a row");
   check_target(target);
   const auto row = target.primary->get_locks().open_row(relation_id, key);
   const auto record_lock = [&] { target.transaction->rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
+  if (accepts_provisional_version) LockTable::release_row_early(row->second);
   const bool is_locked =
       co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
+  if (is_locked && !row->second.provisional_versions.empty() && !accepts_provisional_version &&
+      policy.mode != kKeyShareLock) {
+    co_await wait_for_provisional_versions(target, row->second);
+  }
   co_return is_locked ? &row->second : nullptr;
 }
 
@@ -336,8 +349,12 @@ Task<RowVersion> Execution::read_newest_version(const Target& target, RelationId
 Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                     LockPolicy policy) {
   const Target& target = get_target(shard_id);
-  const RowEntry* row = co_await acquire_row_lock(target, relation_id, key, policy);
+  const bool accepts_provisional_version =
+      provisional_update_ != nullptr && policy.mode == kNoKeyUpdateLock;
+  const RowEntry* row =
+      co_await acquire_row_lock(target, relation_id, key, policy, accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  const bool is_provisional = accepts_provisional_version && !row->provisional_versions.empty();
   const TransactionId id = target.transaction->id;
   if (row->escrow && row->escrow->is_incremented_since(id, request_.command_id())) {
     co_return LockedRow{.state = LockedRow::State::kSkipped};
@@ -346,14 +363,17 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
                           row->writes.back().command_id >= request_.command_id();
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
-  // A cursor that ignores pending increments can have missed versions at or below the snapshot.
-  const Timestamp seen_timestamp = ignores_pending_increments_ ? 0 : snapshot_;
+  // A cursor that ignores pending changes can have missed versions at or below the snapshot.
+  const Timestamp seen_timestamp =
+      ignores_pending_increments_ || scans_outdated_versions_ || is_provisional ? 0 : snapshot_;
   if (row->find_write_before(*target.transaction, request_.command_id()) != nullptr ||
       target.primary->get_state().get_max_timestamp() <= seen_timestamp) {
     co_return LockedRow{.state = unchanged_state};
   }
 
-  RowVersion newest = co_await read_newest_version(target, relation_id, key);
+  RowVersion newest =
+      co_await (is_provisional ? read_provisional_version(target, relation_id, key, *row)
+                               : read_newest_version(target, relation_id, key));
   if (newest.commit_timestamp <= seen_timestamp) co_return LockedRow{.state = unchanged_state};
   if (request_.is_repeatable_read()) {
     if (policy.mode == kKeyShareLock && newest.value) {

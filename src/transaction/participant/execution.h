@@ -40,6 +40,10 @@ class Execution final : public ShardAccess {
   Task<> roll_back_to_savepoint();
   // Returns when no shard can have had another primary while this request read from it.
   Task<> confirm_leases();
+  // Call it before sending a batch. Waits for the predecessors whose values the batch depends on,
+  // and adds the others to `response`.
+  Task<> prepare_answer(proto::ExecuteResponse& response);
+  [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }
   void cancel_execution();
   // Call it before sending a batch, after which the request cannot start again.
   void forbid_restart() { can_restart_ = false; }
@@ -68,6 +72,8 @@ class Execution final : public ShardAccess {
   void delete_relocated_row(ShardId shard_id, RelationId relation_id,
                             std::string_view key) override;
   void ignore_pending_increments() override;
+  void accept_provisional_versions(const ProvisionalUpdate& update) override;
+  Task<> confirm_provisional_versions() override;
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            IncrementCallback decide_increment) override;
   std::string generate_row_key(ShardId shard_id) override;
@@ -114,7 +120,20 @@ class Execution final : public ShardAccess {
   // `waiter` is in a queue. Returns when it has been granted.
   Task<> wait_for_lock(const Target& target, LockWaiter& waiter);
   Task<RowEntry*> acquire_row_lock(const Target& target, RelationId relation_id,
-                                   std::string_view key, LockPolicy policy);
+                                   std::string_view key, LockPolicy policy,
+                                   bool accepts_provisional_version = false);
+  // Waits until the request's predecessors are undecided or have ended on the shard.
+  Task<> wait_for_preparations(const Target& target);
+  // For ranges with undecided writes: takes the snapshot without waiting for them and returns true,
+  // if they cannot change which row the statement locks.
+  Task<bool> take_snapshot_before_updates(const Target& target, RelationId relation_id,
+                                          std::span<const KeyRange> ranges);
+  // The transaction holds a lock of `row` that conflicts with writers.
+  Task<> wait_for_provisional_versions(const Target& target, const RowEntry& row);
+  // Like read_newest_version for a row with a provisional version, whose writer becomes a
+  // predecessor.
+  Task<RowVersion> read_provisional_version(const Target& target, RelationId relation_id,
+                                            std::string_view key, const RowEntry& row);
   Task<RowVersion> read_newest_version(const Target& target, RelationId relation_id,
                                        std::string_view key);
   // For a locked row that has changed since the snapshot: locks each key that the row has had
@@ -138,6 +157,11 @@ class Execution final : public ShardAccess {
   TimeSlice time_slice_;
   bool is_canceled_ = false;
   bool ignores_pending_increments_ = false;
+  // Null unless the program accepts provisional versions.
+  const ProvisionalUpdate* provisional_update_ = nullptr;
+  bool scans_outdated_versions_ = false;
+  bool has_provisional_reads_ = false;
+  bool reveals_provisional_values_ = false;
   bool can_restart_ = true;
   WaitQueue* current_queue_ = nullptr;
 };

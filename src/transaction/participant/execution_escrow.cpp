@@ -33,6 +33,7 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     const auto record_lock = [&] { transaction.rows.push_back(row); };
     co_await acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) co_return false;
+    if (!entry.provisional_versions.empty()) co_await wait_for_provisional_versions(target, entry);
     if (!entry.escrow) {
       // Without an EscrowRow no increment is pending, so the store has every committed one.
       const RowVersion newest = co_await read_newest_version(target, relation_id, key);

@@ -9,13 +9,15 @@ namespace tessera {
 // A cursor waits only for the prepared writers of its own ranges before it takes the snapshot. A
 // transaction that is prepared on other rows can be acknowledged too, with a commit timestamp above
 // this clock. One that has not voted, or that commits here, gets its timestamp from this clock.
+// A predecessor must be seen although it is not acknowledged.
 Task<> Execution::fix_snapshot(ShardId shard_id, RelationId relation_id) {
   if (snapshot_ != 0) co_return;
   const Target& target = get_target(shard_id);
   check_target(target);
   auto undecided = target.primary->get_locks().find_undecided_in_relations({&relation_id, 1});
-  std::erase_if(undecided, [](const ShardTransactionPointer& other) {
-    return other->state == ShardTransaction::State::kPreparing ||
+  std::erase_if(undecided, [this](const ShardTransactionPointer& other) {
+    return (other->state == ShardTransaction::State::kPreparing &&
+            std::ranges::count(request_.predecessor_ids(), other->id) == 0) ||
            other->state == ShardTransaction::State::kCommitting;
   });
   co_await wait_until_ended(target, std::move(undecided));

@@ -117,6 +117,14 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
   }
+  // An error can depend on any provisional value.
+  if (failure && execution.has_provisional_reads()) {
+    try {
+      co_await execution.confirm_provisional_versions();
+    } catch (SqlError& error) {
+      *failure = std::move(error);
+    }
+  }
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
   if (request.takes_locks()) {
     for (const auto& [primary, transaction, is_settled] : execution.get_targets()) {
@@ -189,6 +197,7 @@ Task<> ExecutionService::wait_for_caller(Stream& stream) {
 }
 
 Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
+  if (stream.execution.has_provisional_reads()) co_await stream.execution.prepare_answer(response);
   co_await stream.execution.confirm_leases();
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);

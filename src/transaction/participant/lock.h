@@ -68,6 +68,7 @@ class Lock {
   }
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
+  [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   [[nodiscard]] const Holders& get_holders() const { return holders_; }
   // Returns the first holder that has one of `modes`, or null.
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;

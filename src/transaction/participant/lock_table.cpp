@@ -57,6 +57,15 @@ void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterat
   row->second.lock.downgrade_lock(transaction, modes);
 }
 
+void LockTable::release_row_early(RowEntry& row) {
+  ShardTransaction* writer = row.lock.find_holder(RowEntry::kWriteModes);
+  if (writer == nullptr || !writer->can_release_early || !row.is_overwritten_by(*writer)) return;
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  row.provisional_versions.push_back({writer, std::move(*row.writes.back().value)});
+  row.writes.clear();
+  row.lock.downgrade_lock(*writer, get_mode_bit(kKeyShareLock));
+}
+
 void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
   RowEntry& entry = row->second;
   if (entry.escrow) entry.escrow->release_increments(transaction.id);
@@ -64,6 +73,8 @@ void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterat
     if (!entry.writes.empty()) entry.escrow.reset();
     entry.writes.clear();
   }
+  std::erase_if(entry.provisional_versions,
+                [&](const auto& version) { return version.writer == &transaction; });
   entry.lock.release_lock(transaction);
   if (entry.lock.is_free()) rows_.erase(row);
 }
@@ -84,6 +95,9 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
          row != rows_.end() && row->first.first == relation_id &&
          range.contains_key(row->first.second);
          ++row) {
+      for (const auto& [writer, value] : row->second.provisional_versions) {
+        if (writer->timestamp <= timestamp) undecided.push_back(writer->shared_from_this());
+      }
       if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
       for (const auto& [writer, modes] : row->second.lock.get_holders()) {
         if (writer->is_undecided() && writer->timestamp <= timestamp &&
@@ -109,6 +123,17 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
     }
   }
   return undecided;
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_active_transactions(
+    absl::Span<const TransactionId> ids) const {
+  std::vector<ShardTransactionPointer> active;
+  for (const TransactionId id : ids) {
+    ShardTransactionPointer transaction = find_transaction(id);
+    if (transaction && transaction->state == ShardTransaction::State::kActive)
+      active.push_back(std::move(transaction));
+  }
+  return active;
 }
 
 ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/types/span.h>
 
 #include <memory>
 #include <span>
@@ -31,6 +32,9 @@ class LockTable {
   void release_row_lock(ShardTransaction& transaction, RowTable::iterator row);
   // Returns such a lock to the `modes` that the transaction had before, which can be none.
   void restore_row_lock(ShardTransaction& transaction, RowTable::iterator row, LockModes modes);
+  // If the row's writer allows it, turns its write into a provisional version and lets others lock
+  // the row.
+  static void release_row_early(RowEntry& row);
   // Releases the relation locks after the first `kept_count`.
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 
@@ -48,6 +52,9 @@ class LockTable {
       std::span<const RelationId> relation_ids) const;
   [[nodiscard]] ShardTransactionPointer find_undecided_change(
       RelationId relation_id, LockMode mode = LockMode::kAccessExclusive) const;
+  // Returns those of `ids` that are here and have not started to prepare.
+  [[nodiscard]] std::vector<ShardTransactionPointer> find_active_transactions(
+      absl::Span<const TransactionId> ids) const;
 
  private:
   void unlock_row(const ShardTransaction& transaction, RowTable::iterator row);

@@ -94,6 +94,19 @@ Task<proto::ShardLoadResponse> ParticipantService::report_load(
   co_return response;
 }
 
+Task<> ParticipantService::wait_for_preparations(const proto::SnapshotRequest& request) {
+  for (const ShardId shard_id : request.shard_ids()) {
+    const auto primary = shards_.find_primary(shard_id);
+    if (!primary) continue;
+    for (const auto& predecessor :
+         primary->get_locks().find_active_transactions(request.predecessor_ids())) {
+      while (predecessor->state == ShardTransaction::State::kActive) {
+        co_await predecessor->ended.wait_for_notification(rpc_node_.get_loop());
+      }
+    }
+  }
+}
+
 // An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
 // is still prepared there. So the clock covers it once the prepared transactions have ended.
 Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotRequest request) {
@@ -101,6 +114,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   environment.clock.observe_timestamp(request.min_timestamp());
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
+  if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
   std::vector<std::shared_ptr<ShardParticipant>> primaries;
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
@@ -155,8 +169,9 @@ Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, S
     *vote.mutable_participant_shard_ids() = request.participant_shard_ids();
   }
   const Timestamp timestamp =
-      co_await (request.participant_shard_ids().empty() ? primary->prepare_transaction(id)
-                                                        : primary->vote_for_transaction(id, vote));
+      co_await (request.participant_shard_ids().empty()
+                    ? primary->prepare_transaction(id)
+                    : primary->vote_for_transaction(id, vote, request.predecessor_ids()));
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
 }
 

@@ -29,6 +29,8 @@ class ParticipantService {
   std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
   Task<> update_load_rates();
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
+  // Waits until the predecessors of `request` are undecided or have ended on its shards.
+  Task<> wait_for_preparations(const proto::SnapshotRequest& request);
   Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
   Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,

@@ -172,9 +172,16 @@ ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id)
   return transaction;
 }
 
+Task<ShardTransactionPointer> ShardParticipant::wait_until_loggable(TransactionId id) {
+  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  if (transaction->predecessors.empty()) co_return transaction;
+  co_await wait_for_predecessors(*transaction);
+  co_return get_idle_transaction(id);
+}
+
 Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   const auto self = shared_from_this();
-  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
   if (!transaction->has_state_to_prepare()) {
     end_transaction(*transaction);
     co_return 0;
@@ -182,9 +189,11 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   co_return co_await log_prepare(*transaction);
 }
 
-Task<Timestamp> ShardParticipant::vote_for_transaction(TransactionId id, const proto::Vote& vote) {
+Task<Timestamp> ShardParticipant::vote_for_transaction(
+    TransactionId id, const proto::Vote& vote, absl::Span<const TransactionId> predecessor_ids) {
   const auto self = shared_from_this();
-  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
+  inherit_preparing_ids(*transaction, predecessor_ids);
   co_return co_await log_prepare(*transaction, &vote);
 }
 
@@ -202,6 +211,7 @@ void ShardParticipant::abort_if_fenced(ShardTransaction& transaction) {
 Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
                                               const proto::Vote* vote) {
   transaction.state = State::kPreparing;
+  transaction.ended.notify_all();
   Timestamp timestamp = 0;
   size_t row_index = 0;
   do {
@@ -212,6 +222,7 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
     if (vote != nullptr && row_index == transaction.rows.size()) {
       abort_if_fenced(transaction);
       transaction.has_voted = true;
+      if (transaction.chunk_count == 0) release_rows_early(transaction);
     }
     ++transaction.chunk_count;
     co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp,
@@ -229,7 +240,7 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
 
 Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log) {
   const auto self = shared_from_this();
-  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
   if (!transaction->has_writes && !must_log) {
     end_transaction(*transaction);
     co_await wait_for_lease(0);
@@ -250,6 +261,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   if (!is_chunked) {
     transaction->timestamp = commit_timestamp;
     record_commit(*transaction, commit_timestamp);
+    release_rows_early(*transaction);
   }
   if (!co_await wait_until_applied(
           append_entry(proto::ShardEntry::COMMIT, id, commit_timestamp, std::move(write_set)))) {
@@ -348,12 +360,14 @@ void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
                                                  Timestamp commit_timestamp) {
   if (transaction.has_unknown_key_changes) key_changes_.mark_incomplete(commit_timestamp);
   key_changes_.add_changes(transaction.key_changes, commit_timestamp);
+  transaction.is_committed = true;
   end_transaction(transaction);
 }
 
 void ShardParticipant::end_transaction(ShardTransaction& transaction) {
   ShardTransactionPointer owner = transaction.shared_from_this();
   locks_.remove_transaction(transaction);
+  transaction.predecessors.clear();
   if (!locks_.release_locks(transaction, kChunkRowCount)) {
     environment_.loop.spawn_task(release_remaining_locks(std::move(owner)));
   }

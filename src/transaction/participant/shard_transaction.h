@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -28,10 +29,19 @@ struct RowEntry {
     std::optional<std::string> value;
   };
 
+  // The last write of a committing transaction that has released the row early. The writer keeps
+  // kKeyShareLock until it ends.
+  struct ProvisionalVersion {
+    ShardTransaction* writer;
+    std::string value;
+  };
+
   // Whether `writes` belong to `transaction`. Others can hold kKeyShareLock meanwhile.
   [[nodiscard]] bool is_writer(const ShardTransaction& transaction) const {
     return (lock.get_modes(transaction) & kWriteModes) != 0;
   }
+  // Whether `writer` has given the row a value, without deleting, moving or incrementing it.
+  [[nodiscard]] bool is_overwritten_by(const ShardTransaction& writer) const;
   // Whether a holder of `modes` can have written the row or, if that counts, incremented it.
   [[nodiscard]] bool is_changed_under(LockModes modes, bool includes_increments) const {
     return ((modes & kWriteModes) != 0 && !writes.empty()) ||
@@ -53,6 +63,8 @@ struct RowEntry {
   // Null until the row is incremented, and after any other write ends. A write in `writes` includes
   // its transaction's earlier increments, and replaces them.
   std::unique_ptr<EscrowRow> escrow;
+  // Oldest first. They precede `writes`.
+  std::vector<ProvisionalVersion> provisional_versions;
 };
 
 using RowId = std::pair<RelationId, std::string>;
@@ -117,6 +129,12 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   }
   // True if this shard may abort it without asking the home shard.
   [[nodiscard]] bool can_abort_locally() const { return state < State::kPrepared && !has_voted; }
+  // True if it has started from a provisional version that will never commit.
+  [[nodiscard]] bool has_aborted_predecessor() const {
+    return std::ranges::any_of(predecessors, [](const auto& predecessor) {
+      return predecessor->state == State::kEnded && !predecessor->is_committed;
+    });
+  }
   // True if its only request is running and has changed nothing, so that it could start again on
   // another primary.
   [[nodiscard]] bool can_restart() const {
@@ -152,6 +170,14 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   bool has_explicit_lock = false;
   // Its vote in a parallel commit has been appended.
   bool has_voted = false;
+  // It has appended its last entry before the outcome, and others may follow it in its row locks.
+  bool can_release_early = false;
+  // It has ended with its writes in the store.
+  bool is_committed = false;
+  // The writers of the provisional versions that it has read.
+  std::vector<std::shared_ptr<ShardTransaction>> predecessors;
+  // What its successors must send as ExecuteRequest.predecessor_ids.
+  std::vector<TransactionId> preparing_ids;
   TimePoint start_time;
   TimePoint prepare_time;
   // The home shard is being asked for the outcome.
@@ -167,9 +193,16 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   absl::InlinedVector<LockWaiter*, 1> waiters;
   // Null until a locking request follows a savepoint.
   std::unique_ptr<UndoLog> undo_log;
-  // Notified when the state becomes kEnded and, with `undo_log`, when a locking request ends.
+  // Notified when the state becomes kPreparing or kEnded and, with `undo_log`, when a locking
+  // request ends.
   WaitQueue ended;
 };
+
+inline bool RowEntry::is_overwritten_by(const ShardTransaction& writer) const {
+  return (lock.get_modes(writer) & kWriteModes) == get_mode_bit(kNoKeyUpdateLock) &&
+         !writes.empty() && writes.back().value && !escrow &&
+         writer.key_changes.get_operation_count() == 0 && !writer.has_unknown_key_changes;
+}
 
 using ShardTransactionPointer = std::shared_ptr<ShardTransaction>;
 
