@@ -87,10 +87,12 @@ void SessionTransaction::begin_statement(bool is_last_statement,
   throw_if_canceled();
   has_started_ = true;
   settings_.mark_query_started();
-  transaction_->begin_statement({.isolation_level = level.value_or(get_isolation_level()),
-                                 .is_last_statement = is_last_statement,
-                                 .lock_timeout = settings_.get_values().lock_timeout,
-                                 .savepoint_id = savepoint_id_});
+  transaction_->begin_statement(
+      {.isolation_level = level.value_or(get_isolation_level()),
+       .is_last_statement = is_last_statement,
+       .lock_timeout = settings_.get_values().lock_timeout,
+       .savepoint_id = savepoint_id_,
+       .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
 }
 
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(

@@ -53,6 +53,12 @@ std::string parse_any_boolean(const SettingDefinition& definition, std::string_v
   return parse_boolean(definition, text) ? "on" : "off";
 }
 
+std::string parse_parallel_commit(const SettingDefinition& definition, std::string_view text,
+                                  SettingValues& values) {
+  values.allows_parallel_commit = parse_boolean(definition, text);
+  return values.allows_parallel_commit ? "on" : "off";
+}
+
 // Only the default value is implemented.
 std::string parse_default_word(const SettingDefinition& definition, std::string_view text,
                                SettingValues& /*values*/) {
@@ -262,6 +268,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "The longest duration of one statement."},
     {"synchronize_seqscans", "off", parse_default_word, "Whether concurrent scans share reads."},
     {"synchronous_commit", "on", parse_default_word, "Whether a commit waits for durability."},
+    {"tessera.parallel_commit", "on", parse_parallel_commit,
+     "Whether the shards of a small transaction log their votes in one round."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
     {"transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
      "Whether this transaction is deferrable.", kTransactionMode},

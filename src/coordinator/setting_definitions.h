@@ -39,6 +39,7 @@ struct SettingValues {
   int extra_float_digits = 1;
   bool sends_notices = true;
   bool sends_warnings = true;
+  bool allows_parallel_commit = true;
   std::vector<std::string> search_path;
   uint64_t search_path_hash = 0;
   TransactionModes default_modes;

@@ -26,6 +26,8 @@ struct StatementOptions {
   Duration lock_timeout{};
   // The innermost savepoint, or 0.
   uint32_t savepoint_id = 0;
+  // The transaction commits sequentially if this is false for any of its statements.
+  bool allows_parallel_commit = true;
 };
 
 // A change of a relation's descriptor version on its shards.

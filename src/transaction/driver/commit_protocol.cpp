@@ -89,7 +89,7 @@ void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includ
 }
 
 bool can_commit_in_parallel(const TransactionRecord& transaction) {
-  return transaction.participants.size() > 1 &&
+  return transaction.allows_parallel_commit && transaction.participants.size() > 1 &&
          transaction.participants.size() <= kMaxParallelShardCount &&
          !transaction.has_changed_relation;
 }

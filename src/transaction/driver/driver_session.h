@@ -30,6 +30,7 @@ struct TransactionRecord {
   // A client knows the id, so the outcome must be recorded even if nothing was written.
   bool is_id_disclosed = false;
   bool has_changed_relation = false;
+  bool allows_parallel_commit = true;
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
   // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.

@@ -30,6 +30,7 @@ class SessionTransaction final : public DistributedTransaction {
     const bool has_own_snapshot = options.isolation_level == IsolationLevel::kReadCommitted;
     session_.statement = {.options = options,
                           .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot};
+    session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
     ++session_.command_id;
     time_slice_.restart_slice();
   }

@@ -39,7 +39,10 @@ std::string extract_transaction_id(const std::string& message) {
 
 Task<> AppendWorkload::create_tables(SqlClient& client) const {
   co_await client.execute_with_retries(fmt::format(
-      "DROP TABLE IF EXISTS lists, attachments, tokens;"
+      "DROP TABLE IF EXISTS lists, attachments, tokens, counters;"
+      "CREATE TABLE counters (id int PRIMARY KEY, value int);"
+      "SELECT create_distributed_table('counters', 'id');"
+      "INSERT INTO counters SELECT id, 0 FROM generate_series(0, 1) AS id;"
       "CREATE SEQUENCE IF NOT EXISTS numbers;"
       "CREATE TABLE tokens (slot int PRIMARY KEY, token int);"
       "SELECT create_distributed_table('tokens', 'slot');"
@@ -82,7 +85,8 @@ Task<> AppendWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size_
     try {
       // A timeout cancels statements at arbitrary steps.
       co_await client.execute_query(
-          fmt::format("SET statement_timeout = {}", draw_below(8) == 0 ? 1 + draw_below(5) : 0));
+          fmt::format("SET statement_timeout = {}; SET tessera.parallel_commit = {}",
+                      draw_below(8) == 0 ? 1 + draw_below(5) : 0, draw_below(3) != 0));
       co_await run_operation(client);
       continue;
     } catch (const SqlError& error) {
@@ -104,7 +108,8 @@ void AppendWorkload::check_error(const SqlError& error) {
 
 Task<> AppendWorkload::run_operation(SqlClient& client) {
   const int choice = draw_below(100);
-  if (choice < 45) return run_append(client);
+  if (choice < 38) return run_append(client);
+  if (choice < 48) return run_guarded_increment(client);
   if (choice < 72) return run_read(client);
   if (choice < 75) return draw_sequence_values(client);
   if (choice < 82) return run_token_move(client);
@@ -181,6 +186,15 @@ Task<> AppendWorkload::append_in_block(SqlClient& client, int element) {
               "UPDATE lists SET elements = nullif('', repeat('x', key % 3)) WHERE key IN ({2})",
               element, fmt::join(draw_keys(3), ", "), fmt::join(append.keys, ", ")));
     }
+    if (!is_repeatable_read && draw_below(4) == 0) {
+      // The result must not have the element of a transaction that then aborts.
+      ReadRecord read{.start_time = get_time()};
+      add_lists(
+          co_await client.execute_query(fmt::format(
+              "UPDATE lists SET elements = elements WHERE key = {} RETURNING key, elements", key)),
+          read.lists);
+      history_.reads.push_back(std::move(read));
+    }
     std::string old_value = "elements";
     if (draw_below(3) == 0) {
       // Writing back what was read loses an update unless the lock or the snapshot protects it.
@@ -206,6 +220,16 @@ Task<> AppendWorkload::insert_attachments(SqlClient& client, int element) {
   }
   co_await client.execute_query(
       fmt::format("INSERT INTO attachments VALUES {}", fmt::join(rows, ", ")));
+}
+
+// The lock of counter 0 is a mutex for counter 1, so both stay equal.
+Task<> AppendWorkload::run_guarded_increment(SqlClient& client) {
+  co_await client.execute_query("BEGIN; UPDATE counters SET value = value + 1 WHERE id = 0");
+  const std::string value = co_await client.query_value(
+      draw_below(2) == 0 ? "SELECT value FROM counters WHERE id = 1"
+                         : "SELECT max(value) FROM counters WHERE id IN (1, 2, 3)");
+  co_await client.execute_query(
+      fmt::format("UPDATE counters SET value = {} + 1 WHERE id = 1; COMMIT", value));
 }
 
 // Slots are deleted and inserted again many times, so garbage collection removes their tombstones.
@@ -355,6 +379,10 @@ Task<std::vector<std::string>> AppendWorkload::check_final_state(SqlClient& clie
   // TRUNCATE waits for every other holder of a lock on these tables.
   co_await client.execute_with_retries("TRUNCATE lists, attachments, tokens; ROLLBACK");
   co_await check_tokens(client);
+  const TextRows counters = co_await client.execute_with_retries("SELECT value FROM counters");
+  if (counters.at(0) != counters.at(1)) {
+    history_.violations.push_back(fmt::format("table counters has unequal values {}", counters));
+  }
   Lists lists;
   add_lists(co_await client.execute_with_retries("SELECT key, elements FROM lists"), lists);
   std::map<int, int> attachment_counts;

@@ -39,6 +39,7 @@ class AppendWorkload {
   Task<> append_in_one_statement(SqlClient& client, int element);
   Task<> append_in_block(SqlClient& client, int element);
   Task<> insert_attachments(SqlClient& client, int element);
+  Task<> run_guarded_increment(SqlClient& client);
   Task<> run_token_move(SqlClient& client);
   Task<> draw_sequence_values(SqlClient& client);
   Task<> check_tokens(SqlClient& client);

@@ -25,6 +25,7 @@ struct CommitShape {
   bool has_participant;
   // The rows of 150,000 bytes that are written to each shard. Three need several log entries.
   int large_row_count;
+  bool is_parallel = false;
 };
 
 void PrintTo(const CommitShape& shape, std::ostream* stream) { *stream << shape.name; }
@@ -44,6 +45,7 @@ class InterruptedCommit {
       ids += ", " + select_ids(cluster_.find_remote_account(cluster_.accounts[0]), shape);
     }
     transaction_id_ = cluster_.run_query(client_, "SELECT tessera_next_xact_id('accounts', 0)");
+    cluster_.run_query(client_, fmt::format("SET tessera.parallel_commit = {}", shape.is_parallel));
     // With one shard, the statement's own request commits.
     statement_ = fmt::format(
         "UPDATE accounts SET balance = balance + 1, note = repeat('x', {}) WHERE id IN ({})",
@@ -171,7 +173,9 @@ INSTANTIATE_TEST_SUITE_P(Shapes, CommitSteps,
                          testing::Values(CommitShape{"OneShard", false, 0},
                                          CommitShape{"TwoShards", true, 0},
                                          CommitShape{"OneShardInChunks", false, 3},
-                                         CommitShape{"TwoShardsInChunks", true, 3}),
+                                         CommitShape{"TwoShardsInChunks", true, 3},
+                                         CommitShape{"Parallel", true, 0, true},
+                                         CommitShape{"ParallelInChunks", true, 3, true}),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -131,6 +131,7 @@ TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {
   });
   ASSERT_NE(participant, cluster.accounts.end());
   SqlClient& client = open_client(cluster);
+  cluster.run_query(client, "SET tessera.parallel_commit = off");
   cluster.intercept_request<proto::FinishRequest>([&] {
     for (SimulatedProcess* follower : participant->followers) {
       cluster.simulator.block_link(*participant->primary, *follower);

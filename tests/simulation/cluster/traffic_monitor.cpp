@@ -29,6 +29,8 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
   } else if (frame.is_request<proto::ResolveRequest>() &&
              frame.source.get_name().starts_with("worker")) {
     ++path_counts_["participant asks home shard"];
+  } else if (const auto prepare = frame.parse_request<proto::PrepareRequest>()) {
+    if (!prepare->predecessor_ids().empty()) ++path_counts_["commit after an early release"];
   } else if (frame.is_request<proto::VoteRequest>()) {
     ++path_counts_["home shard asks for a vote"];
   }

@@ -1,0 +1,266 @@
+// Parallel commits that stop between two votes, and transactions that follow them in a row lock.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+using Reply = ScenarioCluster::Reply;
+
+// Far longer than a commit, and shorter than any timeout.
+constexpr Duration kSettleDuration = 100ms;
+
+// A transaction of the first coordinator that has deposited to `home` and `participant`.
+class ParallelCommit : public testing::Test {
+ protected:
+  ParallelCommit() {
+    id = cluster.run_query(writer, "BEGIN;" + make_deposit(home) + make_deposit(participant) +
+                                       "SELECT pg_current_xact_id()");
+  }
+  void TearDown() override {
+    cluster.heal_cluster();
+    EXPECT_THAT(find_leaks(cluster, cluster.monitor), testing::IsEmpty());
+  }
+
+  // The home shard votes, and the request to the participant is delayed until finish_commit.
+  void start_commit() {
+    cluster.simulator.block_link(coordinator, *participant.primary);
+    commit = start_and_settle(writer, "COMMIT");
+    ASSERT_EQ(*commit, std::nullopt);
+  }
+  void finish_commit(bool is_committed) {
+    if (!is_committed) {
+      ASSERT_EQ(look_up("tessera_resolve_xact"), "aborted");
+    }
+    cluster.heal_cluster();
+    ASSERT_EQ(cluster.wait_for_reply(commit), is_committed ? "" : "error 40001");
+  }
+  Reply start_and_settle(SqlClient& client, std::string text) {
+    Reply reply = ScenarioCluster::start_query(client, std::move(text));
+    cluster.simulator.run_for(kSettleDuration);
+    return reply;
+  }
+  std::string look_up(std::string_view function = "pg_xact_status") {
+    return cluster.run_with_retries(fmt::format("SELECT {}('{}')", function, id));
+  }
+  std::string read_balance(const Account& account) {
+    return cluster.run_with_retries(make_balance_query(account));
+  }
+  [[nodiscard]] const Account& find_third_account() const {
+    return *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+      return account.primary != home.primary && account.primary != participant.primary;
+    });
+  }
+
+  ScenarioCluster cluster;
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  SqlClient& writer = open_client(cluster);
+  SqlClient& successor = open_client(cluster, 1);
+  std::string id;
+  Reply commit;
+};
+
+TEST_F(ParallelCommit, LookupDoesNotAbortATransactionWithAMissingVote) {
+  start_commit();
+  EXPECT_EQ(look_up(), "in progress");
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(look_up(), "committed");
+}
+
+TEST_F(ParallelCommit, MissingVoteAbortsWithoutTheCoordinator) {
+  start_commit();
+  coordinator.crash_process({.is_silent = true});
+  EXPECT_EQ(read_balance(home), "0");
+  EXPECT_EQ(look_up(), "aborted");
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(participant) + make_balance_query(participant)),
+            "1");
+}
+
+TEST_F(ParallelCommit, VoteIsRefusedWhileAFenceIsNotDurable) {
+  start_commit();
+  for (SimulatedProcess* follower : participant.followers) {
+    cluster.simulator.block_link(*participant.primary, *follower);
+  }
+  const Reply verdict =
+      start_and_settle(successor, fmt::format("SELECT tessera_resolve_xact('{}')", id));
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  cluster.simulator.run_for(kSettleDuration);
+  EXPECT_EQ(*commit, "error 40001");
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.wait_for_reply(verdict), "aborted");
+}
+
+TEST_F(ParallelCommit, HomeShardLearnsTheCommitFromAParticipantThatHasAppliedIt) {
+  start_commit();
+  cluster.simulator.block_link(coordinator, *home.primary);
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  ASSERT_EQ(cluster.wait_for_reply(commit), "");
+  cluster.simulator.run_for(kSettleDuration);
+  EXPECT_EQ(look_up(), "committed");
+  EXPECT_EQ(read_balance(home), "1");
+}
+
+class EarlyRelease : public ParallelCommit, public testing::WithParamInterface<bool> {
+ protected:
+  static bool is_committed() { return GetParam(); }
+  // Returns the answer to `text`, which must come only after the predecessor's outcome.
+  std::string run_held_query(SqlClient& client, const std::string& text) {
+    const Reply reply = start_and_settle(client, text);
+    EXPECT_EQ(*reply, std::nullopt) << text;
+    finish_commit(is_committed());
+    std::string answer = cluster.wait_for_reply(reply);
+    cluster.run_query(client, "ROLLBACK");
+    return answer;
+  }
+  // Queues `text` for the lock of `home` before the commit starts.
+  std::string run_held_waiter(const std::string& text) {
+    const Reply reply = start_and_settle(successor, "BEGIN;" + text);
+    start_commit();
+    EXPECT_EQ(*reply, std::nullopt) << text;
+    finish_commit(is_committed());
+    std::string answer = cluster.wait_for_reply(reply);
+    cluster.run_query(successor, "ROLLBACK");
+    return answer;
+  }
+  void follow_in_home_row() {
+    start_commit();
+    ASSERT_EQ(*start_and_settle(successor, "BEGIN;" + make_deposit(home)), "");
+  }
+};
+
+TEST_P(EarlyRelease, SuccessorProceedsAndSharesThePredecessorsOutcome) {
+  const Reply update = start_and_settle(
+      successor, "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 0 RETURNING id");
+  EXPECT_EQ(*update, std::nullopt);
+  start_commit();
+  EXPECT_EQ(*update, "0");
+  EXPECT_EQ(run_held_query(successor, "COMMIT"), is_committed() ? "" : "error 40001");
+  EXPECT_EQ(read_balance(home), is_committed() ? "2" : "0");
+}
+
+TEST_P(EarlyRelease, AutocommitSuccessorSharesThePredecessorsOutcome) {
+  start_commit();
+  EXPECT_EQ(run_held_query(successor, make_deposit(home)), is_committed() ? "" : "error 40001");
+  EXPECT_EQ(read_balance(home), is_committed() ? "2" : "0");
+}
+
+TEST_P(EarlyRelease, ReturnedProvisionalValueWaits) {
+  EXPECT_EQ(run_held_waiter("UPDATE accounts SET note = balance WHERE id = 0 RETURNING note"),
+            is_committed() ? "1" : "error 40001");
+}
+
+TEST_P(EarlyRelease, RowThatFailsTheFilterWaits) {
+  EXPECT_EQ(run_held_waiter("UPDATE accounts SET note = '' WHERE id = 0 AND balance = 0"),
+            is_committed() ? "" : "error 40001");
+}
+
+TEST_P(EarlyRelease, ErrorFromAProvisionalValueWaits) {
+  EXPECT_EQ(run_held_waiter("UPDATE accounts SET balance = 1 / (balance - 1) WHERE id = 0"),
+            is_committed() ? "error 22012" : "error 40001");
+}
+
+TEST_P(EarlyRelease, OtherLockModeWaitsAndSurvivesAnAbort) {
+  EXPECT_EQ(run_held_waiter("SELECT balance FROM accounts WHERE id = 0 FOR SHARE"),
+            is_committed() ? "1" : "0");
+}
+
+TEST_P(EarlyRelease, FilterOnAChangedColumnSeesTheOutcome) {
+  start_commit();
+  EXPECT_EQ(run_held_query(
+                successor,
+                "BEGIN; UPDATE accounts SET note = '' WHERE id = 0 AND balance = 1 RETURNING id"),
+            is_committed() ? "0" : "");
+}
+
+TEST_P(EarlyRelease, SuccessorReadsItsOwnWriteOnlyAfterTheOutcome) {
+  follow_in_home_row();
+  EXPECT_EQ(run_held_query(successor, make_balance_query(home)),
+            is_committed() ? "2" : "error 40001");
+}
+
+TEST_P(EarlyRelease, ReaderWaitsForAProvisionalVersion) {
+  follow_in_home_row();
+  EXPECT_EQ(run_held_query(open_client(cluster, 1), make_balance_query(home)),
+            is_committed() ? "1" : "0");
+  cluster.run_query(successor, "ROLLBACK");
+}
+
+TEST_P(EarlyRelease, SuccessorSeesAShardThatHasNotVotedYet) {
+  follow_in_home_row();
+  EXPECT_EQ(run_held_query(successor, make_balance_query(participant)), is_committed() ? "1" : "0");
+}
+
+TEST_P(EarlyRelease, SuccessorsSnapshotRoundSeesAShardThatHasNotVotedYet) {
+  follow_in_home_row();
+  EXPECT_EQ(run_held_query(successor,
+                           fmt::format("SELECT sum(balance) FROM accounts WHERE id IN ({}, {})",
+                                       participant.id, find_third_account().id)),
+            is_committed() ? "1" : "0");
+}
+
+TEST_P(EarlyRelease, SuccessorOfASuccessorSeesAShardThatHasNotVotedYet) {
+  follow_in_home_row();
+  const Account& third = find_third_account();
+  const Reply second_commit = start_and_settle(successor, make_deposit(third) + "COMMIT");
+  SqlClient& last = open_client(cluster, 1);
+  ASSERT_EQ(*start_and_settle(last, "BEGIN;" + make_deposit(third)), "");
+  EXPECT_EQ(run_held_query(last, make_balance_query(participant)), is_committed() ? "1" : "0");
+  EXPECT_EQ(cluster.wait_for_reply(second_commit), is_committed() ? "" : "error 40001");
+}
+
+TEST_P(EarlyRelease, UpdateFindsARowThatThePredecessorHasInserted) {
+  const std::string key = cluster.run_query(
+      writer,
+      fmt::format("INSERT INTO accounts SELECT min(id), 7, '' FROM generate_series(100, 999) AS id "
+                  "WHERE get_shard_id_for_distribution_column('accounts', id) = {} RETURNING id",
+                  home.shard_id));
+  start_commit();
+  EXPECT_EQ(
+      run_held_query(
+          successor,
+          fmt::format("BEGIN; UPDATE accounts SET note = '' WHERE id = {} RETURNING balance", key)),
+      is_committed() ? "7" : "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Predecessor, EarlyRelease, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Commits" : "Aborts"; });
+
+TEST(EarlyReleaseInOneLog, AutocommitUpdatesShareOneSyncAndOneFate) {
+  for (const bool loses_primary : {false, true}) {
+    ScenarioCluster cluster;
+    const Account& account = cluster.accounts[0];
+    for (SimulatedProcess* follower : account.followers) {
+      cluster.simulator.block_link(*account.primary, *follower);
+    }
+    std::vector<Reply> replies;
+    for (int index = 0; index < 50; ++index) {
+      replies.push_back(ScenarioCluster::start_query(
+          open_client(cluster),
+          "UPDATE accounts SET balance = balance + 1 WHERE id = 0 RETURNING balance"));
+    }
+    cluster.simulator.run_for(kSettleDuration);
+    EXPECT_THAT(replies, testing::Each(testing::Pointee(std::nullopt)));
+    if (loses_primary) {
+      account.primary->crash_process({.is_silent = true});
+    } else {
+      cluster.heal_cluster();
+      // Fewer than 50 commits in turn could take.
+      cluster.simulator.run_for(10ms);
+      EXPECT_THAT(replies, testing::Each(testing::Pointee(testing::Ne(std::nullopt))));
+    }
+    std::set<std::string> answers;
+    for (const Reply& reply : replies) answers.insert(cluster.wait_for_reply(reply));
+    EXPECT_EQ(answers.size(), loses_primary ? 1 : 50);
+    EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), loses_primary ? "0" : "50");
+  }
+}
+
+}  // namespace
+}  // namespace tessera
