@@ -65,3 +65,8 @@ target_link_libraries(replication_benchmark PRIVATE tessera_replication jemalloc
 
 add_executable(types_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/types_benchmark.cpp)
 target_link_libraries(types_benchmark PRIVATE tessera_sql_functions jemalloc)
+
+add_executable(hot_row_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/hot_row_benchmark.cpp
+  simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)
+target_link_libraries(hot_row_benchmark PRIVATE
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node})

@@ -11,9 +11,9 @@
 namespace tessera {
 namespace {
 
-// The interval doubles after each probe. The last wait of a cycle finds it with its first probe;
-// later probes cover lost messages and transactions that wait on several shards at once.
-constexpr Duration kFirstProbeDelay = 1ms;
+// The last wait of a cycle finds it with its first probe, which it sends at once. Later probes, at
+// doubling intervals, cover lost messages and transactions that wait on several shards at once.
+constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
 
 // A prepared transaction is part of the shard's saved state, which is one protobuf message.
@@ -265,6 +265,9 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockPolicy 
   }
 
   LockWaiter waiter(transaction, lock, policy.mode, on_grant);
+  // A relation's queue stays in order, so that DDL is not starved.
+  waiter.holds_other_locks = (request_.holds_other_locks() || !transaction.rows.empty()) &&
+                             transaction.find_relation_lock(request_.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
   co_await wait_for_lock(target, waiter);
   co_return true;
@@ -291,7 +294,8 @@ Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
       request_.holds_other_locks() || request_.has_new_relation_version() ||
       request_.relation_lock_mode() > static_cast<uint32_t>(LockMode::kRowExclusive) ||
       !target.transaction->rows.empty();
-  Duration probe_interval = kFirstProbeDelay;
+  Duration probe_interval = kFirstProbeInterval;
+  if (sends_probes) deadlock_detector_.start_probe(waiter);
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
     check_draining(target);

@@ -4,6 +4,13 @@
 #include <bit>
 
 namespace tessera {
+namespace {
+
+// Until then the queue is first in, first out, as a few sessions expect.
+constexpr uint8_t kHotLockWaitCount = 16;
+constexpr uint8_t kMaxOvertakenCount = 8;
+
+}  // namespace
 
 LockModes Lock::get_modes(const ShardTransaction& transaction) const {
   const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
@@ -54,8 +61,21 @@ bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
   return true;
 }
 
+// A waiter that holds locks delays their queues too, and is what deadlocks consist of.
+Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
+  if (is_held_by(waiter.transaction)) return waiters_.begin();
+  if (!waiter.holds_other_locks || wait_count_ < kHotLockWaitCount) return waiters_.end();
+  const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
+    return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
+           !is_held_by(other.transaction);
+  });
+  if (overtaken != waiters_.end()) ++overtaken->overtaken_count;
+  return overtaken;
+}
+
 void Lock::enqueue_waiter(LockWaiter& waiter) {
-  waiters_.insert(is_held_by(waiter.transaction) ? waiters_.begin() : waiters_.end(), waiter);
+  waiters_.insert(find_queue_position(waiter), waiter);
+  if (wait_count_ < kHotLockWaitCount) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);
 }
 

@@ -33,6 +33,10 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   absl::FunctionRef<void()> on_grant;
   bool is_granted = false;
   bool is_deadlock_victim = false;
+  // The transaction can block others while it waits.
+  bool holds_other_locks = false;
+  // How often a later request has been queued directly before this one.
+  uint8_t overtaken_count = 0;
   // Identifies this wait in deadlock probes.
   uint64_t wait_id = 0;
   uint64_t victim_rank = 0;
@@ -42,7 +46,9 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 };
 
 // A lock whose requests wait for the conflicting holders, and for the conflicting requests before
-// them. A holder's upgrade goes to the front of the queue.
+// them. A holder's upgrade goes to the front of the queue. Once the lock has been contended for a
+// while, requests of transactions that hold other locks overtake those that hold none, a bounded
+// number of times.
 class Lock {
  public:
   struct Holder {
@@ -77,16 +83,21 @@ class Lock {
   [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
 
  private:
+  using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
+
   [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,
                                             LockMode mode) const;
   [[nodiscard]] const LockWaiter* find_conflicting_waiter(LockMode mode) const;
+  Waiters::iterator find_queue_position(const LockWaiter& waiter);
   void grant_lock(ShardTransaction& transaction, LockMode mode);
   void grant_waiters();
 
   Holders holders_;
-  boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>> waiters_;
+  Waiters waiters_;
   // A superset of the modes in `waiters_`, which ends searches of a long queue early.
   LockModes queued_modes_ = 0;
+  // The requests that have been queued since the lock was last free, up to a threshold.
+  uint8_t wait_count_ = 0;
 };
 
 }  // namespace tessera

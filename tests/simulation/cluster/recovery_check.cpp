@@ -10,11 +10,6 @@ constexpr Duration kReportTimeout = 1s;
 
 }  // namespace
 
-SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index) {
-  auto& node = cluster.coordinators[coordinator_index];
-  return node.process.own_object(std::make_unique<SqlClient>(node));
-}
-
 std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMonitor& monitor) {
   Simulator& simulator = cluster.simulator;
   simulator.run_for(kReportTimeout);

@@ -11,9 +11,6 @@ namespace tessera {
 // After the last fault has ended, writes must resume and every verdict must be final by then.
 inline constexpr Duration kRecoveryTimeout = 30s;
 
-// Returns a new client, which is destroyed when its coordinator crashes.
-SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index = 0);
-
 // For a healed cluster without open transactions: returns a description of each prepared
 // transaction, lock wait or snapshot that is left, and of each unexpected termination. A stream
 // that is left retains its snapshot.

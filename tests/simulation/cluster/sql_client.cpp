@@ -54,4 +54,9 @@ void SqlClient::send_data_row(std::span<const WireValue> values) {
   for (const WireValue& value : values) row.emplace_back(value.value_or(""));
 }
 
+SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index) {
+  auto& node = cluster.coordinators[coordinator_index];
+  return node.process.own_object(std::make_unique<SqlClient>(node));
+}
+
 }  // namespace tessera

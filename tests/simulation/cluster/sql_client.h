@@ -59,4 +59,7 @@ class SqlClient final : private SessionClient {
   bool is_output_full_ = false;
 };
 
+// Returns a new client, which is destroyed when its coordinator crashes.
+SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index = 0);
+
 }  // namespace tessera

@@ -1,0 +1,118 @@
+// Measures contended transactions in the deterministic simulation, where code takes no time, so the
+// results show the protocol's round trips and syncs alone.
+// Usage: hot_row_benchmark [SQL that each session runs first]
+
+#include <absl/random/zipf_distribution.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "simulation/cluster/sql_client.h"
+
+namespace tessera {
+namespace {
+
+constexpr int kClientCount = 32;
+constexpr int kSellerCount = 100'000;
+// Clients are next to their coordinator on every network.
+constexpr Duration kClientRoundTrip = 200us;
+constexpr Duration kBlockingDelay = 500us;
+
+enum class Load : uint8_t { kCheckout, kTransfer, kAutocommit };
+
+class HotRowRun {
+ public:
+  HotRowRun(Duration round_trip, std::string session_setup)
+      : cluster_(/*seed=*/1, {.worker_count = 4,
+                              .shard_count = 64,
+                              .simulator = {.min_network_latency = round_trip / 2,
+                                            .max_network_latency = round_trip / 2,
+                                            .min_blocking_delay = kBlockingDelay,
+                                            .max_blocking_delay = kBlockingDelay}}),
+        session_setup_(std::move(session_setup)) {
+    SqlClient& client = open_client(cluster_);
+    cluster_.simulator.run_task(
+        client.get_loop(),
+        client.execute_with_retries(
+            fmt::format("CREATE TABLE counters (id int PRIMARY KEY, value bigint);"
+                        "CREATE TABLE orders (id bigint PRIMARY KEY);"
+                        "SELECT create_distributed_table('counters', 'id'), "
+                        "create_distributed_table('orders', 'id');"
+                        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, {}) AS id",
+                        kSellerCount)));
+  }
+  HotRowRun(const HotRowRun&) = delete;
+  HotRowRun& operator=(const HotRowRun&) = delete;
+  ~HotRowRun() { cluster_.simulator.crash_all_processes(); }
+
+  // Returns commits per second.
+  double measure_load(Load load, Duration duration) {
+    for (int index = 0; index < kClientCount; ++index) {
+      SqlClient& client = open_client(cluster_, index % cluster_.coordinators.size());
+      client.get_loop().spawn_task(run_client(client, load));
+    }
+    cluster_.simulator.run_for(duration / 4);
+    commit_count_ = 0;
+    cluster_.simulator.run_for(duration);
+    return static_cast<double>(commit_count_) / std::chrono::duration<double>(duration).count();
+  }
+
+ private:
+  static std::string make_update(int id) {
+    return fmt::format("UPDATE counters SET value = value + 1 WHERE id = {}", id);
+  }
+
+  std::vector<std::string> draw_statements(Load load) {
+    if (load == Load::kAutocommit) return {make_update(0)};
+    if (load == Load::kTransfer) {
+      return {"BEGIN", make_update(sellers_(random_)), make_update(sellers_(random_)), "COMMIT"};
+    }
+    return {"BEGIN", make_update(0), fmt::format("INSERT INTO orders VALUES ({})", ++order_count_),
+            make_update(1), "COMMIT"};
+  }
+
+  Task<> run_client(SqlClient& client, Load load) {
+    co_await client.execute_query(session_setup_);
+    for (std::vector<std::string> statements = draw_statements(load);;) {
+      try {
+        for (const std::string& statement : statements) {
+          co_await client.get_loop().sleep_for(kClientRoundTrip);
+          co_await client.execute_query(statement);
+        }
+        ++commit_count_;
+        statements = draw_statements(load);
+        continue;
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kDeadlockDetected) throw;
+      }
+      co_await client.execute_query("ROLLBACK");
+    }
+  }
+
+  SimulatedCluster cluster_;
+  std::string session_setup_;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  absl::zipf_distribution<int> sellers_{kSellerCount, 1.001};
+  uint64_t order_count_ = 0;
+  uint64_t commit_count_ = 0;
+};
+
+}  // namespace
+}  // namespace tessera
+
+int main(int argument_count, char** arguments) {
+  using namespace tessera;  // NOLINT(google-build-using-namespace)
+  spdlog::set_level(spdlog::level::off);
+  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11}\n", kClientCount, "round trip",
+             "one listing", "transfers", "autocommit");
+  for (const Duration round_trip : {200us, 1000us, 4000us}) {
+    const auto measure_load = [&](Load load, int round_trip_count) {
+      return HotRowRun(round_trip, argument_count > 1 ? arguments[1] : "")
+          .measure_load(load, round_trip_count * (round_trip + kBlockingDelay));
+    };
+    fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f}\n", round_trip / 1us,
+               measure_load(Load::kCheckout, 2000), measure_load(Load::kTransfer, 4000),
+               measure_load(Load::kAutocommit, 500));
+  }
+}
