@@ -14,7 +14,7 @@ namespace tessera {
 namespace {
 
 constexpr int kClientCount = 32;
-constexpr int kSellerCount = 100'000;
+constexpr int kSellerCount = 1000;
 // Clients are next to their coordinator on every network.
 constexpr Duration kClientRoundTrip = 200us;
 constexpr Duration kBlockingDelay = 500us;

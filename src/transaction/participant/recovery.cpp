@@ -15,8 +15,9 @@ constexpr Duration kPreparedTimeout = 1s;
 // Combines two answers about the votes of one transaction. VOTED means that all shards have voted.
 proto::Verdict combine_votes(const proto::Verdict& left, const proto::Verdict& right) {
   // A shard that is unavailable can have a fence, so it overrides one that has not voted yet.
-  for (const auto status : {proto::Verdict::COMMITTED, proto::Verdict::ABORTED, proto::Verdict::EXPIRED,
-                            proto::Verdict::UNAVAILABLE, proto::Verdict::IN_PROGRESS}) {
+  for (const auto status :
+       {proto::Verdict::COMMITTED, proto::Verdict::ABORTED, proto::Verdict::EXPIRED,
+        proto::Verdict::UNAVAILABLE, proto::Verdict::IN_PROGRESS}) {
     if (left.status() == status) return left;
     if (right.status() == status) return right;
   }

@@ -159,7 +159,13 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
 TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
   CutoverCluster cluster;
   ClientGroup clients(cluster);
-  for (int count = 0; count < 500; ++count) clients.start_depositor(cluster.accounts[0]);
+  // FOR UPDATE keeps the lock until the commit is durable, so the clients queue.
+  const std::string deposit =
+      "SELECT 1 FROM accounts WHERE id = 0 FOR UPDATE;" + make_deposit(cluster.accounts[0]);
+  for (int count = 0; count < 500; ++count) {
+    clients.start_client([&] { return deposit; },
+                         [&](const TextRows&) { ++clients.deposit_count; });
+  }
   cluster.simulator.run_for(1s);
   const auto move = cluster.start_move(cluster.accounts[0].shard_id);
   EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
