@@ -52,6 +52,22 @@ Task<> distribute_table(SessionContext& session, ast::TableName name, std::strin
   co_await rewrite_table(session, table, std::move(changed), "distributing");
 }
 
+Task<> undistribute_table(SessionContext& session, ast::TableName name) {
+  session.transaction.check_writable("undistribute_table()");
+  const DescriptorPtr table = co_await lock_existing_table(session, name);
+  RelationDescriptor changed = *table;
+  if (std::exchange(changed.placement.is_reference, false)) {
+    co_await store_table_version(session, table, std::move(changed));
+    co_return;
+  }
+  if (!table->is_hash_distributed()) {
+    throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is not distributed)",
+                   table->name);
+  }
+  assign_single_shard(session, changed);
+  co_await rewrite_table(session, table, std::move(changed), "undistributing");
+}
+
 Task<> mark_reference_table(SessionContext& session, ast::TableName name) {
   session.transaction.check_writable("create_reference_table()");
   const DescriptorPtr table = co_await lock_undistributed_table(session, name);

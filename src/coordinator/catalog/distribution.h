@@ -11,6 +11,8 @@ void assign_single_shard(const SessionContext& session, RelationDescriptor& tabl
 // if not null, must be distributed by a column of the same type.
 Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
                         DescriptorPtr colocated_table);
+// The inverse, also for a reference table.
+Task<> undistribute_table(SessionContext& session, ast::TableName name);
 
 // Marks a table on one shard as a reference table.
 Task<> mark_reference_table(SessionContext& session, ast::TableName name);

@@ -69,10 +69,10 @@ BoundSource FromClause::bind_source(const ast::SelectStatement& select) {
   return bind_items(select.from).source;
 }
 
-std::optional<BoundFromItem> FromClause::bind_target(const RelationDescriptor& relation,
+std::optional<BoundFromItem> FromClause::bind_target(const ModificationTarget& target,
                                                      std::string_view alias,
                                                      std::span<const ast::FromItem> items) {
-  scope_.add_table(relation, alias);
+  target.add_to_scope(scope_, alias);
   if (items.empty()) return std::nullopt;
   scope_.add_row_identity();
   const Scope::Mark middle = scope_.get_mark();

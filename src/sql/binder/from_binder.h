@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/binder/modification_target.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/statement_state.h"
 
@@ -22,8 +23,7 @@ class FromClause {
   // Binds the FROM clause, the VALUES list or the set operation of `select`.
   BoundSource bind_source(const ast::SelectStatement& select);
   // Binds the table that UPDATE or DELETE modifies, and returns the join of `items`, if any.
-  std::optional<BoundFromItem> bind_target(const RelationDescriptor& relation,
-                                           std::string_view alias,
+  std::optional<BoundFromItem> bind_target(const ModificationTarget& target, std::string_view alias,
                                            std::span<const ast::FromItem> items);
 
   [[nodiscard]] const Scope& get_scope() const { return scope_; }

@@ -1,7 +1,5 @@
 #include "sql/binder/modification_binder.h"
 
-#include <absl/algorithm/container.h>
-
 #include <map>
 #include "sql/binder/binder.h"
 #include "sql/binder/conflict_target.h"
@@ -16,41 +14,6 @@ namespace {
 
 // The limit on the rows of INSERT ... VALUES times the columns of the table.
 constexpr size_t kMaxInsertValueCount = size_t{1} << 24;
-
-std::shared_ptr<const RelationDescriptor> resolve_target_table(const BindingContext& context,
-                                                               const ast::TableName& name) {
-  ResolvedTable table = resolve_table(context, name);
-  if (table.is_virtual || table.relation->kind == RelationKind::kView) {
-    throw_at_position(name.position, SqlState::kObjectNotInPrerequisiteState,
-                      "cannot modify view \"{}\"", name.name);
-  }
-  return std::move(table.relation);
-}
-
-uint32_t resolve_target_column(const RelationDescriptor& relation, const ast::ColumnName& column) {
-  if (const auto index = relation.find_column(column.name)) return *index;
-  throw_at_position(column.position, SqlState::kUndefinedColumn,
-                    "column \"{}\" of relation \"{}\" does not exist", column.name, relation.name);
-}
-
-// An empty list stands for all columns.
-std::vector<uint32_t> resolve_target_columns(const RelationDescriptor& relation,
-                                             std::span<const ast::ColumnName> columns) {
-  std::vector<uint32_t> indexes;
-  indexes.reserve(relation.columns.size());
-  for (uint32_t index = 0; columns.empty() && index < relation.columns.size(); ++index) {
-    if (!relation.columns[index].is_dropped) indexes.push_back(index);
-  }
-  for (const ast::ColumnName& column : columns) {
-    const uint32_t index = resolve_target_column(relation, column);
-    if (absl::c_linear_search(indexes, index)) {
-      throw_at_position(column.position, SqlState::kDuplicateColumn,
-                        "column \"{}\" specified more than once", column.name);
-    }
-    indexes.push_back(index);
-  }
-  return indexes;
-}
 
 void validate_value_count(const ast::InsertStatement& insert, size_t target_count,
                           size_t value_count) {
@@ -72,6 +35,34 @@ ExpressionPtr get_default(const RelationDescriptor& relation, const StoredExpres
                           size_t column_index) {
   const ExpressionPtr& value = stored.defaults[column_index];
   return value != nullptr ? value : make_constant({}, relation.columns[column_index].type);
+}
+
+// Returns `rows`, which has all columns of `relation`, with the values of the generated ones.
+BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor& relation,
+                                      const StoredExpressions& stored) {
+  if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_generated)) return rows;
+  ExpressionList outputs;
+  for (const ColumnDescriptor& column : relation.columns) {
+    const size_t index = outputs.size();
+    outputs.push_back(column.is_generated ? stored.defaults[index]
+                                          : make_column(index, column.type));
+  }
+  return project_select(std::move(rows), std::move(outputs));
+}
+
+// Appends an assignment to each generated column whose inputs are assigned. RowUpdater evaluates it
+// for the new row.
+void assign_generated_columns(const RelationDescriptor& relation, const StoredExpressions& stored,
+                              const std::vector<bool>& is_assigned,
+                              std::vector<Assignment>& assignments) {
+  for (uint32_t index = 0; index < relation.columns.size(); ++index) {
+    if (!relation.columns[index].is_generated || is_assigned[index]) continue;
+    bool is_affected = false;
+    visit_expression(*stored.defaults[index], [&](const Expression& node) {
+      is_affected |= node.kind == ExpressionKind::kColumn && is_assigned[node.index];
+    });
+    if (is_affected) assignments.push_back({index, stored.defaults[index]});
+  }
 }
 
 // Builds the rows that are inserted into one table.
@@ -102,7 +93,11 @@ class RowBuilder {
     }
     for (size_t index = 0; index < row.size(); ++index) {
       if (row[index] != nullptr) continue;
-      if (defaults_[index] == nullptr) defaults_[index] = get_default(relation_, stored_, index);
+      if (defaults_[index] == nullptr) {
+        const ColumnDescriptor& column = relation_.columns[index];
+        defaults_[index] = column.is_generated ? make_constant({}, column.type)
+                                               : get_default(relation_, stored_, index);
+      }
       row[index] = defaults_[index];
     }
     return row;
@@ -111,6 +106,12 @@ class RowBuilder {
  private:
   // Returns false if the column gets its default although the statement supplies a value.
   [[nodiscard]] bool accepts_value(const ColumnDescriptor& column) const {
+    if (column.is_generated) {
+      throw SqlError(
+          insert_ != nullptr ? SqlState::kGeneratedAlways : SqlState::kInvalidColumnReference,
+          R"(cannot insert a non-DEFAULT value into column "{}")", column.name)
+          .with_detail("It is a generated column.");
+    }
     if (column.identity == ColumnIdentity::kNone || insert_ == nullptr) return true;
     if (insert_->overrides_user_value) return false;
     if (column.identity == ColumnIdentity::kAlways && !insert_->overrides_system_value) {
@@ -160,22 +161,29 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
 }
 
 BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement& insert,
-                               const RelationDescriptor& relation,
-                               const StoredExpressions& stored) {
-  const std::vector<uint32_t> targets = resolve_target_columns(relation, insert.columns);
-  RowBuilder row_builder(state, relation, stored, targets, &insert);
+                               const ModificationTarget& target, const StoredExpressions& stored) {
+  const RelationDescriptor& relation = *target.get_table();
   if (insert.source == nullptr) {
-    return project_source(ValuesNode{.rows = {{}}}, row_builder.build_row({}));
+    return project_source(ValuesNode{.rows = {{}}},
+                          RowBuilder(state, relation, stored, {}, &insert).build_row({}));
   }
   const ast::SelectStatement& source = *insert.source;
   if (!source.values.empty() && source.order_by.empty() && !source.limit && !source.offset &&
       !source.locking && source.with.tables.empty()) {
+    const std::vector<uint32_t> targets =
+        target.resolve_columns(insert.columns, source.values[0].size());
+    RowBuilder row_builder(state, relation, stored, targets, &insert);
     validate_values_sizes(source.values);
     validate_value_count(insert, targets.size(), source.values[0].size());
     return bind_inserted_values(state, relation, source.values, row_builder);
   }
 
+  // As in PostgreSQL, an error in the column list comes first.
+  std::ignore = target.resolve_columns(insert.columns, 0);
   BoundSelect select = bind_untyped_select(state, source, state.command_scope);
+  const std::vector<uint32_t> targets =
+      target.resolve_columns(insert.columns, select.columns.size());
+  RowBuilder row_builder(state, relation, stored, targets, &insert);
   validate_value_count(insert, targets.size(), select.columns.size());
   ExpressionList values;
   for (uint32_t index = 0; index < select.columns.size(); ++index) {
@@ -199,9 +207,10 @@ SelectList bind_returning(StatementState& state, const Scope& scope,
 }
 
 std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
-                                         const RelationDescriptor& relation,
+                                         const ModificationTarget& target,
                                          const StoredExpressions& stored,
                                          std::span<const ast::Assignment> syntax) {
+  const RelationDescriptor& relation = *target.get_table();
   ExpressionBinder binder(state, scope, {.name = "UPDATE"});
   std::vector<Assignment> assignments;
   assignments.reserve(syntax.size());
@@ -214,7 +223,7 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   std::map<uint32_t, ExpressionPtr> containers;
   auto next_assignment = assignments.begin();
   for (const ast::Assignment& assignment : syntax) {
-    const uint32_t column_index = resolve_target_column(relation, assignment.column);
+    const uint32_t column_index = target.resolve_column(assignment.column);
     const ColumnDescriptor& column = relation.columns[column_index];
     const bool has_subscripts = assignment.value.kind == ast::ExpressionKind::kSubscriptAssignment;
     if (is_assigned[column_index] && !(has_subscripts && containers.contains(column_index))) {
@@ -222,6 +231,11 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
                      column.name);
     }
     is_assigned[column_index] = true;
+    if (assignment.value.kind != ast::ExpressionKind::kDefault &&
+        (column.identity == ColumnIdentity::kAlways || column.is_generated)) {
+      throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
+                     column.name);
+    }
     if (has_subscripts) {
       ExpressionPtr& container =
           containers.try_emplace(column_index, make_column(column_index, column.type))
@@ -231,10 +245,9 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
     }
     next_assignment->column_index = column_index;
     ExpressionPtr& value = next_assignment++->value;
-    if (value != nullptr && column.identity == ColumnIdentity::kAlways) {
-      throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
-                     column.name);
-    }
+    // As in PostgreSQL, UPDATE uses the view's own default, and it has none.
+    if (value == nullptr && target.is_view() && !column.is_generated)
+      value = make_constant({}, column.type);
     value = run_at_position(assignment.value.position, [&] {
       return value == nullptr ? get_default(relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);
@@ -242,19 +255,20 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   }
   for (auto& [column_index, value] : containers)
     assignments.push_back({column_index, std::move(value)});
+  assign_generated_columns(relation, stored, is_assigned, assignments);
   return assignments;
 }
 
 // `table_scope` has only the target table.
 std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
-                                                   const RelationDescriptor& relation,
+                                                   const ModificationTarget& target,
                                                    const StoredExpressions& stored,
                                                    const ast::OnConflictClause& clause) {
   Scope scope = table_scope;
-  scope.add_table(relation, "excluded");
-  ConflictAction action{bind_assignments(state, scope, relation, stored, clause.assignments),
+  target.add_to_scope(scope, "excluded");
+  ConflictAction action{bind_assignments(state, scope, target, stored, clause.assignments),
                         bind_where(state, scope, clause.where)};
-  action.arbiters = infer_arbiters(state, table_scope, relation, stored.indexes, clause);
+  action.arbiters = infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause);
   if (action.arbiters.empty()) return std::nullopt;
   return action;
 }
@@ -262,14 +276,16 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
 }  // namespace
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
-  const auto relation = resolve_target_table(state.context, insert.table);
+  const ModificationTarget target(state, insert.table);
+  const auto& relation = target.get_table();
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
-  BoundSelect rows = bind_inserted_rows(state, insert, *relation, *stored);
+  BoundSelect rows = compute_generated_columns(bind_inserted_rows(state, insert, target, *stored),
+                                               *relation, *stored);
   Scope scope(state.command_scope);
-  scope.add_table(*relation, insert.alias);
+  target.add_to_scope(scope, insert.alias);
   std::optional<ConflictAction> on_conflict;
   if (insert.on_conflict) {
-    on_conflict = bind_conflict_action(state, scope, *relation, *stored, *insert.on_conflict);
+    on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict);
   }
   SelectList returning = bind_returning(state, scope, insert.returning);
   return {.node = BoundInsert{relation, std::move(rows), stored->checks,
@@ -278,26 +294,27 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
 }
 
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
-  const auto relation = resolve_target_table(state.context, update.table);
+  const ModificationTarget target(state, update.table);
+  const auto& relation = target.get_table();
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   FromClause from_clause(state, state.command_scope);
-  auto from = from_clause.bind_target(*relation, update.alias, update.from);
+  auto from = from_clause.bind_target(target, update.alias, update.from);
   const Scope& scope = from_clause.get_scope();
-  ExpressionPtr where = bind_where(state, scope, update.where);
+  ExpressionPtr where = target.restrict_condition(bind_where(state, scope, update.where));
   SelectList returning = bind_returning(state, scope, update.returning);
-  return {
-      .node = BoundUpdate{relation, std::move(from), std::move(where),
-                          bind_assignments(state, scope, *relation, *stored, update.assignments),
-                          stored->checks, std::move(returning.outputs)},
-      .result_columns = std::move(returning.columns)};
+  return {.node = BoundUpdate{relation, std::move(from), std::move(where),
+                              bind_assignments(state, scope, target, *stored, update.assignments),
+                              stored->checks, std::move(returning.outputs)},
+          .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {
-  const auto relation = resolve_target_table(state.context, deletion.table);
+  const ModificationTarget target(state, deletion.table);
+  const auto& relation = target.get_table();
   FromClause from_clause(state, state.command_scope);
-  auto from = from_clause.bind_target(*relation, deletion.alias, deletion.from);
+  auto from = from_clause.bind_target(target, deletion.alias, deletion.from);
   const Scope& scope = from_clause.get_scope();
-  ExpressionPtr where = bind_where(state, scope, deletion.where);
+  ExpressionPtr where = target.restrict_condition(bind_where(state, scope, deletion.where));
   SelectList returning = bind_returning(state, scope, deletion.returning);
   return {.node = BoundDelete{relation, std::move(from), std::move(where),
                               std::move(returning.outputs)},
@@ -305,18 +322,29 @@ BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& de
 }
 
 BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& context) {
-  const auto relation = resolve_target_table(context, copy.table);
-  std::vector<uint32_t> targets = resolve_target_columns(*relation, copy.columns);
+  if (resolve_table(context, copy.table).relation->kind == RelationKind::kView) {
+    throw SqlError(SqlState::kWrongObjectType, R"(cannot copy to view "{}")", copy.table.name);
+  }
+  StatementState state(context);
+  const ModificationTarget named_target(state, copy.table);
+  const auto& relation = named_target.get_table();
+  std::vector<uint32_t> targets = named_target.resolve_columns(copy.columns);
+  if (copy.columns.empty()) {
+    std::erase_if(targets, [&](uint32_t index) { return relation->columns[index].is_generated; });
+  }
   ExpressionList values;
   for (const uint32_t target : targets) {
     values.push_back(make_column(values.size(), relation->columns[target].type));
   }
-  StatementState state(context);
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   BoundSelect rows =
       project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
                      RowBuilder(state, *relation, *stored, targets).build_row(values));
-  return {BoundInsert{relation, std::move(rows), stored->checks, {}}, std::move(targets)};
+  return {BoundInsert{relation,
+                      compute_generated_columns(std::move(rows), *relation, *stored),
+                      stored->checks,
+                      {}},
+          std::move(targets)};
 }
 
 }  // namespace tessera

@@ -48,6 +48,16 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
   finish_relation(entry, column_offset, column_aliases);
 }
 
+void Scope::add_computed_view(const RelationDescriptor& view, std::string_view alias,
+                              ExpressionList values, uint32_t column_count) {
+  const Mark start = get_mark();
+  add_table(view, alias);
+  for (size_t index = 0; index < values.size(); ++index) {
+    columns_[start.column_offset + index].merged_value = std::move(values[index]);
+  }
+  column_count_ = relations_.back().first_column + column_count;
+}
+
 void Scope::add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                               std::span<const std::string> column_aliases) {
   const size_t column_offset = columns_.size();

@@ -137,6 +137,9 @@ class Scope {
                  ColumnAccess access = kFullAccess);
   void add_derived_table(std::string_view alias, std::span<const ResultColumn> columns,
                          std::span<const std::string> column_aliases = {});
+  // Adds a view whose columns are `values` over the next `column_count` columns.
+  void add_computed_view(const RelationDescriptor& view, std::string_view alias,
+                         ExpressionList values, uint32_t column_count);
   // Numbers the shard and key columns of the last table, which have no names.
   void add_row_identity();
   // Numbers a nameless last column of the last relation as its `presence_marker`.

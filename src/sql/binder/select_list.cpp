@@ -76,7 +76,10 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
           run_at_position(expression.position, [&] { return scope.expand_star(expression); });
       if (state.view_recorder != nullptr)
         state.view_recorder->record_star(scope, expression, columns);
+      const RelationDescriptor* copied_table =
+          expression.integer != 0 ? scope.get_relations()[0].table : nullptr;
       for (const Scope::Column& column : columns) {
+        if (copied_table != nullptr && copied_table->columns[column.index].is_generated) continue;
         list.outputs.push_back(column.make_value());
         list.columns.push_back(describe_column(column, column.name));
       }

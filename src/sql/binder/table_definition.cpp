@@ -146,9 +146,6 @@ ColumnIdentity convert_identity(ast::ColumnDefinition::Generation generation) {
 }
 
 uint32_t bind_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
-  if (definition.generation == ast::ColumnDefinition::Generation::kStored) {
-    throw SqlError(SqlState::kFeatureNotSupported, "a generated column is not supported");
-  }
   return add_column(
       {.name = definition.name.name,
        .type = bind_column_type(definition),

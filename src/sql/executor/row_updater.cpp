@@ -76,14 +76,20 @@ Task<> RowUpdater::change_key(ShardId shard_id, std::string_view key, std::span<
   }
 }
 
-// Every assignment sees the old row.
+// Every assignment sees the old row, except that of a generated column.
 void RowUpdater::apply_assignments(std::span<Value> row) {
   absl::InlinedVector<Value, 8> values;
   for (const Assignment& assignment : assignments_) {
-    values.push_back(evaluate_expression(*assignment.value, row, context_));
+    const bool is_generated = relation_.columns[assignment.column_index].is_generated;
+    values.push_back(is_generated ? Value()
+                                  : evaluate_expression(*assignment.value, row, context_));
   }
   for (size_t index = 0; index < values.size(); ++index) {
     row[assignments_[index].column_index] = std::move(values[index]);
+  }
+  for (const auto& [index, value] : assignments_) {
+    if (relation_.columns[index].is_generated)
+      row[index] = evaluate_expression(*value, row, context_);
   }
 }
 

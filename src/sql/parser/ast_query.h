@@ -35,7 +35,7 @@ enum class ExpressionKind : uint8_t {
   kString,          // `text`
   kParameter,       // `integer` is the one-based number
   kColumn,          // [`qualifier`.]`text`
-  kStar,            // [`qualifier`.]*
+  kStar,            // [`qualifier`.]*; `integer` is 1 for COPY, which omits generated columns
   kDefault,         // DEFAULT in VALUES or SET
   kOperator,        // `text` with one (prefix) or two arguments; LIKE is "~~"
   kFunction,        // `text`(arguments), with `call` if the call has further clauses

@@ -151,7 +151,7 @@ ast::Statement make_copy_query(const ast::CopyStatement& copy) {
         {.expression = {.kind = ast::ExpressionKind::kColumn, .text = column.name}});
   }
   if (copy.columns.empty()) {
-    select.items.push_back({.expression = {.kind = ast::ExpressionKind::kStar}});
+    select.items.push_back({.expression = {.kind = ast::ExpressionKind::kStar, .integer = 1}});
   }
   return {.node = std::move(select), .referenced_tables = {copy.table}};
 }

@@ -1,0 +1,133 @@
+#include "sql/binder/modification_target.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/binder/errors.h"
+#include "sql/binder/view_binder.h"
+
+namespace tessera {
+namespace {
+
+SqlError make_read_only_error(const RelationDescriptor& view) {
+  return SqlError(SqlState::kObjectNotInPrerequisiteState, R"(cannot modify view "{}")", view.name)
+      .with_detail(
+          "An updatable view selects from one table or updatable view, without WITH, DISTINCT, "
+          "GROUP BY, LIMIT, aggregates, windows or set operations.");
+}
+
+// Whether `view`, which has been expanded, and the views below it each select from one relation.
+bool has_single_table(const BindingContext& context, const RelationDescriptor& view) {
+  const ast::SelectStatement query = parse_view_query(view);
+  const auto* name =
+      query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
+  if (name == nullptr || !query.with.tables.empty()) return false;
+  const ResolvedTable source = resolve_table(context, *name);
+  return !source.is_virtual && (source.relation->kind == RelationKind::kTable ||
+                                has_single_table(context, *source.relation));
+}
+
+// Replaces column i in `expression`, which can be null, by values[i].
+ExpressionPtr substitute_columns(const ExpressionPtr& expression, const ExpressionList& values) {
+  if (!expression) return nullptr;
+  return rewrite_expression(expression, [&](const ExpressionPtr& node) {
+    return node->kind == ExpressionKind::kColumn ? values[node->index] : nullptr;
+  });
+}
+
+}  // namespace
+
+ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name) {
+  const ResolvedTable resolved = resolve_table(state.context, name);
+  named_relation_ = table_ = resolved.relation;
+  if (resolved.is_virtual) {
+    throw_at_position(name.position, SqlState::kObjectNotInPrerequisiteState,
+                      R"(cannot modify view "{}")", name.name);
+  }
+  if (table_->sequence) {
+    throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
+  }
+  if (table_->kind != RelationKind::kView) return;
+  const BoundSelect select = expand_view(state, *named_relation_);
+  if (!has_single_table(state.context, *named_relation_))
+    throw make_read_only_error(*named_relation_);
+  flatten_view(select);
+}
+
+void ModificationTarget::flatten_view(const BoundSelect& select) {
+  if (select.grouping || select.having || !select.windows.empty() ||
+      !select.set_returning_calls.empty() || select.is_distinct || !select.distinct_on.empty() ||
+      select.limit || select.offset) {
+    throw make_read_only_error(*named_relation_);
+  }
+  ExpressionList values(select.outputs.begin(),
+                        select.outputs.begin() + std::ssize(select.columns));
+  ExpressionPtr condition = select.where;
+  if (const auto* table = std::get_if<BoundTable>(&select.source)) {
+    table_ = table->relation;
+  } else {
+    flatten_view(*std::get<std::unique_ptr<BoundSelect>>(select.source));
+    for (ExpressionPtr& value : values) value = substitute_columns(value, view_values_);
+    condition = substitute_columns(condition, view_values_);
+  }
+  view_values_ = std::move(values);
+  view_condition_ = restrict_condition(std::move(condition));
+}
+
+void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
+  if (!is_view()) return scope.add_table(*table_, alias);
+  ExpressionList table_columns;
+  for (const ColumnDescriptor& column : table_->columns) {
+    table_columns.push_back(
+        make_column(scope.get_column_count() + table_columns.size(), column.type));
+  }
+  ExpressionList values;
+  for (const ExpressionPtr& value : view_values_)
+    values.push_back(substitute_columns(value, table_columns));
+  scope.add_computed_view(*named_relation_, alias, std::move(values), table_columns.size());
+}
+
+ExpressionPtr ModificationTarget::restrict_condition(ExpressionPtr where) const {
+  if (!view_condition_) return where;
+  return where ? make_conjunction({view_condition_, std::move(where)}) : view_condition_;
+}
+
+uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const {
+  const std::optional<uint32_t> index = named_relation_->find_column(column.name);
+  if (!index) {
+    throw_at_position(column.position, SqlState::kUndefinedColumn,
+                      R"(column "{}" of relation "{}" does not exist)", column.name,
+                      named_relation_->name);
+  }
+  if (!is_view()) return *index;
+  if (view_values_[*index]->kind == ExpressionKind::kColumn) return view_values_[*index]->index;
+  throw SqlError(SqlState::kFeatureNotSupported, R"(cannot modify column "{}" of view "{}")",
+                 column.name, named_relation_->name)
+      .with_detail("View columns that are not columns of their base relation are not updatable.");
+}
+
+std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::ColumnName> columns,
+                                                          size_t max_count) const {
+  std::vector<uint32_t> indexes;
+  indexes.reserve(table_->columns.size());
+  if (columns.empty() && !is_view()) {
+    for (uint32_t index = 0; index < table_->columns.size(); ++index) {
+      if (!table_->columns[index].is_dropped) indexes.push_back(index);
+    }
+    return indexes;
+  }
+  const auto add_column = [&](const ast::ColumnName& column) {
+    const uint32_t index = resolve_column(column);
+    if (absl::c_linear_search(indexes, index)) {
+      throw_at_position(column.position, SqlState::kDuplicateColumn,
+                        R"(column "{}" specified more than once)", column.name);
+    }
+    indexes.push_back(index);
+  };
+  for (const ast::ColumnName& column : columns) add_column(column);
+  for (const ColumnDescriptor& column : named_relation_->columns) {
+    if (columns.empty() && indexes.size() < max_count) add_column({column.name});
+  }
+  return indexes;
+}
+
+}  // namespace tessera

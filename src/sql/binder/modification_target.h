@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sql/binder/statement_state.h"
+
+namespace tessera {
+
+// What INSERT, UPDATE, DELETE or COPY names: a table, or a view that selects from one table,
+// possibly through other such views. All methods throw SqlError.
+class ModificationTarget {
+ public:
+  ModificationTarget(StatementState& state, const ast::TableName& name);
+
+  // The table whose rows change. Column indexes and expressions are those of this table.
+  [[nodiscard]] const std::shared_ptr<const RelationDescriptor>& get_table() const {
+    return table_;
+  }
+  [[nodiscard]] bool is_view() const { return named_relation_ != table_; }
+
+  // Adds the names of the columns to `scope`.
+  void add_to_scope(Scope& scope, std::string_view alias) const;
+  // Returns `where`, which can be null, restricted to the rows of the view.
+  [[nodiscard]] ExpressionPtr restrict_condition(ExpressionPtr where) const;
+
+  [[nodiscard]] uint32_t resolve_column(const ast::ColumnName& column) const;
+  // An empty list stands for all columns, or for the first `max_count` of a view.
+  [[nodiscard]] std::vector<uint32_t> resolve_columns(std::span<const ast::ColumnName> columns,
+                                                      size_t max_count = SIZE_MAX) const;
+
+ private:
+  // Sets the members from `select`, the bound query of a view.
+  void flatten_view(const BoundSelect& select);
+
+  std::shared_ptr<const RelationDescriptor> named_relation_;
+  std::shared_ptr<const RelationDescriptor> table_;
+  // For a view: the value of each of its columns, and its WHERE clause or null.
+  ExpressionList view_values_;
+  ExpressionPtr view_condition_;
+};
+
+}  // namespace tessera
