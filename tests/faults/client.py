@@ -53,7 +53,9 @@ SQL_BY_OPERATION = {
     "add_balance": (
         "UPDATE fault_accounts SET balance = balance + $2 WHERE id = $1 RETURNING balance"
     ),
-    "insert_transfer": "INSERT INTO fault_transfers VALUES ($1, $2, $3, $4)",
+    "insert_transfer": "INSERT INTO fault_transfers VALUES ($1, $2, $3, $4, -$1::bigint)",
+    "recode_transfer": "UPDATE fault_transfers SET code = $2 WHERE number = $1",
+    "check_indexes": "SELECT tessera_check_indexes('fault_transfers')",
     "sum_balances": (
         "SELECT count(*), sum(balance)::bigint FROM fault_accounts WHERE id BETWEEN $1 AND $2"
     ),

@@ -109,7 +109,8 @@ class Recorder:
                 await client.run_statement(f"BEGIN {REPEATABLE_READ}")
                 await client.run_statement("read_range", 0, LIST_COUNT - 1)
                 for operation in (
-                    "read_accounts", "read_transfers", "write_all_lists", "write_all_accounts"
+                    "read_accounts", "read_transfers", "check_indexes", "write_all_lists",
+                    "write_all_accounts",
                 ):
                     await client.run_statement(operation)
                 await client.run_commit()

@@ -21,7 +21,9 @@ STEP_TYPES = ("append", "read", "lock")
 TABLES = {
     "fault_lists": "key bigint PRIMARY KEY, elements text NOT NULL",
     "fault_accounts": "id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0)",
-    "fault_transfers": "number bigint PRIMARY KEY, source_id int, target_id int, amount int",
+    "fault_transfers": (
+        "number bigint PRIMARY KEY, source_id int, target_id int, amount int, code bigint UNIQUE"
+    ),
     "fault_probes": "id bigint, endpoint_index int, counter int, PRIMARY KEY (id, endpoint_index)",
 }
 
@@ -34,6 +36,7 @@ async def create_tables(connection: Any, endpoint_count: int) -> Setup:
         await connection.execute("SELECT create_distributed_table($1, $2)", table,
                                  columns.split()[0])
     await connection.execute(
+        "CREATE INDEX ON fault_transfers (source_id, code);"
         f"INSERT INTO fault_lists SELECT key, '' FROM generate_series(0, {LIST_COUNT - 1}) AS key;"
         f"INSERT INTO fault_accounts SELECT id, {INITIAL_BALANCE}"
         f" FROM generate_series(0, {ACCOUNT_COUNT - 1}) AS id"
@@ -62,6 +65,7 @@ class Workload:
     def __init__(self, seed: int):
         self.random = random.Random(seed)
         self.append_count = 0
+        self.transfer_numbers = [0]
         # Every disclosed id, in the order of disclosure.
         self.transaction_ids: list[int] = []
 
@@ -170,6 +174,10 @@ class Workload:
             (operation, target_id, amount),
             ("insert_transfer", client.transaction.number, source_id, target_id, amount),
         ]
+        if self.flip_coin():
+            earlier_number = self.random.choice(self.transfer_numbers[-50:])
+            steps.append(("recode_transfer", earlier_number, next(client.writer.unique_numbers)))
+        self.transfer_numbers.append(client.transaction.number)
         self.random.shuffle(steps)
         await self.run_block(client, steps)
 

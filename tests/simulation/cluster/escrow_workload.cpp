@@ -1,6 +1,5 @@
 #include "simulation/cluster/escrow_workload.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -34,44 +33,6 @@ Task<> EscrowWorkload::create_table(SqlClient& client) const {
       "INSERT INTO wallets SELECT id, {}, 0, 0, repeat('x', {}) FROM generate_series(0, {}) id; {}",
       kMaxBalance, kInitialBalance, has_large_rows_ ? kLargeNoteSize : 1, account_count_ - 1,
       make_escrow_change(true)));
-}
-
-void EscrowWorkload::start_clients(int clients_per_coordinator) {
-  cluster_.on_coordinator_restart = [this, clients_per_coordinator](auto& node) {
-    for (int index = 0; index < clients_per_coordinator; ++index) {
-      const size_t loop_index = index % node.process.get_loop_count();
-      node.process.get_loop(loop_index).spawn_task(run_client(node, loop_index));
-    }
-  };
-  for (auto& node : cluster_.coordinators) cluster_.on_coordinator_restart(node);
-}
-
-Task<> EscrowWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size_t loop_index) {
-  static constexpr std::array kExpectedErrors = {
-      SqlState::kSerializationFailure, SqlState::kDeadlockDetected,
-      SqlState::kQueryCanceled,        SqlState::kTransactionResolutionUnknown,
-      SqlState::kSnapshotTooOld,       SqlState::kCheckViolation};
-  ++running_client_count_;
-  const absl::Cleanup count_exit = [this] { --running_client_count_; };
-  SqlClient client(node, loop_index);
-  while (!is_stopping_) {
-    // Bursts make transactions overlap; pauses keep a run short.
-    co_await client.get_loop().sleep_for(draw_below(has_large_rows_ ? 2 : 5) == 0
-                                             ? 500ms - (get_time() % 500ms)
-                                             : Duration(draw_below(500'000)));
-    try {
-      co_await client.execute_query(
-          fmt::format("SET statement_timeout = {}", draw_below(10) == 0 ? 1 + draw_below(5) : 0));
-      co_await run_operation(client);
-      continue;
-    } catch (const SqlError& error) {
-      ++path_counts_[fmt::format("error {}", format_sqlstate(error.sqlstate))];
-      if (std::ranges::count(kExpectedErrors, error.sqlstate) == 0) {
-        violations_.push_back(fmt::format("unexpected error: {}", error.message));
-      }
-    }
-    co_await client.execute_query("ROLLBACK");
-  }
 }
 
 Task<> EscrowWorkload::run_operation(SqlClient& client) {

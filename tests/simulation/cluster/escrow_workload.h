@@ -6,27 +6,20 @@
 #include <string>
 #include <vector>
 
-#include "simulation/cluster/sql_client.h"
-#include "simulation/cluster/traffic_monitor.h"
+#include "simulation/cluster/faulted_workload.h"
 
 namespace tessera {
 
 // Transfers between a few accounts whose balances are close to the limits of a CHECK constraint.
 // Transfer n also adds 10^n to the escrow column `digits` of its accounts, so each row that is read
 // lists the transfers that it includes, and how many times.
-class EscrowWorkload {
+class EscrowWorkload final : public FaultedWorkload {
  public:
   EscrowWorkload(SimulatedCluster& cluster, int account_count, bool has_large_rows)
-      : cluster_(cluster), account_count_(account_count), has_large_rows_(has_large_rows) {}
+      : FaultedWorkload(cluster, {SqlState::kCheckViolation}), account_count_(account_count), has_large_rows_(has_large_rows) {}
 
-  Task<> create_table(SqlClient& client) const;
-  void start_clients(int clients_per_coordinator);
-  void stop_clients() { is_stopping_ = true; }
-  // Returns all violations. The clients must have ended.
-  Task<std::vector<std::string>> check_final_state(SqlClient& client);
-
-  [[nodiscard]] int get_running_client_count() const { return running_client_count_; }
-  [[nodiscard]] PathCounts& get_path_counts() { return path_counts_; }
+  Task<> create_table(SqlClient& client) const override;
+  Task<std::vector<std::string>> check_final_state(SqlClient& client) override;
 
  private:
   struct Transfer {
@@ -41,8 +34,8 @@ class EscrowWorkload {
     std::map<int, std::set<int>> transfers;
   };
 
-  Task<> run_client(SimulatedCluster::CoordinatorNode& node, size_t loop_index);
-  Task<> run_operation(SqlClient& client);
+  Task<> run_operation(SqlClient& client) override;
+  [[nodiscard]] int get_burst_length() const override { return has_large_rows_ ? 2 : 5; }
   Task<> run_transfer(SqlClient& client);
   Task<> transfer_in_one_statement(SqlClient& client, int number);
   // Returns false if it rolled back.
@@ -53,20 +46,11 @@ class EscrowWorkload {
   void add_rows(const TextRows& rows, Read& read);
   void check_read(const Read& read, const Read& final_read);
   void check_read_order();
-  int draw_below(int limit) {
-    return static_cast<int>(cluster_.simulator.generate_random() % limit);
-  }
-  [[nodiscard]] Duration get_time() const { return cluster_.simulator.get_elapsed_time(); }
 
-  SimulatedCluster& cluster_;
   int account_count_;
   bool has_large_rows_;
-  bool is_stopping_ = false;
-  int running_client_count_ = 0;
   std::deque<Transfer> transfers_;
   std::vector<Read> reads_;
-  std::vector<std::string> violations_;
-  PathCounts path_counts_;
 };
 
 }  // namespace tessera
