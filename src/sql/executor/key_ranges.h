@@ -25,6 +25,8 @@ class KeyRangeSelection {
   // Whether each range starts with one value for each key column, and has only such keys.
   [[nodiscard]] bool has_all_key_values() const { return has_all_key_values_; }
   [[nodiscard]] std::span<const KeyRange> get_ranges() const { return ranges_; }
+  // Whether take_ranges gives each range to only one shard.
+  [[nodiscard]] bool has_range_shards() const { return !range_shards_.empty(); }
   // Returns the ranges that can have rows on `shard_id`. Call it once for each shard of a request.
   std::vector<KeyRange> take_ranges(ShardId shard_id);
   // Returns the ranges whose indexes are encoded in `input`.

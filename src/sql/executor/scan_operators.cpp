@@ -3,14 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/executor/backward_cursor.h"
 #include "sql/executor/batch_sizer.h"
-#include "sql/executor/index_cursor.h"
-#include "sql/executor/index_entries.h"
-#include "sql/executor/key_ranges.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/reference_changes.h"
-#include "sql/executor/restrictions.h"
+#include "sql/executor/scan_cursors.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -30,35 +26,13 @@ bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
   return true;
 }
 
-// Without the key set of a join, reading the table is faster than reading all of an index.
-bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
-  if (!scan.index) return false;
-  const std::vector<ColumnRestriction>& restrictions = scan.index->restrictions;
-  return scan.is_ordered || restrictions.empty() || !is_equality(restrictions.data()) ||
-         has_values(restrictions.data(), context);
-}
-
-// An invalid value is no limit here. The Limit that it comes from raises the error.
-uint64_t evaluate_shard_row_limit(const ScanNode& scan, ExecutionContext& context) {
-  if (!scan.shard_row_limit) return UINT64_MAX;
-  const Value count = evaluate_expression(*scan.shard_row_limit, {}, context);
-  const Value offset =
-      scan.shard_row_offset ? evaluate_expression(*scan.shard_row_offset, {}, context) : Value();
-  const int64_t skip_count = offset.is_null() ? 0 : offset.get_integer();
-  if (count.is_null() || count.get_integer() <= 0 || skip_count < 0) return UINT64_MAX;
-  return static_cast<uint64_t>(count.get_integer()) + skip_count;
-}
-
 class ScanOperator final : public Operator {
  public:
   ScanOperator(const ScanNode& node, ExecutionContext& context)
       : node_(node),
         context_(context),
         shards_(context.access->get_shards()),
-        reads_index_(reads_index(node, context)),
-        key_ranges_(reads_index_ ? KeyRangeSelection(node, *node.index, kLocalEntryTag, context)
-                                 : KeyRangeSelection(node, context)),
-        shard_row_limit_(evaluate_shard_row_limit(node, context)) {}
+        cursors_(node, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_shard_index_ > 0) {
@@ -88,12 +62,13 @@ class ScanOperator final : public Operator {
  private:
   // Returns false if there is none.
   bool open_next_cursor() {
-    std::vector<KeyRange> ranges;
-    while (ranges.empty()) {
+    while (!cursor_) {
       if (!input_keys_.empty()) {
-        // A cursor reads in key order, so each key needs its own to keep the input order.
-        ranges.push_back(
-            {.start = std::string(decode_value(input_keys_).get_string()), .is_single_key = true});
+        // The variables change from key to key, so each needs its own cursor.
+        cursor_ = context_.access->open_cursor(
+            shard_id_, node_.relation->id,
+            {{.start = std::string(decode_value(input_keys_).get_string()),
+              .is_single_key = true}});
         for (const uint32_t index : node_.input_variables) {
           context_.parameters[index] = decode_value(input_keys_);
         }
@@ -104,26 +79,13 @@ class ScanOperator final : public Operator {
       if (node_.reads_input_keys) {
         input_keys_ = context_.inputs[next_shard_index_];
       } else {
-        ranges = take_shard_ranges();
+        cursor_ = cursors_.open_shard_cursor(next_shard_index_);
       }
       ++next_shard_index_;
     }
-    remaining_row_count_ = shard_row_limit_;
+    remaining_row_count_ = cursors_.get_shard_row_limit();
     if (node_.shard_row_limit) fetch_row_count_ = 0;
-    cursor_ = reads_index_
-                  ? open_index_cursor(node_, shard_id_, std::move(ranges), *context_.access)
-                  : open_directed_cursor(*context_.access, shard_id_, node_.relation->id,
-                                         std::move(ranges), node_.is_backward);
     return true;
-  }
-
-  std::vector<KeyRange> take_shard_ranges() {
-    std::string_view input =
-        node_.input_use == ScanNode::InputUse::kNone ? "" : context_.inputs[next_shard_index_];
-    if (input.empty()) return key_ranges_.take_ranges(shard_id_);
-    if (node_.input_use == ScanNode::InputUse::kRangeNumbers)
-      return key_ranges_.copy_numbered_ranges(input);
-    return {{.start = std::string(decode_value(input).get_string())}};
   }
 
   void decode_rows(RowBatch& batch, size_t max_row_count) {
@@ -138,7 +100,12 @@ class ScanOperator final : public Operator {
       const std::span<Value> row = batch.append_row();
       if (!decode_matching_row(node_, filter, stored_rows_.get_value(next_index_), row, context_)) {
         batch.remove_last_row();
-      } else if (node_.outputs_row_identity) {
+        continue;
+      }
+      if (node_.shard_row_limit)
+        cursors_.record_output_row(stored_rows_.get_key(next_index_),
+                                   stored_rows_.get_value(next_index_));
+      if (node_.outputs_row_identity) {
         row[row.size() - 2] = Value::from_integer(shard_id_);
         row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
       }
@@ -148,9 +115,7 @@ class ScanOperator final : public Operator {
   const ScanNode& node_;
   ExecutionContext& context_;
   std::span<const ShardId> shards_;
-  bool reads_index_;
-  KeyRangeSelection key_ranges_;
-  uint64_t shard_row_limit_;
+  ScanCursors cursors_;
   // The rows that the current cursor may still output.
   uint64_t remaining_row_count_ = 0;
   size_t next_shard_index_ = 0;

@@ -16,7 +16,9 @@ namespace tessera {
 class EscrowWorkload final : public FaultedWorkload {
  public:
   EscrowWorkload(SimulatedCluster& cluster, int account_count, bool has_large_rows)
-      : FaultedWorkload(cluster, {SqlState::kCheckViolation}), account_count_(account_count), has_large_rows_(has_large_rows) {}
+      : FaultedWorkload(cluster, {SqlState::kCheckViolation}),
+        account_count_(account_count),
+        has_large_rows_(has_large_rows) {}
 
   Task<> create_table(SqlClient& client) const override;
   Task<std::vector<std::string>> check_final_state(SqlClient& client) override;

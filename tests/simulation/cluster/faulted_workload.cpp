@@ -25,7 +25,8 @@ ClusterShape draw_shape(std::mt19937_64& random) {
 }
 
 // Heals the cluster, and returns the violations once it has recovered.
-std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorkload& workload, const std::string& progress_path) {
+std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorkload& workload,
+                                        const std::string& progress_path) {
   Simulator& simulator = cluster.simulator;
   cluster.heal_cluster();
   const auto& commit_count = workload.get_path_counts()[progress_path];
@@ -43,7 +44,8 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorklo
                             kRecoveryTimeout);
 }
 
-std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_workload, const std::string& progress_path, PathCounts& totals) {
+std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_workload,
+                                  const std::string& progress_path, PathCounts& totals) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   std::mt19937_64 random(seed);
@@ -86,8 +88,10 @@ std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_w
 
 FaultedWorkload::FaultedWorkload(SimulatedCluster& cluster, std::vector<SqlState> expected_errors)
     : cluster_(cluster), expected_errors_(std::move(expected_errors)) {
-  expected_errors_.insert(expected_errors_.end(), {SqlState::kSerializationFailure, SqlState::kDeadlockDetected,
-      SqlState::kQueryCanceled, SqlState::kTransactionResolutionUnknown, SqlState::kSnapshotTooOld});
+  expected_errors_.insert(
+      expected_errors_.end(),
+      {SqlState::kSerializationFailure, SqlState::kDeadlockDetected, SqlState::kQueryCanceled,
+       SqlState::kTransactionResolutionUnknown, SqlState::kSnapshotTooOld});
 }
 
 void FaultedWorkload::start_clients(int clients_per_coordinator) {
@@ -123,7 +127,9 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
   }
 }
 
-void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count, const std::string& progress_path, std::initializer_list<const char*> required_paths) {
+void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
+                          const std::string& progress_path,
+                          std::initializer_list<const char*> required_paths) {
   const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
   const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", default_seed_count);
   PathCounts totals;

@@ -53,9 +53,12 @@ class IndexWorkload final : public FaultedWorkload {
   }
 
   std::string draw_condition(int id) {
-    const std::array conditions = {"id = {0}",          "code = {0}",
-                                   "batch = {0}",       "code IN ({0}, -1)",
-                                   "code + 0 = {0}",    "revision >= 0 AND id % 2 = 1 AND id + 0 = {0}",
+    const std::array conditions = {"id = {0}",
+                                   "code = {0}",
+                                   "batch = {0}",
+                                   "code IN ({0}, -1)",
+                                   "code + 0 = {0}",
+                                   "revision >= 0 AND id % 2 = 1 AND id + 0 = {0}",
                                    "owner = {0} AND batch = {0}"};
     const int number = draw_below(conditions.size() - 1);
     return fmt::format(fmt::runtime(conditions[number == 5 && id % 2 == 0 ? 6 : number]), id);
@@ -82,11 +85,14 @@ class IndexWorkload final : public FaultedWorkload {
     const int min_revision = seen_revisions_[id] + 1;
     const bool is_upsert = draw_below(2) == 0;
     const std::string query =
-        is_upsert ? fmt::format("INSERT INTO vouchers AS v VALUES (-1, {}, {}) ON CONFLICT (code) DO "
-                                "UPDATE SET revision = v.revision + 1 RETURNING id, revision",
-                                draw_below(kOwnerCount), id)
-                  : fmt::format("UPDATE vouchers SET revision = revision + 1 WHERE {} RETURNING id, "
-                                "revision", draw_condition(id));
+        is_upsert ? fmt::format(
+                        "INSERT INTO vouchers AS v VALUES (-1, {}, {}) ON CONFLICT (code) DO "
+                        "UPDATE SET revision = v.revision + 1 RETURNING id, revision",
+                        draw_below(kOwnerCount), id)
+                  : fmt::format(
+                        "UPDATE vouchers SET revision = revision + 1 WHERE {} RETURNING id, "
+                        "revision",
+                        draw_condition(id));
     co_await client.execute_query("BEGIN");
     if (draw_below(2) == 0) co_await client.execute_query(draw_transient_change());
     const TextRows rows = co_await client.execute_query(query);
@@ -101,23 +107,28 @@ class IndexWorkload final : public FaultedWorkload {
     co_await client.execute_query(
         draw_below(2) == 0
             ? fmt::format("UPDATE vouchers SET owner = {} WHERE code = {}", owner, id)
-            : fmt::format("WITH old AS (DELETE FROM vouchers WHERE id = {} RETURNING *) INSERT INTO "
-                          "vouchers SELECT id, {}, code, batch, revision FROM old", id, owner));
+            : fmt::format(
+                  "WITH old AS (DELETE FROM vouchers WHERE id = {} RETURNING *) INSERT INTO "
+                  "vouchers SELECT id, {}, code, batch, revision FROM old",
+                  id, owner));
     ++path_counts_["change of owner"];
   }
 
   std::string draw_transient_change() {
     const std::array statements = {
         "INSERT INTO vouchers VALUES ({0}, {3}, {1}, {2})",
-        "INSERT INTO vouchers VALUES ({0}, {3}, {1}, {2}), ({1}, 0, {2}, NULL) ON CONFLICT DO NOTHING",
-        "INSERT INTO vouchers VALUES ({0}, {3}, {1}, {2}) ON CONFLICT (id) DO UPDATE SET code = {2}",
+        "INSERT INTO vouchers VALUES ({0}, {3}, {1}, {2}), ({1}, 0, {2}, NULL) ON CONFLICT DO "
+        "NOTHING",
+        "INSERT INTO vouchers VALUES ({0}, {3}, {1}, {2}) ON CONFLICT (id) DO UPDATE SET code = "
+        "{2}",
         "UPDATE vouchers SET id = {0} WHERE code = {1}",
         "UPDATE vouchers SET code = nullif({0}, {1}), owner = {3} WHERE batch = {2}",
         "DELETE FROM vouchers WHERE id = {0} OR code = {1}",
         "DELETE FROM vouchers WHERE id IN ({0}, {1})"};
     const std::array numbers = {kPermanentCount + draw_below(kTransientCount),
                                 kPermanentCount + draw_below(kTransientCount),
-                                kPermanentCount + draw_below(kTransientCount), draw_below(kOwnerCount)};
+                                kPermanentCount + draw_below(kTransientCount),
+                                draw_below(kOwnerCount)};
     return fmt::format(fmt::runtime(statements[draw_below(statements.size())]), numbers[0],
                        numbers[1], numbers[2], numbers[3]);
   }
@@ -127,7 +138,8 @@ class IndexWorkload final : public FaultedWorkload {
       co_await client.execute_query(draw_transient_change());
       co_return;
     }
-    co_await client.execute_query(draw_below(4) == 0 ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
+    co_await client.execute_query(draw_below(4) == 0 ? "BEGIN ISOLATION LEVEL REPEATABLE READ"
+                                                     : "BEGIN");
     co_await client.execute_query(draw_transient_change());
     co_await run_and_roll_back(client, draw_transient_change());
     co_await client.execute_query(draw_transient_change());
@@ -168,8 +180,8 @@ TEST(IndexFaults, IndexesMatchTheirTableAndLookupsFindEveryRow) {
         return std::make_unique<IndexWorkload>(cluster);
       },
       /*default_seed_count=*/20, "acknowledged revision",
-      {"index check", "concurrent build", "change of owner", "error 23505", "restored and committed",
-       "shard copy", "move for request: done"});
+      {"index check", "concurrent build", "change of owner", "error 23505",
+       "restored and committed", "shard copy", "move for request: done"});
 }
 
 }  // namespace
