@@ -65,8 +65,10 @@ FormatContext SessionTransaction::get_format_context() const {
 
 FunctionContext SessionTransaction::create_function_context() {
   EventLoop& loop = loop_.event_loop;
-  return {
+  FunctionContext context{
       get_format_context(), statement_timestamp_, {loop.generate_random(), loop.generate_random()}};
+  context.event_loop = &loop;
+  return context;
 }
 
 void SessionTransaction::check_writable(std::string_view command) const {

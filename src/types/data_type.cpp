@@ -64,6 +64,12 @@ constexpr TypeInfo kBaseTypes[] = {
               true),
     make_type(kJson, 199, "json", "json", -1, Category::kUser, Kind::kString),
     make_type(kJsonb, 3807, "jsonb", "jsonb", -1, Category::kUser, Kind::kJsonb),
+    make_type(kTime, 1183, "time", "time without time zone", 8, Category::kDatetime,
+              Kind::kInteger),
+    make_type(kTimetz, 1270, "timetz", "time with time zone", 12, Category::kDatetime,
+              Kind::kInteger),
+    make_type(kInet, 1041, "inet", "inet", -1, Category::kNetwork, Kind::kString, true),
+    make_type(kCidr, 651, "cidr", "cidr", -1, Category::kNetwork, Kind::kString),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
@@ -132,9 +138,9 @@ const BuiltinTypes& get_builtin_types() {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
-    " bit box cid cidr circle daterange inet int4range int8range jsonpath line lseg "
+    " bit box cid circle daterange int4range int8range jsonpath line lseg "
     "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
-    "serial8 smallserial bigserial tid time timetz tsquery tsrange tstzrange tsvector "
+    "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
     "txid_snapshot "
     "varbit xml ";
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/sql_error.h"
+#include "types/time_of_day.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -88,6 +89,11 @@ void append_time_text(uint64_t microseconds, std::string& output) {
 
 void append_datetime_text(int64_t datetime, TypeId type_id, absl::TimeZone time_zone,
                           std::string& output) {
+  if (type_id == TypeId::kTime) return append_time_text(datetime, output);
+  if (type_id == TypeId::kTimetz) {
+    append_time_text(unpack_timetz(datetime).local_time, output);
+    return append_utc_offset(unpack_timetz(datetime).offset, output);
+  }
   const bool is_date = type_id == TypeId::kDate;
   if (is_date ? !is_finite_date(datetime) : !is_finite_timestamp(datetime)) {
     output += datetime < 0 ? "-infinity" : "infinity";

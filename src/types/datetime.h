@@ -44,6 +44,10 @@ constexpr bool is_timestamp_in_range(Int128 timestamp) {
   return timestamp >= kJulianEpochDate * kMicrosecondsPerDay &&
          timestamp < 106'751'983 * kMicrosecondsPerDay;
 }
+inline constexpr std::string_view kMonthNames[] = {"january",   "february", "march",    "april",
+                                                   "may",       "june",     "july",     "august",
+                                                   "september", "october",  "november", "december"};
+
 // Return the argument, or throw 22008 if it is out of range.
 int64_t check_date_range(int64_t date);
 int64_t check_timestamp_range(Int128 timestamp);
@@ -73,7 +77,8 @@ Int128 round_microseconds(int64_t microseconds, int precision);
 
 // Appends HH:MM:SS and any fraction. The hours can exceed 24.
 void append_time_text(uint64_t microseconds, std::string& output);
-// `type_id` is kDate, kTimestamp or kTimestamptz. The parser is in datetime_parser.cpp.
+// `type_id` is kDate, kTime, kTimetz, kTimestamp or kTimestamptz. The parser is in
+// datetime_parser.cpp.
 void append_datetime_text(int64_t datetime, TypeId type_id, absl::TimeZone time_zone,
                           std::string& output);
 int64_t parse_datetime_text(std::string_view text, TypeId type_id, const FormatContext& context);

@@ -6,15 +6,13 @@
 
 #include "types/datetime.h"
 #include "types/text_scanning.h"
+#include "types/time_of_day.h"
 #include "types/time_zone.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kMaxInputSize = 256;
-constexpr std::string_view kMonthNames[] = {"january",   "february", "march",    "april",
-                                            "may",       "june",     "july",     "august",
-                                            "september", "october",  "november", "december"};
 constexpr std::string_view kIgnoredWords[] = {
     "at",    "on",       "sun", "sunday", "mon",       "monday",  "tue",
     "tues",  "tuesday",  "wed", "weds",   "wednesday", "thu",     "thur",
@@ -36,7 +34,7 @@ bool is_date_separator(char character) {
   return character == '-' || character == '/' || character == '.';
 }
 
-// Reads the fields of a date or timestamp from left to right. Each may occur once.
+// Reads the fields of a date, time or timestamp from left to right. Each may occur once.
 class DatetimeParser {
  public:
   DatetimeParser(std::string_view text, TypeId type_id, const FormatContext& context)
@@ -60,14 +58,15 @@ class DatetimeParser {
         throw_syntax_error();
       }
     }
-    return build_result();
+    return is_time() ? build_time_result() : build_result();
   }
 
  private:
   [[noreturn]] void throw_syntax_error() const {
-    throw_invalid_syntax(
-        type_id_ == TypeId::kTimestamp ? "timestamp" : get_type_info(type_id_).display_name, text_,
-        SqlState::kInvalidDatetimeFormat);
+    throw_invalid_syntax(type_id_ == TypeId::kTimestamp || type_id_ == TypeId::kTime
+                             ? get_type_info(type_id_).name
+                             : get_type_info(type_id_).display_name,
+                         text_, SqlState::kInvalidDatetimeFormat);
   }
 
   [[noreturn]] void throw_field_overflow() const {
@@ -90,7 +89,20 @@ class DatetimeParser {
 
   bool has_date() const { return year_ && month_ && day_; }
 
+  bool is_time() const { return type_id_ == TypeId::kTime || type_id_ == TypeId::kTimetz; }
+
+  std::optional<int64_t> find_special_time() const {
+    if (input_ != "now" && input_ != "allballs") return std::nullopt;
+    const ZonedTime time =
+        input_ != "now"
+            ? ZonedTime()
+            : ZonedTime{get_time_of_day(get_local_now()),
+                        get_utc_offset(context_.transaction_timestamp, context_.time_zone)};
+    return type_id_ == TypeId::kTime ? time.local_time : pack_timetz(time);
+  }
+
   std::optional<int64_t> find_special_value() const {
+    if (is_time()) return find_special_time();
     const bool is_date = type_id_ == TypeId::kDate;
     if (input_ == "infinity") return is_date ? kInfiniteDate : kInfiniteTimestamp;
     if (input_ == "-infinity") return is_date ? kNegativeInfiniteDate : kNegativeInfiniteTimestamp;
@@ -182,7 +194,7 @@ class DatetimeParser {
     const std::string_view digits = consume_digits(input_);
     const size_t size = digits.size();
     if (consume_character(input_, ':')) return parse_separated_time(parse_number(digits));
-    if (has_date()) {
+    if (has_date() || (is_time() && input_.find_first_of("-/") != 0)) {
       if (size != 4 && size != 6) throw_syntax_error();
       return set_time(parse_number(digits.substr(0, 2)), parse_number(digits.substr(2, 2)),
                       size == 6 ? parse_number(digits.substr(4)) : 0, consume_fraction(input_));
@@ -229,7 +241,8 @@ class DatetimeParser {
       }
       set_month_by_name(*month);
     } else if (word == "t") {
-      if (!has_date() || hour_ || !starts_with_digit(trim_whitespace(input_))) throw_syntax_error();
+      if ((!has_date() && !is_time()) || hour_ || !starts_with_digit(trim_whitespace(input_)))
+        throw_syntax_error();
     } else if (word == "j") {
       set_date(kJulianEpochDate + parse_number(consume_digits(input_)));
     } else if (word == "am" || word == "pm") {
@@ -247,7 +260,7 @@ class DatetimeParser {
   void parse_time_zone_name(size_t letter_count) {
     const std::string_view name = consume_while(input_, std::not_fn(is_field_separator));
     const bool is_word = name.size() == letter_count;
-    if (!is_word && !(month_ && day_)) throw_syntax_error();
+    if (!is_word && !(month_ && day_) && !is_time()) throw_syntax_error();
     if (const std::optional<int> offset = find_time_zone_abbreviation(name)) {
       return set_once(time_zone_, absl::FixedTimeZone(*offset));
     }
@@ -283,6 +296,22 @@ class DatetimeParser {
     const int64_t time = hour * kMicrosecondsPerHour + microseconds_of_hour_;
     if (time > kMicrosecondsPerDay) throw_field_overflow();
     return time;
+  }
+
+  // Without a date, the offset of the session's time zone is that of today.
+  int64_t build_time_result() const {
+    const int64_t time = build_time();
+    const bool has_date_field = year_ || month_ || day_;
+    absl::TimeZone::CivilTransition transition;
+    if (!hour_ || (!has_date_field && time_zone_ &&
+                   time_zone_->NextTransition(absl::InfinitePast(), &transition)))
+      throw_syntax_error();
+    const int64_t date = has_date_field ? build_date() : get_timestamp_date(get_local_now());
+    if (type_id_ == TypeId::kTime) return time;
+    const Int128 local = Int128{date} * kMicrosecondsPerDay + time;
+    const Int128 offset =
+        local - convert_local_to_utc(local, time_zone_.value_or(context_.time_zone));
+    return pack_timetz({time, static_cast<int>(offset / kMicrosecondsPerSecond)});
   }
 
   int64_t build_result() const {

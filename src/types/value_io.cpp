@@ -13,9 +13,11 @@
 #include "types/float_io.h"
 #include "types/interval.h"
 #include "types/json_text.h"
+#include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
 #include "types/text_scanning.h"
+#include "types/time_of_day.h"
 #include "types/typmod.h"
 #include "types/utf8.h"
 
@@ -143,8 +145,13 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return Value::from_string(parse_uuid_text(text));
     case kDate:
     case kTimestamp:
+    case kTime:
+    case kTimetz:
     case kTimestamptz:
       return Value::from_integer(parse_datetime_text(text, type.id, context));
+    case kInet:
+    case kCidr:
+      return parse_address_text(text, type.id);
     case kInterval:
       return Value::from_interval(parse_interval_text(text, type.typmod));
     case kJson:
@@ -179,6 +186,21 @@ template <typename Integer>
 Integer parse_binary_integer(std::string_view bytes) {
   check_binary_size(bytes, sizeof(Integer));
   return static_cast<Integer>(read_big_endian(bytes));
+}
+
+int64_t parse_binary_time(std::string_view bytes) {
+  const auto time = parse_binary_integer<int64_t>(bytes);
+  if (time >= 0 && time <= kMicrosecondsPerDay) return time;
+  throw SqlError(SqlState::kDatetimeFieldOverflow, "time out of range");
+}
+
+// The binary format has the seconds west of UTC.
+int64_t parse_binary_timetz(std::string_view bytes) {
+  const int64_t time = parse_binary_time(bytes.substr(0, 8));
+  const int64_t offset = -int64_t{parse_binary_integer<int32_t>(bytes.substr(8))};
+  if (std::abs(offset) <= kSecondsPerDay) return pack_timetz({time, static_cast<int>(offset)});
+  throw SqlError(SqlState::kInvalidTimeZoneDisplacementValue,
+                 "time zone displacement out of range");
 }
 
 Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
@@ -226,6 +248,13 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
       return Value::from_integer(is_finite_timestamp(timestamp) ? check_timestamp_range(timestamp)
                                                                 : timestamp);
     }
+    case kTime:
+      return Value::from_integer(parse_binary_time(bytes));
+    case kTimetz:
+      return Value::from_integer(parse_binary_timetz(bytes));
+    case kInet:
+    case kCidr:
+      return parse_address_binary(bytes, type_id);
     case kInterval:
       check_binary_size(bytes, sizeof(Interval));
       return Value::from_interval({parse_binary_integer<int64_t>(bytes.substr(0, 8)),
@@ -291,8 +320,13 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
       return append_uuid_text(value.get_string(), output);
     case kDate:
     case kTimestamp:
+    case kTime:
+    case kTimetz:
     case kTimestamptz:
       return append_datetime_text(value.get_integer(), type_id, context.time_zone, output);
+    case kInet:
+    case kCidr:
+      return append_address_text(value, type_id, output);
     case kInterval:
       return append_interval_text(value.get_interval(), output);
     case kText:
@@ -314,6 +348,10 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
   switch (value.get_kind()) {
     case ValueKind::kBool:
     case ValueKind::kInteger:
+      if (type_id == kTimetz) {
+        append_big_endian(unpack_timetz(value.get_integer()).local_time, 8, output);
+        return append_big_endian(-unpack_timetz(value.get_integer()).offset, 4, output);
+      }
       if (is_defined_type(type_id)) return append_text_value(value, type_id, {}, output);
       return append_big_endian(value.get_integer(), get_type_info(type_id).length, output);
     case ValueKind::kFloat:
@@ -337,6 +375,8 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
     case ValueKind::kString:
     case ValueKind::kPaddedString:
       if (is_oid_alias_type(type_id)) return append_big_endian(get_alias_oid(value), 4, output);
+      if (type_id == kInet || type_id == kCidr)
+        return append_address_binary(value, type_id, output);
       if (type_id == kChar && value.get_string().empty()) output += '\0';
       output += value.get_string();
   }
@@ -362,6 +402,14 @@ Value apply_typmod(Value value, DataType type, bool is_explicit_cast) {
       if (!is_finite_timestamp(value.get_integer())) return value;
       return Value::from_integer(
           check_timestamp_range(round_microseconds(value.get_integer(), type.typmod)));
+    case kTime:
+      return Value::from_integer(
+          static_cast<int64_t>(round_microseconds(value.get_integer(), type.typmod)));
+    case kTimetz: {
+      const auto [local_time, offset] = unpack_timetz(value.get_integer());
+      return Value::from_integer(
+          pack_timetz({static_cast<int64_t>(round_microseconds(local_time, type.typmod)), offset}));
+    }
     case kInterval:
       return Value::from_interval(apply_interval_typmod(value.get_interval(), type.typmod));
     default:

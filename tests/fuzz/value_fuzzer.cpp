@@ -1,8 +1,10 @@
-// The first byte selects a type and a parser, and the other bytes are its input. Every value that
-// a parser accepts must be unchanged by a round trip through its binary format and the row codec.
+// The first two bytes select a parser and a type, and the other bytes are its input. Every value
+// that a parser accepts must be unchanged by a round trip through its binary format and the row
+// codec.
 #include "common/check.h"
 #include "common/sql_error.h"
 #include "types/comparison.h"
+#include "types/defined_types.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
 #include "types/value_io.h"
@@ -18,6 +20,8 @@ std::optional<Value> run_parser(size_t parser_index, std::string_view input, Typ
     if (parser_index == 1) return parse_binary_value(input, type);
     if (parser_index == 2) {
       hash_row(decode_row(input));
+    } else if (parser_index == 3) {
+      decode_type_definition(get_type_oid(TypeId::kRecord), input);
     } else {
       parse_time_zone_setting(input);
     }
@@ -26,17 +30,22 @@ std::optional<Value> run_parser(size_t parser_index, std::string_view input, Typ
   return std::nullopt;
 }
 
-void check_input(uint8_t selector, std::string_view input) {
+void check_input(uint8_t parser_selector, uint8_t type_selector, std::string_view input) {
   static const FormatContext context{parse_time_zone_setting("America/Chicago").time_zone};
   const std::span<const TypeInfo> types = get_all_types();
-  const TypeId type = types[selector / 4 % types.size()].id;
-  const std::optional<Value> value = run_parser(selector % 4, input, type, context);
+  const TypeId type = types[type_selector % types.size()].id;
+  if (!is_column_type(type)) return;
+  const std::optional<Value> value = run_parser(parser_selector % 5, input, type, context);
   if (!value) return;
   const std::string text = format_value(*value, type, context);
   std::string bytes;
   append_binary_value(*value, type, bytes);
   TESSERA_CHECK(are_values_equal(parse_binary_value(bytes, type), *value),
                 "binary format changes {}", text);
+  if (value->get_kind() == ValueKind::kJsonb || type == TypeId::kTextArray) {
+    TESSERA_CHECK(are_values_equal(parse_text_value(text, type, context), *value),
+                  "text format changes {}", text);
+  }
   std::string encoded_row;
   encode_row({&*value, 1}, encoded_row);
   TESSERA_CHECK(decode_row(encoded_row) == Row{*value}, "row codec changes {}", text);
@@ -46,6 +55,7 @@ void check_input(uint8_t selector, std::string_view input) {
 }  // namespace tessera
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  if (size > 0) tessera::check_input(data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
+  if (size >= 2)
+    tessera::check_input(data[0], data[1], {reinterpret_cast<const char*>(data) + 2, size - 2});
   return 0;
 }

@@ -188,13 +188,12 @@ ExpressionPtr ExpressionBinder::bind_value_function(const ast::Expression& funct
     return bind_function({.kind = Syntax::kFunction, .text = std::move(name)});
   };
   const std::string_view keyword = function.text;
-  if (keyword == "current_time" || keyword == "localtime") {
-    throw SqlError(SqlState::kFeatureNotSupported, "{} is not supported", keyword);
-  }
   if (keyword == "current_role" || keyword == "user") return bind_call("current_user");
   if (keyword == "current_catalog") return bind_call("current_database");
   const std::string_view type_name = keyword == "current_date"        ? "date"
                                      : keyword == "current_timestamp" ? "timestamptz"
+                                     : keyword == "current_time"      ? "timetz"
+                                     : keyword == "localtime"         ? "time"
                                      : keyword == "localtimestamp"    ? "timestamp"
                                                                       : "";
   if (type_name.empty()) return bind_call(function.text);

@@ -173,8 +173,10 @@ void ExpressionBuilder::coerce_arguments(ExpressionList& arguments, std::span<co
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
   coerce_arguments(arguments, function.argument_types);
-  const TypeId type =
-      function.scalar->returns_set ? get_array_type(function.result_type) : function.result_type;
+  TypeId type = function.result_type;
+  // There is no array of arrays, and only the executor sees the list of a set's results.
+  if (function.scalar->returns_set)
+    type = is_array_type(type) ? TypeId::kBytea : get_array_type(type);
   return fold_constants(make_call(*function.scalar, std::move(arguments), type));
 }
 

@@ -88,6 +88,7 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   }
   functions.transaction_timestamp = decode_integer(arguments);
   functions.statement_timestamp = decode_integer(arguments);
+  functions.event_loop = context.access->get_event_loop();
   functions.extra_float_digits = static_cast<int>(decode_integer(arguments));
   // All event loops of a request get the same seed. Their shards are disjoint, so hashing it with
   // the first shard gives each its own random sequence.

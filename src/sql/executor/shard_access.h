@@ -171,6 +171,8 @@ class ShardAccess {
   virtual Task<> yield_if_needed() = 0;
   // Reads the monotonic clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // For FunctionContext::event_loop.
+  [[nodiscard]] virtual const EventLoop* get_event_loop() const { return nullptr; }
 };
 
 // Data for one shard of a request, such as the rows to insert there.

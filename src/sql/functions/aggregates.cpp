@@ -284,7 +284,7 @@ void register_aggregates(RegistryBuilder& builder) {
   add_sums_and_averages(builder);
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTimestamp,
-        kTimestamptz, kInterval, kOid, kXid8, kAnyArray, kAnyEnum}) {
+        kTimestamptz, kInterval, kOid, kXid8, kTime, kTimetz, kInet, kAnyArray, kAnyEnum}) {
     add_reduction<select_extreme<std::less<>>>(builder, "min", type);
     add_reduction<select_extreme<std::greater<>>>(builder, "max", type);
   }

@@ -115,7 +115,8 @@ void visit_positions(const Value& array, const Value& target, Visitor visit) {
 Value find_position(const Value& array, const Value& target, Values optional_start) {
   Value position;
   if (is_empty_array(array)) return position;
-  if (!optional_start.empty() && optional_start[0].is_null()) {
+  if (!optional_start.empty() && optional_start[0].is_null() &&
+      ArrayView(array).get_shape().size() == 1) {
     throw SqlError(SqlState::kNullValueNotAllowed, "initial position must not be null");
   }
   visit_positions(array, target, [&](int64_t subscript) {
@@ -159,13 +160,16 @@ Value replace_elements(const Value& array, const Value& target, const Value& rep
 
 // The arguments are the lengths and optionally the lower bounds.
 Value fill_array(const Value& element, Values arguments) {
+  if (std::ranges::any_of(arguments, &Value::is_null)) {
+    throw SqlError(SqlState::kNullValueNotAllowed,
+                   "dimension array or low bound array cannot be null");
+  }
   ArrayShape shape;
   for (const Value& argument : arguments) {
-    if (argument.is_null()) {
-      throw SqlError(SqlState::kNullValueNotAllowed,
-                     "dimension array or low bound array cannot be null");
-    }
     const ArrayView numbers(argument);
+    if (numbers.get_shape().size() == 1 && std::ranges::any_of(numbers, &Value::is_null)) {
+      throw SqlError(SqlState::kNullValueNotAllowed, "dimension values cannot be null");
+    }
     const bool has_lengths = &argument == arguments.data();
     if (numbers.get_shape().size() > 1 || (!has_lengths && numbers.get_size() != shape.size())) {
       throw SqlError(SqlState::kArraySubscriptError, "wrong number of array subscripts");
@@ -174,8 +178,6 @@ Value fill_array(const Value& element, Values arguments) {
     shape.resize(numbers.get_size());
     for (size_t index = 0; index < shape.size(); ++index) {
       const Value number = numbers.get_element(index);
-      if (number.is_null())
-        throw SqlError(SqlState::kNullValueNotAllowed, "dimension values cannot be null");
       (has_lengths ? shape[index].length : shape[index].lower_bound) =
           static_cast<int32_t>(number.get_integer());
     }

@@ -16,8 +16,9 @@ using Values = std::span<const Value>;
   throw SqlError(SqlState::kArraySubscriptError, "{}", message);
 }
 
+// The length is not positive if the bounds are reversed.
 ArrayDimension make_dimension(int64_t lower_bound, int64_t upper_bound) {
-  return {static_cast<int32_t>(std::clamp<int64_t>(upper_bound - lower_bound + 1, 0, INT32_MAX)),
+  return {static_cast<int32_t>(std::clamp<int64_t>(upper_bound - lower_bound + 1, -1, INT32_MAX)),
           static_cast<int32_t>(lower_bound)};
 }
 
@@ -75,7 +76,7 @@ Value get_slice(const Value& array, Values bounds) {
         make_dimension(std::max<int64_t>(bounds[2 * level].get_integer(), shape[level].lower_bound),
                        std::min(upper_bound == kOmittedSliceBound ? INT32_MAX : upper_bound,
                                 shape[level].get_upper_bound()));
-    if (slice[level].length == 0) return make_array({});
+    if (slice[level].length <= 0) return make_array({});
   }
   ArrayBuilder builder;
   visit_runs(shape, slice,
@@ -160,7 +161,7 @@ Value set_slice(const Value& array, const Value& source, Values bounds) {
   }
   if (2 * shape.size() < bounds.size()) throw_subscript_error("wrong number of array subscripts");
   const ArrayShape slice = resolve_slice(shape, bounds);
-  if (view.get_size() > 0 && std::ranges::count(slice, 0, &ArrayDimension::length) > 0) {
+  if (view.get_size() > 0 && std::ranges::min(slice, {}, &ArrayDimension::length).length <= 0) {
     throw_subscript_error("upper bound cannot be less than lower bound");
   }
   return replace_elements(view, slice, ArrayView(source));

@@ -6,8 +6,10 @@
 #include "sql/functions/range_checks.h"
 #include "types/array.h"
 #include "types/jsonb.h"
+#include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/time_of_day.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -102,6 +104,49 @@ Value convert_numeric(const Value& value, const Cast& cast, const FormatContext&
 Value convert_datetime_value(const Value& value, const Cast& cast, const FormatContext& context) {
   return Value::from_integer(
       convert_datetime(value.get_integer(), cast.source.id, cast.target.id, context.time_zone));
+}
+
+// From or to time or timetz.
+Value convert_time(const Value& value, const Cast& cast, const FormatContext& context) {
+  const TypeId source = cast.source.id;
+  if (cast.target.id == kInterval) return Value::from_interval({value.get_integer()});
+  if (source == kInterval)
+    return Value::from_integer(
+        get_time_of_day(value.get_interval().microseconds % kMicrosecondsPerDay));
+  if (source == kTimetz) return Value::from_integer(unpack_timetz(value.get_integer()).local_time);
+  int64_t time = value.get_integer();
+  if (!is_finite_timestamp(time)) return {};
+  int64_t timestamp = time;
+  if (source == kTime) {
+    const int64_t today =
+        convert_datetime(context.transaction_timestamp, kTimestamptz, kDate, context.time_zone);
+    timestamp = convert_datetime(today * kMicrosecondsPerDay + time, kTimestamp, kTimestamptz,
+                                 context.time_zone);
+  } else {
+    time = get_time_of_day(source == kTimestamp ? time
+                                                : convert_utc_to_local(time, context.time_zone));
+  }
+  return Value::from_integer(
+      cast.target.id == kTime ? time
+                              : pack_timetz({time, get_utc_offset(timestamp, context.time_zone)}));
+}
+
+std::optional<Conversion> find_time_conversion(TypeId source, TypeId target) {
+  const bool is_stable = source == kTimestamptz || target == kTimetz;
+  if (source == kTime && (target == kTimetz || target == kInterval))
+    return Conversion{kImplicit, convert_time, is_stable};
+  const bool has_time = source == kTimetz || source == kInterval || source == kTimestamp;
+  if ((target == kTime && has_time) ||
+      (source == kTimestamptz && (target == kTime || target == kTimetz)))
+    return Conversion{kAssignment, convert_time, is_stable};
+  return std::nullopt;
+}
+
+// A string always has the prefix length.
+Value convert_address(const Value& value, const Cast& cast, const FormatContext& context) {
+  const NetworkAddress address = NetworkAddress::from_value(value);
+  if (cast.target.id == kCidr) return address.fill_host_bits(false).to_value();
+  return parse_text_value(address.format_text(true), cast.target.id, context);
 }
 
 Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
@@ -240,6 +285,10 @@ std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
   if (source == kJsonb &&
       (target == kBool || is_exact_number_type(target) || is_float_type(target)))
     return Conversion{kExplicit, convert_jsonb_scalar};
+  if (source == kCidr && target == kInet) return Conversion{kImplicit};
+  if (source == kInet && (target == kCidr || (is_string_type(target) && target != kName)))
+    return Conversion{kAssignment, convert_address};
+  if (const auto conversion = find_time_conversion(source, target)) return conversion;
   if (const auto conversion = find_container_conversion(source, target)) return conversion;
   if (const auto conversion = find_catalog_conversion(source, target)) return conversion;
   if (is_string_type(target)) {

@@ -1,5 +1,7 @@
 #include "sql/functions/datetime_conversions.h"
 
+#include <cmath>
+
 #include "types/datetime.h"
 #include "types/text_scanning.h"
 #include "types/time_zone.h"
@@ -53,6 +55,44 @@ int64_t add_interval_to_timestamp(int64_t timestamp, Interval interval, absl::Ti
   }
   if (interval.days != 0) change_local_date([&](int64_t date) { return date + interval.days; });
   return check_timestamp_range(Int128{timestamp} + interval.microseconds);
+}
+
+int64_t get_offset_microseconds(Interval offset) {
+  if (offset.months != 0 || offset.days != 0) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   "interval time zone \"{}\" must not include months or days",
+                   format_value(Value::from_interval(offset), TypeId::kInterval));
+  }
+  return offset.microseconds - offset.microseconds % kMicrosecondsPerSecond;
+}
+
+int64_t make_date(int64_t year, int64_t month, int64_t day) {
+  const int64_t astronomical_year = year < 0 ? year + 1 : year;
+  if (year == 0 || !is_valid_civil_day(astronomical_year, month, day)) {
+    throw SqlError(SqlState::kDatetimeFieldOverflow,
+                   "date field value out of range: {}-{:02}-{:02}", year, month, day);
+  }
+  return check_date_range(convert_civil_to_date(absl::CivilDay(astronomical_year, month, day)));
+}
+
+int64_t get_iso_weekday(int64_t date) {
+  return static_cast<int>(absl::GetWeekday(convert_date_to_civil(date))) + 1;
+}
+
+absl::CivilDay get_thursday_of_week(int64_t date) {
+  return convert_date_to_civil(date + 4 - get_iso_weekday(date));
+}
+
+int64_t make_time(int64_t hour, int64_t minute, double second) {
+  const double microseconds = std::rint(second * 1e6);
+  if (hour >= 0 && hour <= 24 && minute >= 0 && minute < 60 && microseconds >= 0 &&
+      microseconds <= 60e6) {
+    const int64_t time =
+        (hour * 60 + minute) * kMicrosecondsPerMinute + static_cast<int64_t>(microseconds);
+    if (time <= kMicrosecondsPerDay) return time;
+  }
+  throw SqlError(SqlState::kDatetimeFieldOverflow, "time field value out of range: {}:{:02}:{:02}",
+                 hour, minute, second);
 }
 
 }  // namespace tessera

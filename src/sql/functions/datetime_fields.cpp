@@ -4,6 +4,7 @@
 #include "types/interval.h"
 #include "types/numeric.h"
 #include "types/text_scanning.h"
+#include "types/time_of_day.h"
 
 // extract, date_part and date_trunc.
 namespace tessera {
@@ -42,16 +43,6 @@ Field parse_field(std::string_view text, TypeId type) {
 
 bool is_time_zone_field(const Field& field) { return field.name.starts_with("timezone"); }
 
-// Monday is 1 and Sunday is 7.
-int64_t get_iso_weekday(int64_t date) {
-  return static_cast<int>(absl::GetWeekday(convert_date_to_civil(date))) + 1;
-}
-
-// An ISO week belongs to the year of its Thursday.
-absl::CivilDay get_thursday_of_week(int64_t date) {
-  return convert_date_to_civil(date + 4 - get_iso_weekday(date));
-}
-
 // There is no year, century or millennium 0.
 int64_t get_ordinal_period(int64_t year, int64_t year_count) {
   const int64_t index = divide_floor(year - 1, year_count);
@@ -65,6 +56,11 @@ Value extract_time_field(TimeUnit unit, int64_t microseconds) {
   return Value::from_numeric(microseconds % kMicrosecondsPerMinute, unit == kSecond        ? 6
                                                                     : unit == kMillisecond ? 3
                                                                                            : 0);
+}
+
+Value extract_offset_field(const Field& field, int offset) {
+  if (field.name == "timezone") return Value::from_numeric(offset);
+  return Value::from_numeric(field.name == "timezone_hour" ? offset / 3600 : offset / 60 % 60);
 }
 
 int64_t extract_calendar_field(const Field& field, int64_t date) {
@@ -108,8 +104,7 @@ Value extract_from_timestamp(std::string_view name, int64_t timestamp, FunctionC
   const int offset = kType == kTimestamptz ? get_utc_offset(timestamp, context.time_zone) : 0;
   if (is_time_zone_field(field)) {
     if (kType == kTimestamp) throw_unsupported_field(field);
-    if (field.name == "timezone") return Value::from_numeric(offset);
-    return Value::from_numeric(field.name == "timezone_hour" ? offset / 3600 : offset / 60 % 60);
+    return extract_offset_field(field, offset);
   }
   const int64_t local = timestamp + offset * kMicrosecondsPerSecond;
   if (field.unit && field.unit < kDay)
@@ -135,6 +130,17 @@ Value extract_from_interval(std::string_view name, Interval interval) {
   if (field.unit == kMonth) return Value::from_numeric(interval.months % 12);
   if (field.unit == kQuarter) return Value::from_numeric(interval.months % 12 / 3 + 1);
   return Value::from_numeric(interval.months / get_unit_interval(*field.unit).months);
+}
+
+template <TypeId kType>
+Value extract_from_time(std::string_view name, int64_t time) {
+  const Field field = parse_field(name, kType);
+  const auto [local_time, offset] = kType == kTime ? ZonedTime{time} : unpack_timetz(time);
+  if (field.name == "epoch")
+    return Value::from_numeric(local_time - offset * kMicrosecondsPerSecond, 6);
+  if (kType == kTimetz && is_time_zone_field(field)) return extract_offset_field(field, offset);
+  if (!field.unit || field.unit >= kDay) throw_unsupported_field(field);
+  return extract_time_field(*field.unit, local_time);
 }
 
 Value convert_to_float(const Value& numeric) {
@@ -193,9 +199,20 @@ void add_timestamp_functions(RegistryBuilder& builder) {
       });
 }
 
+template <TypeId kType>
+void add_time_functions(RegistryBuilder& builder) {
+  builder.add_function("extract", {kText, kType}, kNumeric, kFunction<extract_from_time<kType>>);
+  builder.add_function("date_part", {kText, kType}, kFloat8,
+                       [](std::string_view name, int64_t time) {
+                         return convert_to_float(extract_from_time<kType>(name, time));
+                       });
+}
+
 }  // namespace
 
 void register_datetime_field_functions(RegistryBuilder& builder) {
+  add_time_functions<kTime>(builder);
+  add_time_functions<kTimetz>(builder);
   add_timestamp_functions<kTimestamp>(builder);
   add_timestamp_functions<kTimestamptz>(builder);
   builder.add_function("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz,

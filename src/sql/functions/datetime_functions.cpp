@@ -2,9 +2,11 @@
 #include <cmath>
 
 #include "common/sql_error.h"
+#include "runtime/event_loop.h"
 #include "sql/functions/datetime_conversions.h"
 #include "sql/functions/registry_builder.h"
 #include "types/interval.h"
+#include "types/time_zone.h"
 
 namespace tessera {
 namespace {
@@ -57,15 +59,6 @@ void add_interval_operators(RegistryBuilder& builder) {
                });
 }
 
-int64_t get_offset_microseconds(Interval offset) {
-  if (offset.months != 0 || offset.days != 0) {
-    throw SqlError(SqlState::kInvalidParameterValue,
-                   "interval time zone \"{}\" must not include months or days",
-                   format_value(Value::from_interval(offset), kInterval));
-  }
-  return offset.microseconds - offset.microseconds % kMicrosecondsPerSecond;
-}
-
 // AT TIME ZONE.
 template <TypeId kSource, TypeId kTarget>
 void add_time_zone_functions(RegistryBuilder& builder) {
@@ -91,15 +84,6 @@ int64_t convert_unix_seconds(double seconds) {
   return check_timestamp_range(static_cast<Int128>(std::clamp(microseconds, -0x1p64, 0x1p64)));
 }
 
-int64_t make_date(int64_t year, int64_t month, int64_t day) {
-  const int64_t astronomical_year = year < 0 ? year + 1 : year;
-  if (year == 0 || !is_valid_civil_day(astronomical_year, month, day)) {
-    throw SqlError(SqlState::kDatetimeFieldOverflow,
-                   "date field value out of range: {}-{:02}-{:02}", year, month, day);
-  }
-  return check_date_range(convert_civil_to_date(absl::CivilDay(astronomical_year, month, day)));
-}
-
 }  // namespace
 
 void register_datetime_functions(RegistryBuilder& builder) {
@@ -109,6 +93,14 @@ void register_datetime_functions(RegistryBuilder& builder) {
   builder.add_alias("transaction_timestamp", "now");
   builder.add_stable_function("statement_timestamp", {}, kTimestamptz,
                               [](FunctionContext& context) { return context.statement_timestamp; });
+  builder
+      .add_function("clock_timestamp", {}, kTimestamptz,
+                    [](FunctionContext& context) {
+                      if (context.event_loop == nullptr) return context.statement_timestamp;
+                      return convert_unix_nanoseconds_to_timestamp(
+                          static_cast<int64_t>(context.event_loop->get_wall_time()));
+                    })
+      .volatility = Volatility::kVolatile;
 
   builder.add_function("+", {kDate, kInt4}, kDate, kFunction<add_days>);
   builder.add_function("+", {kInt4, kDate}, kDate,
@@ -138,7 +130,6 @@ void register_datetime_functions(RegistryBuilder& builder) {
   add_time_zone_functions<kTimestamp, kTimestamptz>(builder);
   add_time_zone_functions<kTimestamptz, kTimestamp>(builder);
   builder.add_function("to_timestamp", {kFloat8}, kTimestamptz, kFunction<convert_unix_seconds>);
-  builder.add_function("make_date", {kInt4, kInt4, kInt4}, kDate, kFunction<make_date>);
   builder.add_function("date", {kDate}, kDate, [](int64_t date) { return date; });
   builder.add_stable_function("date", {kText}, kDate,
                               [](std::string_view text, FunctionContext& context) {

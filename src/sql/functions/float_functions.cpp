@@ -101,6 +101,12 @@ void register_float_functions(RegistryBuilder& builder) {
   add_library_function<::asin>(builder, "asin");
   add_library_function<::acos>(builder, "acos");
   add_library_function<::atan>(builder, "atan");
+  add_library_function<::sinh>(builder, "sinh");
+  add_library_function<::cosh>(builder, "cosh");
+  add_library_function<::tanh>(builder, "tanh");
+  add_library_function<::asinh>(builder, "asinh");
+  add_library_function<::acosh>(builder, "acosh");
+  add_library_function<::atanh>(builder, "atanh");
 
   const auto add_unary = [&](std::string_view name, auto callable) {
     builder.add_function(name, {kFloat8}, kFloat8, callable);
@@ -115,6 +121,7 @@ void register_float_functions(RegistryBuilder& builder) {
   for (const std::string_view name : {"log", "log10"}) {
     add_unary(name, [](double number) { return std::log10(check_logarithm_argument(number)); });
   }
+  add_unary("cot", [](double angle) { return 1 / apply_in_domain<::tan>(angle); });
   add_unary("degrees",
             [](double angle) { return divide_floats<double>(angle, kRadiansPerDegree); });
   add_unary("radians",

@@ -18,6 +18,8 @@ class RE2;
 
 namespace tessera {
 
+class EventLoop;
+
 // Everything that a function reads besides its arguments. The base has `time_zone` and
 // `transaction_timestamp`. The fields before `compiled_patterns` are sent to workers.
 struct FunctionContext : FormatContext {
@@ -29,13 +31,15 @@ struct FunctionContext : FormatContext {
   // A cache, so that a regular expression is compiled once instead of once for each row.
   struct CompiledPattern {
     Value pattern;
-    bool is_for_ascii_text = false;
+    uint32_t flags = 0;
     std::shared_ptr<const re2::RE2> expression;
   };
   std::vector<CompiledPattern> compiled_patterns = {};
   // The actual types of the current call, if its function has `reads_types`.
   std::span<const TypeId> argument_types = {};
   TypeId result_type = TypeId::kUnknown;
+  // Has the clock of clock_timestamp(). Null while planning.
+  const EventLoop* event_loop = nullptr;
 
   uint64_t generate_random_bits();
 };

@@ -1,3 +1,4 @@
+#include "common/sql_error.h"
 #include "sql/functions/registry_builder.h"
 #include "types/numeric.h"
 
@@ -18,6 +19,24 @@ Value round_to_scale(const Value& value, int64_t scale) {
 
 Value compute_decimal_logarithm(const Value& value) {
   return compute_numeric_logarithm(Value::from_numeric(10), value);
+}
+
+int get_minimum_scale(const Value& value) {
+  if (get_numeric_sign(value) == 0) return 0;
+  const std::string digits = get_numeric_digits(value);
+  const auto zero_count = static_cast<int>(digits.size() - 1 - digits.find_last_not_of('0'));
+  return std::max(value.get_numeric_scale() - zero_count, 0);
+}
+
+Value compute_factorial(int64_t number) {
+  // The next factorial has more than kMaxNumericIntegerDigits digits.
+  constexpr int64_t kMaxNumber = 32177;
+  if (number < 0 || number > kMaxNumber) {
+    throw SqlError(SqlState::kNumericValueOutOfRange, "factorial of {} is out of range", number);
+  }
+  Value product = Value::from_numeric(1);
+  for (; number > 1; --number) product = multiply_numerics(product, Value::from_numeric(number));
+  return product;
 }
 
 }  // namespace
@@ -61,6 +80,13 @@ void register_numeric_functions(RegistryBuilder& builder) {
                        kFunction<round_to_scale<RoundingMode::kHalfAwayFromZero>>);
   builder.add_function("trunc", {kNumeric, kInt4}, kNumeric,
                        kFunction<round_to_scale<RoundingMode::kTowardZero>>);
+  builder.add_function("factorial", {kInt8}, kNumeric, kFunction<compute_factorial>);
+  builder.add_function("min_scale", {kNumeric}, kInt4, [](const Value& value) {
+    return is_finite_numeric(value) ? Value::from_integer(get_minimum_scale(value)) : Value();
+  });
+  add_unary("trim_scale", [](const Value& value) {
+    return is_finite_numeric(value) ? round_numeric(value, get_minimum_scale(value)) : value;
+  });
   builder.add_function("scale", {kNumeric}, kInt4, [](const Value& value) {
     return is_finite_numeric(value) ? Value::from_integer(value.get_numeric_scale()) : Value();
   });

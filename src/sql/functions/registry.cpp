@@ -44,6 +44,18 @@ const RegistryBuilder& get_registry() {
     register_pattern_functions(builder);
     register_datetime_functions(builder);
     register_datetime_field_functions(builder);
+    register_binary_functions(builder);
+    register_bucket_functions(builder);
+    register_calendar_functions(builder);
+    register_datetime_formatting(builder);
+    register_datetime_scanning(builder);
+    register_enum_functions(builder);
+    register_network_functions(builder);
+    register_number_formatting(builder);
+    register_regression_aggregates(builder);
+    register_regular_expression_functions(builder);
+    register_text_formatting(builder);
+    register_time_functions(builder);
     register_system_functions(builder);
     register_introspection_functions(builder);
     builder.add_alias("@", "abs");

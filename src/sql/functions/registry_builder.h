@@ -155,6 +155,18 @@ void register_pattern_functions(RegistryBuilder& builder);
 void register_datetime_functions(RegistryBuilder& builder);
 void register_datetime_field_functions(RegistryBuilder& builder);
 void register_introspection_functions(RegistryBuilder& builder);
+void register_binary_functions(RegistryBuilder& builder);
+void register_bucket_functions(RegistryBuilder& builder);
+void register_calendar_functions(RegistryBuilder& builder);
+void register_datetime_formatting(RegistryBuilder& builder);
+void register_datetime_scanning(RegistryBuilder& builder);
+void register_enum_functions(RegistryBuilder& builder);
+void register_network_functions(RegistryBuilder& builder);
+void register_number_formatting(RegistryBuilder& builder);
+void register_regression_aggregates(RegistryBuilder& builder);
+void register_regular_expression_functions(RegistryBuilder& builder);
+void register_text_formatting(RegistryBuilder& builder);
+void register_time_functions(RegistryBuilder& builder);
 void register_system_functions(RegistryBuilder& builder);
 
 }  // namespace tessera

@@ -1,5 +1,4 @@
 #include <absl/container/flat_hash_map.h>
-#include <openssl/evp.h>
 
 #include <algorithm>
 
@@ -7,7 +6,6 @@
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
 #include "sql/functions/substring_search.h"
-#include "types/bytea.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 
@@ -195,31 +193,6 @@ std::string make_character(int64_t code_point) {
   return result;
 }
 
-std::string compute_digest(string_view bytes, const EVP_MD* algorithm) {
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned int size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest, &size, algorithm, nullptr) != 1) {
-    throw SqlError(SqlState::kInternalError, "could not compute {} hash",
-                   EVP_MD_get0_name(algorithm));
-  }
-  return {reinterpret_cast<const char*>(digest), size};
-}
-
-std::string encode_hex(string_view bytes) {
-  check_value_size(2 * bytes.size());
-  std::string text;
-  append_hex(bytes, text);
-  return text;
-}
-
-void require_hex_format(string_view format) {
-  if (equals_ignoring_case(format, "hex")) return;
-  if (equals_ignoring_case(format, "base64") || equals_ignoring_case(format, "escape")) {
-    throw SqlError(SqlState::kFeatureNotSupported, "encoding \"{}\" is not supported", format);
-  }
-  throw SqlError(SqlState::kInvalidParameterValue, "unrecognized encoding: \"{}\"", format);
-}
-
 template <TypeId kType>
 void add_text_and_bytea_functions(RegistryBuilder& builder) {
   builder.add_function("||", {kType, kType}, kType, kFunction<concatenate_pair>);
@@ -230,11 +203,6 @@ void add_text_and_bytea_functions(RegistryBuilder& builder) {
                        [](string_view text) { return text.size(); });
   builder.add_function("bit_length", {kType}, kInt4, [](string_view text) {
     return check_integer_range(8 * text.size(), kInt4);
-  });
-  builder.add_function("md5", {kType}, kText, [](string_view bytes) {
-    // With EVP_md5(), OpenSSL would look the algorithm up on every call.
-    static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
-    return encode_hex(compute_digest(bytes, kAlgorithm));
   });
 }
 
@@ -309,17 +277,6 @@ void register_string_functions(RegistryBuilder& builder) {
   builder.add_function("chr", {kInt4}, kText, kFunction<make_character>);
   builder.add_function("ascii", {kText}, kInt4, [](string_view text) {
     return text.empty() ? 0 : consume_code_point(text);
-  });
-
-  builder.add_function("sha256", {kBytea}, kBytea,
-                       [](string_view bytes) { return compute_digest(bytes, EVP_sha256()); });
-  builder.add_function("encode", {kBytea, kText}, kText, [](string_view bytes, string_view format) {
-    require_hex_format(format);
-    return encode_hex(bytes);
-  });
-  builder.add_function("decode", {kText, kText}, kBytea, [](string_view text, string_view format) {
-    require_hex_format(format);
-    return decode_hex(text);
   });
 }
 

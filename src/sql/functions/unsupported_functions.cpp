@@ -10,20 +10,15 @@ namespace {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kFunctionNames =
-    " acosd acosh age asind asinh atan2d atand atanh bit_count cardinality clock_timestamp "
-    "col_description convert convert_from convert_to corr cosd cosh cot cotd covar_pop covar_samp "
-    "cume_dist date_bin dense_rank factorial first_value format format_type "
-    "generate_subscripts get_bit get_byte hashtext is_normalized lag last_value lead "
-    "min_scale mode normalize nth_value ntile num_nonnulls num_nulls obj_description "
-    "overlaps parse_ident percent_rank percentile_cont percentile_disc phraseto_tsquery "
-    "plainto_tsquery rank row_number row_to_json set_bit set_byte setseed sha224 sha384 "
-    "sha512 similar_to_escape sind sinh string_to_array string_to_table tand tanh timeofday "
-    "to_ascii to_char to_date to_json to_jsonb to_number to_regclass to_regtype to_tsquery "
-    "to_tsvector trim_scale unistr unnest websearch_to_tsquery width_bucket ";
+    " abbrev acosd asind atan2d atand col_description convert cosd cotd format_type hashint4 "
+    "hashint8 "
+    "hashtext hashtextextended is_normalized normalize obj_description parse_ident "
+    "phraseto_tsquery "
+    "plainto_tsquery setseed sind tand timeofday to_ascii to_regclass to_regtype to_tsquery "
+    "to_tsvector unistr websearch_to_tsquery ";
 
-constexpr std::string_view kFunctionPrefixes[] = {
-    "array_", "enum_",  "has_",   "inet_",   "json_", "jsonb_", "justify_", "lo_", "make_",
-    "pg_",    "quote_", "range_", "regexp_", "regr_", "ts_",    "txid_",    "xml"};
+constexpr std::string_view kFunctionPrefixes[] = {"has_", "inet_",  "json_", "jsonb_", "lo_",
+                                                  "pg_",  "range_", "ts_",   "txid_",  "xml"};
 
 constexpr std::string_view kOperatorSymbols[] = {"@@", "@?", "~<~", "~<=~", "~>~", "~>=~"};
 
@@ -31,7 +26,7 @@ bool is_unsupported_function(std::string_view name, std::span<const TypeId> argu
   const auto has_argument = [&](TypeId type) {
     return std::ranges::count(argument_types, type) != 0;
   };
-  if (name == "to_timestamp" || name == "length") return argument_types.size() == 2;
+  if (name == "length") return argument_types.size() == 2;
   if (name == "gcd" || name == "lcm") return has_argument(TypeId::kNumeric);
   if (name == "btrim" || name == "ltrim" || name == "rtrim" || name == "overlay" ||
       name == "like_escape") {

@@ -87,6 +87,7 @@ class Execution final : public ShardAccess {
   void release_unused_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   Task<> yield_if_needed() override;
   [[nodiscard]] TimePoint get_time() const override { return environment_.loop.get_time(); }
+  [[nodiscard]] const EventLoop* get_event_loop() const override { return &environment_.loop; }
 
  private:
   friend class SnapshotCursor;

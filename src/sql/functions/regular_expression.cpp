@@ -1,0 +1,179 @@
+#include "sql/functions/regular_expression.h"
+
+#include "common/sql_error.h"
+#include "types/text_scanning.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+using std::string_view;
+
+constexpr size_t kMaxCompiledPatternCount = 8;
+// A further flag of cache entries.
+constexpr uint32_t kIsForAsciiText = 1U << 31;
+
+[[noreturn]] void throw_unsupported_syntax(string_view construct) {
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "regular expression construct \"{}\" is not supported", construct);
+}
+
+[[noreturn]] void throw_invalid_pattern(string_view cause) {
+  throw SqlError(SqlState::kInvalidRegularExpression, "invalid regular expression: {}", cause);
+}
+
+// The constructs that RE2 spells differently, or restricts to ASCII.
+struct Translation {
+  string_view source;
+  // Empty where the construct is not supported or has no special meaning.
+  string_view outside_brackets;
+  string_view inside_brackets;
+};
+
+constexpr Translation kTranslations[] = {
+    {"\\w", R"([\pL\p{Nd}_])", R"(\pL\p{Nd}_)"},
+    {"\\W", R"([^\pL\p{Nd}_])", ""},
+    {"\\s", "[[:space:]]", "[:space:]"},
+    {"\\S", "[^[:space:]]", "[:^space:]"},
+    {"\\b", "\\x08", "\\x08"},
+    {"\\B", "\\\\", "\\\\"},
+    {"\\e", "\\x1B", "\\x1B"},
+    {"\\Z", "\\z", ""},
+    {"[:alpha:]", "", "\\pL"},
+    {"[:alnum:]", "", R"(\pL\p{Nd})"},
+    {"[:upper:]", "", "\\p{Lu}"},
+    {"[:lower:]", "", "\\p{Ll}"},
+};
+
+// Consumes an escape sequence that is not in kTranslations.
+string_view consume_escape(string_view& pattern) {
+  const string_view escape = pattern.substr(0, 2);
+  if (escape.size() == 2 && absl::ascii_isalnum(escape[1]) &&
+      string_view("AdDafnrtv").find(escape[1]) == string_view::npos) {
+    if (string_view("0123456789cmMuUWxyY").find(escape[1]) != string_view::npos) {
+      throw_unsupported_syntax(escape);
+    }
+    throw_invalid_pattern("invalid escape \\ sequence");
+  }
+  pattern.remove_prefix(escape.size());
+  return escape;
+}
+
+// Converts PostgreSQL's syntax to RE2's. Throws 0A000 for constructs that RE2 does not have.
+// For ASCII text it keeps RE2's character classes, which compile much faster than Unicode's.
+std::string translate_pattern(string_view pattern, uint32_t flags) {
+  const bool is_ascii_text = (flags & kIsForAsciiText) != 0;
+  const bool is_newline_sensitive = (flags & kIsNewlineSensitive) != 0;
+  std::string result = is_newline_sensitive ? "(?m)" : "";
+  if (pattern.starts_with("***")) throw_unsupported_syntax("***");
+  if (pattern.starts_with("(?i)")) {
+    result += pattern.substr(0, 4);
+    pattern.remove_prefix(4);
+  }
+  bool is_in_brackets = false;
+  while (!pattern.empty()) {
+    const auto get_target = [&](const Translation& entry) {
+      return is_in_brackets ? entry.inside_brackets : entry.outside_brackets;
+    };
+    const auto* translation = std::ranges::find_if(kTranslations, [&](const Translation& entry) {
+      return pattern.starts_with(entry.source) && !get_target(entry).empty();
+    });
+    if (translation != std::end(kTranslations)) {
+      const string_view target = get_target(*translation);
+      const bool is_unicode_class = target.find("\\p") != string_view::npos;
+      result += is_ascii_text && is_unicode_class ? translation->source : target;
+      pattern.remove_prefix(translation->source.size());
+      continue;
+    }
+    if (pattern[0] == '\\') {
+      result += consume_escape(pattern);
+      continue;
+    }
+    size_t size = 1;
+    if (!is_in_brackets) {
+      if (pattern.starts_with("(?") && !pattern.starts_with("(?:")) {
+        throw_unsupported_syntax(pattern.substr(0, get_character_offset(pattern, 3)));
+      }
+      is_in_brackets = pattern[0] == '[';
+      // A closing bracket is an ordinary character at the start of a bracket expression.
+      size = pattern.starts_with("[^]")                               ? 3
+             : pattern.starts_with("[]") || pattern.starts_with("[^") ? 2
+                                                                      : 1;
+    } else if (pattern.starts_with("[.") || pattern.starts_with("[=") ||
+               pattern.starts_with("[:<") || pattern.starts_with("[:>")) {
+      throw_unsupported_syntax(pattern.substr(0, 2));
+    } else if (pattern.starts_with("[:")) {
+      if (pattern.find(":]") == string_view::npos)
+        throw_invalid_pattern("brackets [] not balanced");
+      size = pattern.find(":]") + 2;
+    } else {
+      is_in_brackets = pattern[0] != ']';
+    }
+    result += pattern.substr(0, size);
+    const bool excludes_newline = is_newline_sensitive && size == 2 && pattern.starts_with("[^");
+    if (excludes_newline) result += pattern.starts_with("[^-") ? "\\n\\" : "\\n";
+    pattern.remove_prefix(size);
+  }
+  return result;
+}
+
+// PostgreSQL finds the longest match, or the shortest if the first quantifier is lazy. RE2 finds
+// the longest or follows each quantifier, which agrees with the shortest only if all are lazy.
+bool prefers_longest_match(string_view pattern) {
+  bool has_greedy_part = false;
+  bool has_lazy_part = false;
+  while (!pattern.empty()) {
+    const char character = pattern[0];
+    pattern.remove_prefix(1);
+    if (character == '\\') {
+      consume_first_character(pattern);
+    } else if (character == '(') {
+      consume_character(pattern, '?');
+    } else if (character == '[') {
+      pattern.remove_prefix(std::min(pattern.find(']', 1), pattern.size()));
+    } else if (character == '{' && starts_with_digit(pattern)) {
+      const bool is_range = consume_while(pattern, [](char next) {
+                              return next != '}';
+                            }).find(',') != string_view::npos;
+      consume_character(pattern, '}');
+      (consume_character(pattern, '?') ? has_lazy_part : has_greedy_part) |= is_range;
+    } else if (string_view("*+?|").find(character) != string_view::npos) {
+      (consume_character(pattern, '?') ? has_lazy_part : has_greedy_part) = true;
+    }
+  }
+  if (has_lazy_part && has_greedy_part)
+    throw_unsupported_syntax("lazy together with greedy quantifiers");
+  return !has_lazy_part;
+}
+
+}  // namespace
+
+const RE2& compile_pattern(const Value& pattern, uint32_t flags, string_view text,
+                           FunctionContext& context) {
+  if (count_characters(text) == text.size()) flags |= kIsForAsciiText;
+  auto& cache = context.compiled_patterns;
+  for (const auto& entry : cache) {
+    if (entry.flags == flags && entry.pattern == pattern) return *entry.expression;
+  }
+  const string_view source = pattern.get_string();
+  const bool is_literal = (flags & kIsLiteralPattern) != 0;
+  const bool locates_match = (flags & kLocatesMatch) != 0 && !is_literal;
+  RE2::Options options;
+  options.set_log_errors(false);
+  options.set_literal(is_literal);
+  options.set_dot_nl((flags & kIsNewlineSensitive) == 0);
+  options.set_never_capture(!locates_match);
+  options.set_longest_match(locates_match && prefers_longest_match(source));
+  options.set_case_sensitive((flags & kIgnoresCase) == 0);
+  auto expression = std::make_shared<const RE2>(
+      is_literal ? std::string(source) : translate_pattern(source, flags), options);
+  if (!expression->ok()) {
+    // RE2's message continues with a fragment of the translated pattern.
+    throw_invalid_pattern(expression->error().substr(0, expression->error().find(": ")));
+  }
+  if (cache.size() == kMaxCompiledPatternCount) cache.erase(cache.begin());
+  cache.push_back({pattern, flags, std::move(expression)});
+  return *cache.back().expression;
+}
+
+}  // namespace tessera
