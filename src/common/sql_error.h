@@ -32,6 +32,7 @@ struct SqlError : std::exception {
   std::string detail;
   std::string hint;
   std::string context;
+  std::string schema_name;
   std::string table_name;
   std::string column_name;
   std::string constraint_name;

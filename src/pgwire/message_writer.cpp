@@ -18,6 +18,7 @@ void write_error_message(ByteQueue& output, char type, std::string_view severity
   write_field('H', error.hint);
   if (error.position > 0) write_field('P', std::to_string(error.position));
   write_field('W', error.context);
+  write_field('s', error.schema_name);
   write_field('t', error.table_name);
   write_field('c', error.column_name);
   write_field('n', error.constraint_name);

@@ -51,6 +51,7 @@ void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& 
   message.set_detail(error.detail);
   message.set_hint(error.hint);
   message.set_context(error.context);
+  message.set_schema_name(error.schema_name);
   message.set_table_name(error.table_name);
   message.set_column_name(error.column_name);
   message.set_constraint_name(error.constraint_name);
@@ -70,6 +71,7 @@ std::unique_ptr<SqlError> parse_error_payload(std::string_view payload) {
   error->detail = message.detail();
   error->hint = message.hint();
   error->context = message.context();
+  error->schema_name = message.schema_name();
   error->table_name = message.table_name();
   error->column_name = message.column_name();
   error->constraint_name = message.constraint_name();

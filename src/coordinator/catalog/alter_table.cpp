@@ -145,6 +145,7 @@ Task<> TableAlteration::test_rows(const RowTest& test) {
   const auto plan = co_await plan_definition_query(session_, query, std::move(tables));
   if (!co_await session_.transaction.run_plan(plan)) co_return;
   SqlError error = test.error;
+  error.schema_name = stored_->schema;
   error.table_name = stored_->name;
   throw error;
 }

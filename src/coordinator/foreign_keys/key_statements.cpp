@@ -333,6 +333,7 @@ SqlError KeyStatements::make_missing_row_error(const Row& value) const {
           ? "MATCH FULL does not allow mixing of null and nonnull key values."
           : fmt::format(R"({} is not present in table "{}".)",
                         format_key(*table_, key_.columns, value), referenced_table_->name);
+  error.schema_name = table_->schema;
   error.table_name = table_->name;
   error.constraint_name = key_.name;
   return error;
@@ -346,6 +347,7 @@ SqlError KeyStatements::make_referenced_row_error(const Row& value) const {
   error.detail =
       fmt::format(R"({} is still referenced from table "{}".)",
                   format_key(*referenced_table_, key_.referenced_columns, value), table_->name);
+  error.schema_name = table_->schema;
   error.table_name = table_->name;
   error.constraint_name = key_.name;
   return error;

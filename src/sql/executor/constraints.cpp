@@ -36,6 +36,7 @@ SqlError describe_failing_row(SqlError error, const RelationDescriptor& relation
     texts.push_back(std::move(text));
   }
   error.detail = fmt::format("Failing row contains ({}).", absl::StrJoin(texts, ", "));
+  error.schema_name = relation.schema;
   error.table_name = relation.name;
   return error;
 }
@@ -106,6 +107,7 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, const Inde
                  "duplicate key value violates unique constraint \"{}\"", index.name);
   error.detail = fmt::format("Key ({})=({}) already exists.", absl::StrJoin(names, ", "),
                              absl::StrJoin(texts, ", "));
+  error.schema_name = relation.schema;
   error.table_name = relation.name;
   error.constraint_name = index.name;
   return error;

@@ -8,6 +8,20 @@
 namespace tessera::raw_tree {
 namespace {
 
+// For SET TIME ZONE INTERVAL '...'.
+std::string format_zone_interval(const TypeCast& cast) {
+  const std::string text = cast_node<String>(&cast_node<A_Const>(cast.arg).val).sval;
+  if (cast.typeName->typmods != nullptr) {
+    // The grammar's mask of HOUR TO MINUTE, which does not change the value of hh:mm.
+    constexpr int kHourToMinute = 3 << 10;
+    const auto& fields = cast_node<A_Const>(get_cells(cast.typeName->typmods)[0].ptr_value);
+    if (fields.val.ival.ival != kHourToMinute || std::ranges::count(text, ':') != 1) {
+      throw_unsupported("an interval setting with these fields");
+    }
+  }
+  return fmt::format("interval '{}'", text);
+}
+
 // Returns the text of an Integer, Float, Boolean, String or A_Star node.
 std::string format_value(const void* node) {
   switch (nodeTag(node)) {
@@ -26,6 +40,8 @@ std::string format_value(const void* node) {
       return absl::StrJoin(convert_names(cast_node<TypeName>(node).names), ".");
     case T_A_Const:
       return format_value(&cast_node<A_Const>(node).val);
+    case T_TypeCast:
+      return format_zone_interval(cast_node<TypeCast>(node));
     default:
       throw_unsupported("a setting that is not a word, a string or a number");
   }

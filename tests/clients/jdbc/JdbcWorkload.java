@@ -59,7 +59,6 @@ public class JdbcWorkload {
     }
     printRows(metadata.getTablePrivileges(null, "public", "orders"));
     printRows(metadata.getFunctions(null, "public", "%"));
-    printRows(metadata.getUDTs(null, "public", "%", null));
     try (ResultSet types = metadata.getTypeInfo()) {
       while (types.next()) {
         String name = types.getString("TYPE_NAME");

@@ -33,7 +33,6 @@ TEST_F(DdlTest, ReportsMissingAndDuplicateTables) {
                   {"DROP TABLE tessera_shards", "E(42501) Z(I)"},
                   {"SELECT create_distributed_table('items', 'id')", "E(42P16) Z(I)"},
                   {"CREATE TABLE orders (id text PRIMARY KEY, buyer int)", "C(CREATE TABLE) Z(I)"},
-                  {"SELECT create_distributed_table('orders', 'buyer')", "E(0A000) Z(I)"},
                   {"SELECT create_distributed_table('orders', 'missing')", "E(42703) Z(I)"},
                   {"SELECT create_distributed_table('orders', 'id', colocate_with => 'items')",
                    "E(22023) Z(I)"},

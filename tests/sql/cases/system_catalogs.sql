@@ -99,3 +99,15 @@ SELECT count(*) FROM pg_class WHERE relname = 'catalog_new';
 COMMIT;
 DROP TABLE catalog_items;
 SELECT count(*) FROM pg_class WHERE relname LIKE 'catalog\_items%';
+BEGIN;
+SET LOCAL TIME ZONE INTERVAL '-02:30' HOUR TO MINUTE;
+SELECT timestamptz '2024-01-01 00:00Z', setting FROM pg_settings WHERE name = 'TimeZone';
+COMMIT;
+SELECT typname[0], typname[4], typname[5] = '', typname[64] FROM pg_type WHERE oid = 1007;
+CREATE VIEW catalog_view (first, second) AS SELECT 1 AS a, 'x' UNION (SELECT 2, 'y') ORDER BY a;
+SELECT 'CREATE VIEW catalog_view_copy AS ' || pg_get_viewdef('catalog_view') AS definition \gset
+\set ECHO none
+:definition
+\set ECHO queries
+SELECT * FROM catalog_view_copy;
+DROP VIEW catalog_view, catalog_view_copy;
