@@ -5,6 +5,7 @@
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
+#include "coordinator/locks/advisory_locks.h"
 #include "coordinator/loop_context.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/session_transaction.h"
@@ -48,6 +49,7 @@ struct SessionContext final : SessionServices {
   SessionActivity activity{*this};
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
+  AdvisoryLocks advisory_locks{transaction, settings};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.
   std::string command_tag;

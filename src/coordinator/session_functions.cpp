@@ -229,8 +229,32 @@ Task<Value> get_serial_sequence(Call call) {
   co_return name ? Value::from_string(*name) : Value();
 }
 
-// No function takes an advisory lock, so there is none to release.
-Task<Value> release_advisory_locks(Call /*call*/) { co_return make_void(); }
+template <bool kIsShared>
+AdvisoryLocks::LockId get_advisory_lock_id(Call call) {
+  return {encode_advisory_key(call.session.catalog.get_database_oid(), call.arguments), kIsShared};
+}
+
+template <bool kIsShared, auto kAcquire>
+Task<Value> acquire_advisory_lock(Call call) {
+  const bool waits = call.function.result_type == TypeId::kVoid;
+  const bool is_acquired = co_await (call.session.advisory_locks.*kAcquire)(get_advisory_lock_id<kIsShared>(call), waits);
+  co_return waits ? make_void() : Value::from_bool(is_acquired);
+}
+
+template <bool kIsShared>
+Task<Value> release_advisory_lock(Call call) {
+  const bool was_held = co_await call.session.advisory_locks.release_session_lock(get_advisory_lock_id<kIsShared>(call));
+  if (!was_held) {
+    call.session.send_notice(NoticeSeverity::kWarning,
+        {SqlState::kWarning, "you don't own a lock of type {}", kIsShared ? "ShareLock" : "ExclusiveLock"});
+  }
+  co_return Value::from_bool(was_held);
+}
+
+Task<Value> release_advisory_locks(Call call) {
+  co_await call.session.advisory_locks.release_session_locks();
+  co_return make_void();
+}
 
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
@@ -284,6 +308,23 @@ class FunctionTable {
     definition.id = implementations.size();
     implementations.push_back(implementation);
     return definition;
+  }
+
+  template <bool kIsShared>
+  void add_advisory_functions() {
+    using enum TypeId;
+    const auto add_overloads = [&](std::string name, TypeId result_type, Implementation implementation) {
+      if (kIsShared) name += "_shared";
+      add_function(name, {kInt8}, result_type, Volatility::kVolatile, implementation);
+      add_function(name, {kInt4, kInt4}, result_type, Volatility::kVolatile, implementation);
+    };
+    const auto for_session = acquire_advisory_lock<kIsShared, &AdvisoryLocks::acquire_session_lock>;
+    const auto for_transaction = acquire_advisory_lock<kIsShared, &AdvisoryLocks::acquire_transaction_lock>;
+    add_overloads("pg_advisory_lock", kVoid, for_session);
+    add_overloads("pg_try_advisory_lock", kBool, for_session);
+    add_overloads("pg_advisory_xact_lock", kVoid, for_transaction);
+    add_overloads("pg_try_advisory_xact_lock", kBool, for_transaction);
+    add_overloads("pg_advisory_unlock", kBool, release_advisory_lock<kIsShared>);
   }
 };
 
@@ -357,6 +398,8 @@ FunctionTable::FunctionTable() {
       .default_arguments = {Value::from_bool(false)};
   add_function("set_config", {kText, kText, kBool}, kText, kVolatile, change_setting).is_strict =
       false;
+  add_advisory_functions</*kIsShared=*/false>();
+  add_advisory_functions</*kIsShared=*/true>();
   add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);

@@ -79,9 +79,9 @@ void SessionTransaction::check_writable(std::string_view command) const {
 }
 
 IsolationLevel SessionTransaction::get_isolation_level() const {
-  return settings_.get_transaction_modes().isolation_level == ast::IsolationLevel::kRepeatableRead
-             ? IsolationLevel::kRepeatableRead
-             : IsolationLevel::kReadCommitted;
+  const auto level = settings_.get_transaction_modes().isolation_level;
+  if (level == ast::IsolationLevel::kSerializable) return IsolationLevel::kSerializable;
+  return level == ast::IsolationLevel::kRepeatableRead ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted;
 }
 
 void SessionTransaction::begin_statement(bool is_last_statement,

@@ -80,8 +80,9 @@ class SessionTransaction {
   // Lets other sessions run, and throws if the client statement is canceled by then.
   Task<> yield_thread();
 
- private:
   void throw_if_canceled() const;
+
+ private:
   FunctionContext create_function_context();
 
   LoopContext& loop_;

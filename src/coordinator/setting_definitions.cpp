@@ -82,11 +82,6 @@ std::string parse_isolation_level(const SettingDefinition& definition, std::stri
   using enum ast::IsolationLevel;
   for (const auto level : {kReadUncommitted, kReadCommitted, kRepeatableRead, kSerializable}) {
     if (!boost::iequals(text, format_isolation_level(level))) continue;
-    if (level == kSerializable) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "isolation level SERIALIZABLE is not supported")
-          .with_hint("Use REPEATABLE READ, which is snapshot isolation.");
-    }
     values.default_modes.isolation_level = level;
     return std::string(format_isolation_level(level));
   }

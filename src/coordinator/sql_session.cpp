@@ -372,6 +372,8 @@ BlockStatus SqlSession::enter_idle_state() {
   const Duration timeout = context_.settings.get_values().idle_in_transaction_timeout;
   if (is_terminating_) {
     schedule_termination({}, make_termination_error());
+  } else if (context_.advisory_locks.has_lost_lock()) {
+    schedule_termination({}, AdvisoryLocks::make_lost_lock_error());
   } else if (timeout != Duration::zero() && block_.get_status() != BlockStatus::kIdle) {
     schedule_termination(timeout, {SqlState::kIdleInTransactionSessionTimeout,
                                    "terminating connection due to idle-in-transaction timeout"});

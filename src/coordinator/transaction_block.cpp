@@ -24,6 +24,7 @@ void TransactionBlock::admit_statement(const ast::Statement* syntax) {
         SqlState::kInFailedSqlTransaction,
         "current transaction is aborted, commands ignored until end of transaction block");
   }
+  if (session_.advisory_locks.has_lost_lock()) throw AdvisoryLocks::make_lost_lock_error();
   is_open_ = true;
   session_.transaction.update_timestamps();
 }

@@ -67,7 +67,9 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return deallocate_statement(*deallocate);
   }
   if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
-    co_return discard_state(*discard);
+    const std::string_view tag = discard_state(*discard);
+    if (discard->target == ast::DiscardStatement::Target::kAll) co_await session_.advisory_locks.release_session_locks();
+    co_return tag;
   }
   const auto* vacuum = compiled.find_node<ast::VacuumStatement>();
   TESSERA_CHECK(vacuum != nullptr, "statement kind {} is not a command",

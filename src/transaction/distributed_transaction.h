@@ -12,13 +12,13 @@
 
 namespace tessera {
 
-enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead };
+enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
 
 // kUnknown: the id is past the retention period.
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
 
 struct StatementOptions {
-  // The transaction's level, or kReadCommitted for a statement that must see the latest commits.
+  // The transaction's level, or a lower one for a statement that locks what it depends on.
   IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
   // commit_transaction follows this statement directly, and nothing in between can fail.
   bool is_last_statement = false;
@@ -75,6 +75,12 @@ class DistributedTransaction : public ShardDispatcher {
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;
   virtual void abort_transaction() = 0;
+
+  // Returns another transaction of the same SQL session, which must be destroyed before this one.
+  // They share advisory locks and cancellation, and are one party to a deadlock.
+  virtual std::unique_ptr<DistributedTransaction> create_sibling() = 0;
+  // True if a kWatchTransaction request of a sibling has been answered.
+  [[nodiscard]] virtual bool has_lost_watched_locks() const = 0;
 
   // Returns the id of the current transaction, assigning one if necessary.
   virtual Task<TransactionId> acquire_transaction_id() = 0;

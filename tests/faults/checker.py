@@ -10,6 +10,7 @@ from faults.bank_checker import check_audits, check_ledger
 from faults.history import History, Violation, read_history
 from faults.list_checker import ListChecker
 from faults.outcomes import Outcomes, check_atomicity, check_errors, check_verdicts
+from faults.serial_checker import check_serial_totals
 
 EXAMPLES_PER_ANOMALY = 4
 
@@ -19,6 +20,7 @@ def check_history(history: History) -> list[Violation]:
     violations = [
         *check_errors(outcomes),
         *check_audits(outcomes),
+        *check_serial_totals(outcomes),
         *check_progress(outcomes),
         *check_minority_writes(outcomes),
         *check_verdict_delays(outcomes),

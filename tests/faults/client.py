@@ -32,6 +32,7 @@ _APPEND = "UPDATE fault_lists SET elements = elements || ' ' || $1::bigint::text
 SQL_BY_OPERATION = {
     "BEGIN READ COMMITTED": "BEGIN",
     "BEGIN REPEATABLE READ": "BEGIN ISOLATION LEVEL REPEATABLE READ",
+    "BEGIN SERIALIZABLE": "BEGIN ISOLATION LEVEL SERIALIZABLE",
     "COMMIT": "COMMIT",
     "ROLLBACK": "ROLLBACK",
     "get_current_id": "SELECT pg_current_xact_id()::text",
@@ -61,6 +62,10 @@ SQL_BY_OPERATION = {
     ),
     "read_accounts": "SELECT id, balance FROM fault_accounts",
     "read_transfers": "SELECT number, source_id, target_id, amount FROM fault_transfers",
+    "count_marks": "SELECT count(*) FROM fault_marks WHERE series = $1",
+    "insert_mark": "INSERT INTO fault_marks VALUES ($1, $2)",
+    "sum_counters": "SELECT sum(counter) FROM fault_counters WHERE id IN (0, 1, 2, 3)",
+    "increment_counter": "UPDATE fault_counters SET counter = counter + 1 WHERE id = $1",
     "probe": "UPDATE fault_probes SET counter = counter + 1 WHERE endpoint_index = $1",
     "count_primaries": "SELECT primary_worker, count(*) FROM tessera_shards GROUP BY 1 ORDER BY 1",
     "write_all_lists": "UPDATE fault_lists SET elements = elements",

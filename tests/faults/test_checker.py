@@ -12,6 +12,7 @@ from faults.history import (
     NO_REPLY,
     READ_COMMITTED,
     REPEATABLE_READ,
+    SERIALIZABLE,
     UNKNOWN,
     Fault,
     Transaction,
@@ -353,3 +354,19 @@ def test_write_with_two_workers_down(
 def test_missing_final_state(builder: HistoryBuilder) -> None:
     builder.add_writer({0: [1]})
     assert [violation.anomaly for violation in check_history(builder.history)] == ["no final state"]
+
+
+@pytest.mark.parametrize("operation, second_total, outcome, expected", [
+    ("count_marks", 0, COMMITTED, {"phantom"}),
+    ("sum_counters", 0, COMMITTED, {"write skew"}),
+    ("sum_counters", 0, ABORTED, NO_ANOMALY),
+    ("sum_counters", 1, COMMITTED, NO_ANOMALY),
+])
+def test_serializable_transactions_read_distinct_totals(
+    builder: HistoryBuilder, operation: str, second_total: int, outcome: str, expected: set[str]
+) -> None:
+    for total, transaction_outcome in ((0, COMMITTED), (second_total, outcome)):
+        transaction = builder.begin_transaction(SERIALIZABLE, "counting")
+        builder.add_statement(transaction, operation, rows=[[total]])
+        builder.add_commit(transaction, transaction_outcome)
+    assert find_anomalies(builder, {}) == expected

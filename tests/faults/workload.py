@@ -9,6 +9,7 @@ from faults.history import (
     INITIAL_BALANCE,
     READ_COMMITTED,
     REPEATABLE_READ,
+    SERIALIZABLE,
     Setup,
     Transaction,
 )
@@ -24,6 +25,8 @@ TABLES = {
     "fault_transfers": (
         "number bigint PRIMARY KEY, source_id int, target_id int, amount int, code bigint UNIQUE"
     ),
+    "fault_marks": "number bigint, series int, PRIMARY KEY (series, number)",
+    "fault_counters": "id bigint PRIMARY KEY, counter int NOT NULL",
     "fault_probes": "id bigint, endpoint_index int, counter int, PRIMARY KEY (id, endpoint_index)",
 }
 
@@ -38,6 +41,7 @@ async def create_tables(connection: Any, endpoint_count: int) -> Setup:
     await connection.execute(
         "CREATE INDEX ON fault_transfers (source_id, code);"
         f"INSERT INTO fault_lists SELECT key, '' FROM generate_series(0, {LIST_COUNT - 1}) AS key;"
+        "INSERT INTO fault_counters SELECT id, 0 FROM generate_series(0, 3) AS id;"
         f"INSERT INTO fault_accounts SELECT id, {INITIAL_BALANCE}"
         f" FROM generate_series(0, {ACCOUNT_COUNT - 1}) AS id"
     )
@@ -76,10 +80,13 @@ class Workload:
             "list_read": (self.run_autocommit_read, 4),
             "transfer": (self.run_transfer, 4),
             "audit": (self.run_audit, 2),
+            "counting": (self.run_counting, 2),
         }
         kind = self.random.choices(list(runners), [weight for _, weight in runners.values()])[0]
         is_repeatable = kind not in ("list_append", "list_read") and self.flip_coin()
         isolation = REPEATABLE_READ if is_repeatable else READ_COMMITTED
+        if kind == "counting":
+            isolation = SERIALIZABLE
         async with client.record_transaction(kind, isolation) as transaction:
             await runners[kind][0](client)
         return transaction
@@ -179,6 +186,15 @@ class Workload:
             steps.append(("recode_transfer", earlier_number, next(client.writer.unique_numbers)))
         self.transfer_numbers.append(client.transaction.number)
         self.random.shuffle(steps)
+        await self.run_block(client, steps)
+
+    async def run_counting(self, client: Client) -> None:
+        """Reads a total and raises it by one, with a phantom or with a row that others read."""
+        number = client.transaction.number
+        series = self.append_count // APPENDS_PER_LIST
+        steps: list[tuple[Any, ...]] = [("count_marks", series), ("insert_mark", number, series)]
+        if self.flip_coin():
+            steps = [("sum_counters",), ("increment_counter", number % 4)]
         await self.run_block(client, steps)
 
     async def run_audit(self, client: Client) -> None:

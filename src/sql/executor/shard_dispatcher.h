@@ -12,6 +12,17 @@
 
 namespace tessera {
 
+// What a request without a program does. The numbers are sent.
+enum class ShardOperation : uint8_t {
+  kNone,
+  // Each input is a ReadSet.
+  kValidateReads,
+  // The input is a LockMode, a LockWaitPolicy and a key. There is a batch if the lock is granted.
+  kAcquireAdvisoryLock,
+  // Is answered only when the shard has lost the transaction.
+  kWatchTransaction,
+};
+
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.
 struct ShardRequest {
   // Must outlive the stream. Workers cache its decoded form by content.
@@ -30,6 +41,7 @@ struct ShardRequest {
   bool is_whole_statement = false;
   // With `takes_locks`: how `relation` is locked on each shard.
   LockPolicy relation_lock{LockMode::kRowExclusive};
+  ShardOperation operation = ShardOperation::kNone;
   // If not 0, the request has no program, and waits for the transactions that are writing this
   // table.
   RelationId waits_for_writers_of = 0;

@@ -7,10 +7,19 @@
 
 #include "transaction/distributed_transaction.h"
 #include "transaction/driver/driver_context.h"
+#include "transaction/read_set.h"
 
 namespace tessera {
 
 class RequestStream;
+struct DriverSession;
+
+// The concurrent transactions of one SQL session.
+struct SessionFamily {
+  uint64_t id = 0;
+  std::vector<DriverSession*> members;
+  bool has_lost_watched_locks = false;
+};
 
 // A shard that has been sent a locking request.
 struct ParticipantShard {
@@ -40,6 +49,8 @@ struct TransactionRecord {
   // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
   std::vector<ShardId> missed_shard_ids;
   absl::btree_map<ShardId, ParticipantShard> participants;
+  bool is_serializable = false;
+  absl::btree_map<ShardId, ReadSet> read_sets;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
 };
@@ -71,7 +82,13 @@ struct DriverSession {
   absl::InlinedVector<RequestStream*, 2> streams;
   // Notified by results and by cancellation.
   WaitQueue wakeup;
+  // Null until the session uses an advisory lock.
+  std::shared_ptr<SessionFamily> family;
 
+  SessionFamily& open_family() {
+    if (!family) family = std::make_shared<SessionFamily>(SessionFamily{context.loop.generate_random() | 1U, {this}});
+    return *family;
+  }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);
   }

@@ -29,6 +29,7 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       shard_count_(request_.shards.size()),
       savepoint_id_(session.statement.options.savepoint_id),
       is_rollback_(session.statement.is_rollback),
+      reports_reads_(session.statement.options.isolation_level == IsolationLevel::kSerializable && !request_.program.empty()),
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
@@ -78,7 +79,7 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
 void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
-  const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1;
+  const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1 || session_.family;
   std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
   PeerGroups<CallPointer> groups;
@@ -105,7 +106,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
   }
 
   can_commit_ = request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
-                session_.statement.options.is_last_statement &&
+                session_.statement.options.is_last_statement && !transaction.is_serializable &&
                 transaction.participants.size() == 1 &&
                 transaction.participants.contains(get_home_shard(transaction.id));
   for (auto& [peer, call] : groups.get_groups()) {
@@ -135,11 +136,14 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_is_pipelined(follows_unanswered_call());
   request.set_waits_for_writers_of(request_.waits_for_writers_of);
   session_.add_predecessor_ids(request);
+  request.set_operation(static_cast<uint32_t>(request_.operation));
+  request.set_reports_reads(reports_reads_);
   if (!request_.takes_locks) return;
+  if (request_.operation == ShardOperation::kAcquireAdvisoryLock) request.set_family_id(session_.open_family().id);
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
   request.set_must_log_commit(transaction.is_id_disclosed);
-  request.set_is_repeatable_read(options.isolation_level == IsolationLevel::kRepeatableRead);
+  request.set_is_repeatable_read(options.isolation_level != IsolationLevel::kReadCommitted);
   request.set_lock_timeout_nanoseconds(options.lock_timeout.count());
   request.set_victim_rank(transaction.start_time |
                           (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank));
@@ -175,6 +179,7 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
       }
     }
   }
+  if (request_.operation == ShardOperation::kWatchTransaction) session_.open_family().has_lost_watched_locks = true;
   call.result = std::move(result);
   session_.wakeup.notify_all();
 }
@@ -228,6 +233,9 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       auto& known_ids = session_.transaction.predecessor_ids;
       if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);
     }
+    for (const proto::ReadRange& range : response.read_ranges()) {
+      session_.transaction.read_sets[range.shard_id()].add_range(range);
+    }
     if (response.has_more()) {
       call->has_received_batch = true;
       proto::FetchRequest fetch;
@@ -241,6 +249,16 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     }
   }
   co_return false;
+}
+
+void RequestStream::record_failed_reads(const Call& call) {
+  for (const auto& shard : call.request.shards()) {
+    ReadSet& reads = session_.transaction.read_sets[shard.shard_id()];
+    reads.add_range(make_read_range(shard.shard_id(), request_.relation.relation_id, {}));
+    for (const RelationVersion& relation : request_.joined_relations) {
+      reads.add_range(make_read_range(shard.shard_id(), relation.relation_id, {}));
+    }
+  }
 }
 
 bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
@@ -267,6 +285,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
     if (error.sqlstate == SqlState::kStalePlan) {
       session_.statement.stale_relation_id = request_.relation.relation_id;
+    } else if (reports_reads_) {
+      record_failed_reads(call);
     }
     throw SqlError(error);
   }

@@ -23,6 +23,7 @@ class RequestStream final : public ShardStream {
   ~RequestStream() override;
 
   Task<bool> read_batch(std::string& batch) override;
+  [[nodiscard]] bool takes_locks() const { return request_.takes_locks; }
   // Sends `probe` to the workers where this request can be waiting for a lock.
   void forward_probe(const proto::DeadlockProbe& probe) const;
 
@@ -50,6 +51,8 @@ class RequestStream final : public ShardStream {
   // These two are true if another locking stream has such a call.
   [[nodiscard]] bool follows_unanswered_call() const;
   [[nodiscard]] bool follows_refused_call() const;
+  // An error can reveal any row that the call could read.
+  void record_failed_reads(const Call& call);
   static void cancel_call(const Call& call);
   Task<CallPointer> wait_for_result();
   // Sends the call's shards again, or throws.
@@ -65,6 +68,7 @@ class RequestStream final : public ShardStream {
   size_t shard_count_;
   uint32_t savepoint_id_;
   bool is_rollback_;
+  bool reports_reads_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
   // The transaction's snapshot must be taken or checked before the request is sent.

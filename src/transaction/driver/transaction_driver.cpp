@@ -3,6 +3,7 @@
 
 #include "runtime/task_group.h"
 #include "transaction/driver/commit_protocol.h"
+#include "transaction/driver/probe_forwarding.h"
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
@@ -14,13 +15,22 @@ namespace {
 // The sessions whose current transaction has an id.
 using SessionIndex = absl::flat_hash_map<TransactionId, DriverSession*>;
 
+void cancel_session(DriverSession& session, const SqlError& error) {
+  if (session.statement.is_rollback) return;
+  session.statement.cancellation = std::make_unique<SqlError>(error);
+  session.wakeup.notify_all();
+}
+
 class SessionTransaction final : public DistributedTransaction {
  public:
   SessionTransaction(DriverContext& context, SessionIndex& session_index)
       : session_{.context = context}, session_index_(session_index), time_slice_(context.loop) {}
   SessionTransaction(const SessionTransaction&) = delete;
   SessionTransaction& operator=(const SessionTransaction&) = delete;
-  ~SessionTransaction() override { SessionTransaction::abort_transaction(); }
+  ~SessionTransaction() override {
+ SessionTransaction::abort_transaction();
+ if (session_.family) std::erase(session_.family->members, &session_);
+}
 
   [[nodiscard]] uint32_t get_shard_count() const override {
     return session_.context.cluster_view.get_shard_count();
@@ -31,6 +41,7 @@ class SessionTransaction final : public DistributedTransaction {
     session_.statement = {.options = options,
                           .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot};
     session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
+    session_.transaction.is_serializable |= options.isolation_level == IsolationLevel::kSerializable;
     ++session_.command_id;
     time_slice_.restart_slice();
   }
@@ -45,9 +56,8 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void cancel_statement(SqlError error) override {
-    if (session_.statement.is_rollback) return;
-    session_.statement.cancellation = std::make_unique<SqlError>(std::move(error));
-    session_.wakeup.notify_all();
+    if (!session_.family) return cancel_session(session_, error);
+    for (DriverSession* member : session_.family->members) cancel_session(*member, error);
   }
 
   Task<> yield_if_needed() override {
@@ -58,7 +68,7 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
     session_.statement.snapshot =
-        session_.statement.options.isolation_level == IsolationLevel::kRepeatableRead
+        session_.statement.options.isolation_level != IsolationLevel::kReadCommitted
             ? co_await acquire_transaction_snapshot(session_)
             : co_await collect_snapshot(session_, relations, shard_ids);
   }
@@ -108,6 +118,7 @@ class SessionTransaction final : public DistributedTransaction {
     session_.statement = {};
     try {
       if (home_request_) co_await finish_home_request();
+      if (session_.transaction.is_serializable) co_await validate_reads();
     } catch (const SqlError&) {
       send_abort(session_.transaction);
       throw;
@@ -118,6 +129,17 @@ class SessionTransaction final : public DistributedTransaction {
   void abort_transaction() override {
     if (!session_.transaction.is_committed) send_abort(session_.transaction);
     end_transaction();
+  }
+
+  std::unique_ptr<DistributedTransaction> create_sibling() override {
+    auto sibling = std::make_unique<SessionTransaction>(session_.context, session_index_);
+    session_.open_family().members.push_back(&sibling->session_);
+    sibling->session_.family = session_.family;
+    return sibling;
+  }
+
+  [[nodiscard]] bool has_lost_watched_locks() const override {
+    return session_.family && session_.family->has_lost_watched_locks;
   }
 
   Task<TransactionId> acquire_transaction_id() override {
@@ -208,6 +230,18 @@ class SessionTransaction final : public DistributedTransaction {
     co_await stream.read_batch(batch);
   }
 
+  // A shard without reads must still test the writes against other transactions' reads.
+  Task<> validate_reads() {
+    TransactionRecord& transaction = session_.transaction;
+    for (const auto& [shard_id, participant] : transaction.participants) transaction.read_sets[shard_id];
+    ShardRequest request{.takes_locks = true, .operation = ShardOperation::kValidateReads};
+    for (const auto& [shard_id, reads] : transaction.read_sets) request.shards.push_back({shard_id, reads.encode_ranges()});
+    session_.statement.snapshot = transaction.snapshot;
+    RequestStream stream(session_, std::move(request), std::nullopt);
+    std::string batch;
+    co_await stream.read_batch(batch);
+  }
+
   // The home shard takes a transaction that it does not know for aborted.
   void start_home_request() {
     ShardRequest request{.shards = {{.shard_id = get_home_shard(session_.transaction.id)}},
@@ -264,8 +298,7 @@ class LoopTransactionDriver final : public TransactionDriver {
     rpc_node.register_handler<proto::DeadlockProbe>(
         [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) {
           const auto target = session_index_.find(probe.target_transaction_id());
-          if (target == session_index_.end()) return;
-          for (const RequestStream* stream : target->second->streams) stream->forward_probe(probe);
+          if (target != session_index_.end()) forward_deadlock_probe(*target->second, probe);
         });
     rpc_node.register_handler<proto::AbortNotice>(
         [this](const proto::AbortNotice& notice, RpcCaller /*caller*/) {

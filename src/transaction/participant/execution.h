@@ -44,6 +44,12 @@ class Execution final : public ShardAccess {
   // and adds the others to `response`.
   Task<> prepare_answer(proto::ExecuteResponse& response);
   [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }
+  // These three implement the ShardOperations.
+  Task<> validate_reads();
+  Task<bool> acquire_advisory_lock();
+  Task<> watch_transaction();
+  // Moves the ranges that have been read since the last call to `response`.
+  void report_reads(proto::ExecuteResponse& response);
   void cancel_execution();
   // Call it before sending a batch, after which the request cannot start again.
   void forbid_restart() { can_restart_ = false; }
@@ -144,6 +150,12 @@ class Execution final : public ShardAccess {
   Task<> undo_changes(const Target& target, const ShardTransaction::UndoLog::Mark& mark);
   void buffer_write(const Target& target, RowEntry& row, size_t key_size,
                     std::optional<std::string> value);
+  // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
+  void record_read(const Target& target, RelationId relation_id, const KeyRange& range);
+  // Takes back the read of a row: its escrow lock protects the columns that an increment uses.
+  void record_increment(const Target& target, RelationId relation_id, std::string_view key);
+  Task<> protect_reads(const Target& target, std::vector<RelationRanges> reads);
+  Task<bool> is_range_unchanged(const Target& target, RelationId relation_id, KeyRange range);
   static void count_written_bytes(const Target& target, size_t byte_count);
   // The transaction holds the escrow lock of `row`.
   IncrementAction try_increment(const Target& target, RowTable::iterator row,
@@ -165,6 +177,7 @@ class Execution final : public ShardAccess {
   bool reveals_provisional_values_ = false;
   bool can_restart_ = true;
   WaitQueue* current_queue_ = nullptr;
+  std::vector<proto::ReadRange> read_ranges_;
 };
 
 }  // namespace tessera

@@ -55,6 +55,7 @@ void Execution::release_unused_lock(ShardId shard_id, RelationId relation_id,
   LockTable& locks = target.primary->get_locks();
   const auto row = locks.get_rows().find(RowIdView(relation_id, key));
   if (row == locks.get_rows().end() || !row->second.writes.empty()) return;
+  record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
   // A savepoint refers to the locks that precede it by their number.
   const auto& log = transaction.undo_log;
   const size_t kept_count = log && !log->marks.empty() ? log->marks.back().row_count : 0;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "rpc/frame.h"
+#include "sql/executor/shard_dispatcher.h"
 
 namespace tessera {
 namespace {
@@ -168,7 +169,17 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     if (request.rolls_back()) co_return co_await stream.execution.roll_back_to_savepoint();
   }
   co_await stream.execution.open_relation();
-  if (request.program().empty()) co_return;
+  switch (static_cast<ShardOperation>(request.operation())) {
+    case ShardOperation::kValidateReads:
+      co_return co_await stream.execution.validate_reads();
+    case ShardOperation::kAcquireAdvisoryLock:
+      if (co_await stream.execution.acquire_advisory_lock()) response.set_batch("granted");
+      co_return;
+    case ShardOperation::kWatchTransaction:
+      co_return co_await stream.execution.watch_transaction();
+    default:
+      if (request.program().empty()) co_return;
+  }
 
   absl::InlinedVector<std::string_view, 1> inputs;
   for (const auto& shard : request.shards()) inputs.push_back(shard.input());
@@ -199,6 +210,7 @@ Task<> ExecutionService::wait_for_caller(Stream& stream) {
 Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
   if (stream.execution.has_provisional_reads()) co_await stream.execution.prepare_answer(response);
   co_await stream.execution.confirm_leases();
+  stream.execution.report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);
 }

@@ -3,7 +3,20 @@
 #include <algorithm>
 #include <bit>
 
+#include "transaction/participant/shard_transaction.h"
+
 namespace tessera {
+namespace {
+
+bool is_same_owner(const ShardTransaction& left, const ShardTransaction& right) {
+  return &left == &right || (left.family_id != 0 && left.family_id == right.family_id);
+}
+
+}  // namespace
+
+bool Lock::is_upgrade(const ShardTransaction& transaction) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) { return is_same_owner(transaction, *holder.transaction); });
+}
 namespace {
 
 // Until then the queue is first in, first out, as a few sessions expect.
@@ -26,7 +39,7 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
 
 bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return (holder.modes & get_conflicting_modes(mode)) != 0 && holder.transaction != &transaction;
+    return (holder.modes & get_conflicting_modes(mode)) != 0 && !is_same_owner(transaction, *holder.transaction);
   });
 }
 
@@ -47,7 +60,7 @@ void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
 
 bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
   if (has_conflicting_holder(transaction, mode)) return false;
-  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_held_by(transaction)) {
+  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_upgrade(transaction)) {
     return false;
   }
   grant_lock(transaction, mode);
@@ -63,7 +76,7 @@ bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
 
 // A waiter that holds locks delays their queues too, and is what deadlocks consist of.
 Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
-  if (is_held_by(waiter.transaction)) return waiters_.begin();
+  if (is_upgrade(waiter.transaction)) return waiters_.begin();
   if (!waiter.holds_other_locks || wait_count_ < kHotLockWaitCount) return waiters_.end();
   const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
     return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
@@ -100,12 +113,12 @@ void Lock::grant_waiters() {
   LockModes remaining_modes = 0;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     LockWaiter& waiter = *next++;
-    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_held_by(waiter.transaction)) ||
+    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_upgrade(waiter.transaction)) ||
         has_conflicting_holder(waiter.transaction, waiter.mode)) {
       blocked_modes |= get_conflicting_modes(waiter.mode);
       remaining_modes |= get_mode_bit(waiter.mode);
       // Only upgrades overtake, and they precede all other requests.
-      if ((queued_modes_ & ~blocked_modes) == 0 && !is_held_by(waiter.transaction)) return;
+      if ((queued_modes_ & ~blocked_modes) == 0 && !is_upgrade(waiter.transaction)) return;
       continue;
     }
     waiter.unlink();
@@ -120,7 +133,7 @@ void Lock::grant_waiters() {
 TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
   TransactionList blockers;
   for (const auto& [holder, modes] : holders_) {
-    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && holder != &waiter.transaction) {
+    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && !is_same_owner(waiter.transaction, *holder)) {
       blockers.push_back(holder);
     }
   }

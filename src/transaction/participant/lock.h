@@ -83,6 +83,7 @@ class Lock {
   [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
 
  private:
+  [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction) const;
   using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
 
   [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,

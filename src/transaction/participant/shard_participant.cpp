@@ -19,6 +19,7 @@ constexpr Duration kLeasePollInterval = 1ms;
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
+  write_set.set_has_read_ranges(!transaction.read_ranges.empty());
   write_set.set_has_key_changes(!transaction.key_changes.get_successors().empty());
   const size_t end_index = std::min(transaction.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
@@ -98,6 +99,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
   proto::WriteSet& write_set = environment_.write_set_buffer;
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
+    transaction.is_validated |= write_set.has_read_ranges();
     transaction.has_unknown_key_changes |= write_set.has_key_changes();
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());

@@ -15,6 +15,7 @@
 #include "transaction/participant/escrow_row.h"
 #include "transaction/participant/key_changes.h"
 #include "transaction/participant/lock.h"
+#include "transaction/read_set.h"
 
 namespace tessera {
 
@@ -142,7 +143,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   }
   // False if its locks can be released before its outcome is known.
   [[nodiscard]] bool has_state_to_prepare() const {
-    return !rows.empty() || has_writes || has_explicit_lock;
+    return !rows.empty() || has_writes || has_explicit_lock || !read_ranges.empty();
   }
   [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
     for (RelationLock& lock : relation_locks) {
@@ -168,6 +169,11 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   bool has_increments = false;
   // LOCK TABLE has given it a mode that excludes others.
   bool has_explicit_lock = false;
+  // It is SERIALIZABLE and committing, and other such transactions must not change `read_ranges`.
+  bool is_validated = false;
+  std::vector<RelationRanges> read_ranges;
+  // If not 0, its locks do not conflict with those of transactions that have the same value.
+  uint64_t family_id = 0;
   // Its vote in a parallel commit has been appended.
   bool has_voted = false;
   // It has appended its last entry before the outcome, and others may follow it in its row locks.

@@ -33,7 +33,7 @@ TEST_F(TransactionBlockTest, AppliesModesAndWarnsAboutMisuse) {
                             {"ROLLBACK", "N(25P01) C(ROLLBACK) Z(I)"},
                             {"COMMIT AND CHAIN", "E(25P01) Z(I)"},
                             {"SET LOCAL lock_timeout = 5", "N(25P01) C(SET) Z(I)"},
-                            {"BEGIN ISOLATION LEVEL SERIALIZABLE", "E(0A000) Z(I)"},
+                            {"BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT", "C(BEGIN) C(COMMIT) Z(I)"},
                             {"BEGIN READ ONLY; BEGIN", "C(BEGIN) N(25001) C(BEGIN) Z(T)"},
                             {"DELETE FROM items", "E(25006) Z(E)"},
                             {"ROLLBACK AND CHAIN", "C(ROLLBACK) Z(T)"},

@@ -39,7 +39,7 @@ TEST(Settings, NormalizesOrRejectsValues) {
       {"standard_conforming_strings", "yes", "on"},
       {"standard_conforming_strings", "off", "0A000"},
       {"default_transaction_isolation", "REPEATABLE READ", "repeatable read"},
-      {"default_transaction_isolation", "serializable", "0A000"},
+      {"default_transaction_isolation", "serializable", "serializable"},
       {"extra_float_digits", "4", "22023"},
       {"search_path", "a b", "22023"},
       {"server_version", "16", "55P02"},

@@ -1,0 +1,38 @@
+#include "transaction/driver/probe_forwarding.h"
+
+#include "transaction/driver/request_stream.h"
+
+namespace tessera {
+namespace {
+
+void forward_to_streams(const DriverSession& session, const proto::DeadlockProbe& probe) {
+  for (const RequestStream* stream : session.streams) stream->forward_probe(probe);
+}
+
+bool is_waiting(const DriverSession& session) {
+  return std::ranges::any_of(session.streams, &RequestStream::takes_locks);
+}
+
+}  // namespace
+
+// A transaction cannot end while a sibling waits. That edge is a member without a `wait_id`, whose
+// rank is too low for a victim.
+void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockProbe& probe) {
+  forward_to_streams(session, probe);
+  if (!session.family || probe.path().empty()) return;
+  for (const DriverSession* sibling : session.family->members) {
+    if (sibling == &session || sibling->transaction.id == 0 || !is_waiting(*sibling)) continue;
+    proto::DeadlockProbe redirected = probe;
+    redirected.set_target_transaction_id(sibling->transaction.id);
+    if (!probe.has_confirmed_count()) {
+      redirected.add_path()->set_transaction_id(session.transaction.id);
+    } else if (probe.path(static_cast<int>(probe.confirmed_count() % probe.path_size())).wait_id() == 0) {
+      redirected.set_confirmed_count(probe.confirmed_count() + 1);
+    } else {
+      continue;
+    }
+    forward_to_streams(*sibling, redirected);
+  }
+}
+
+}  // namespace tessera

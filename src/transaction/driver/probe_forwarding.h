@@ -1,0 +1,11 @@
+#pragma once
+
+#include "transaction/driver/driver_session.h"
+
+namespace tessera {
+
+// Sends a probe for the transaction of `session` to the workers where it, or another transaction of
+// its family, can be waiting.
+void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockProbe& probe);
+
+}  // namespace tessera

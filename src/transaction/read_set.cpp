@@ -1,0 +1,65 @@
+#include "transaction/read_set.h"
+
+#include "common/sql_error.h"
+
+namespace tessera {
+namespace {
+
+// Beyond this, the ranges of a relation become one that covers them.
+constexpr size_t kMaxRangeCount = 1024;
+
+std::string get_next_key(const std::string& key) { return key + '\0'; }
+
+}  // namespace
+
+void ReadSet::add_range(const proto::ReadRange& range) {
+  auto& ranges = relations_[range.relation_id()];
+  std::string start = range.start();
+  std::string end = range.end();
+  auto next = ranges.upper_bound(start);
+  if (next != ranges.begin() && (std::prev(next)->second.empty() || std::prev(next)->second >= start)) {
+    start = (--next)->first;
+  }
+  while (next != ranges.end() && (end.empty() || next->first <= end)) {
+    if (!end.empty() && (next->second.empty() || next->second > end)) end = next->second;
+    next = ranges.erase(next);
+  }
+  ranges.emplace(std::move(start), std::move(end));
+  if (ranges.size() > kMaxRangeCount) ranges = {{ranges.begin()->first, ranges.rbegin()->second}};
+}
+
+std::string ReadSet::encode_ranges() const {
+  proto::ReadRanges message;
+  for (const auto& [relation_id, ranges] : relations_) {
+    for (const auto& [start, end] : ranges) {
+      *message.add_ranges() = make_read_range(0, relation_id, {start, end});
+    }
+  }
+  return message.SerializeAsString();
+}
+
+std::vector<RelationRanges> decode_read_ranges(const std::string& bytes) {
+  proto::ReadRanges message;
+  if (!message.ParseFromString(bytes)) {
+    throw SqlError(SqlState::kProtocolViolation, "malformed read ranges");
+  }
+  std::vector<RelationRanges> relations;
+  for (const proto::ReadRange& range : message.ranges()) {
+    if (relations.empty() || relations.back().relation_id != range.relation_id()) {
+      relations.push_back({.relation_id = range.relation_id()});
+    }
+    relations.back().ranges.push_back({range.start(), range.end(), range.end() == get_next_key(range.start())});
+  }
+  return relations;
+}
+
+proto::ReadRange make_read_range(ShardId shard_id, RelationId relation_id, const KeyRange& range) {
+  proto::ReadRange message;
+  message.set_shard_id(shard_id);
+  message.set_relation_id(relation_id);
+  message.set_start(range.start);
+  message.set_end(range.is_single_key ? get_next_key(range.start) : range.end);
+  return message;
+}
+
+}  // namespace tessera

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/key_range.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+
+// The key ranges that a SERIALIZABLE transaction has read on one shard. It can grow to a superset.
+class ReadSet {
+ public:
+  void add_range(const proto::ReadRange& range);
+  // Returns a serialized proto::ReadRanges.
+  [[nodiscard]] std::string encode_ranges() const;
+
+ private:
+  // Disjoint ranges as start and end. An empty end is unbounded.
+  absl::btree_map<RelationId, absl::btree_map<std::string, std::string>> relations_;
+};
+
+// The sorted ranges of one relation.
+struct RelationRanges {
+  RelationId relation_id = 0;
+  std::vector<KeyRange> ranges;
+};
+
+// Decodes the result of ReadSet::encode_ranges.
+std::vector<RelationRanges> decode_read_ranges(const std::string& bytes);
+proto::ReadRange make_read_range(ShardId shard_id, RelationId relation_id, const KeyRange& range);
+
+}  // namespace tessera

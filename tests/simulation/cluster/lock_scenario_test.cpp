@@ -1,0 +1,81 @@
+// Locks and validated reads when a coordinator or a primary fails.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+
+TEST(LockScenario, CrashOfACoordinatorReleasesItsAdvisoryLocks) {
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster, 0);
+  SqlClient& waiter = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(holder, "SELECT pg_try_advisory_lock(1)"), "t");
+  ASSERT_EQ(cluster.run_query(waiter, "SELECT pg_try_advisory_lock(1)"), "f");
+  const auto reply = ScenarioCluster::start_query(waiter, "SELECT 1 FROM (SELECT pg_advisory_lock(1)) AS locked");
+  cluster.coordinators[0].process.crash_process();
+  EXPECT_EQ(cluster.wait_for_reply(reply), "1");
+}
+
+TEST(LockScenario, SessionThatHasLostAnAdvisoryLockRunsNoStatement) {
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(holder, "SELECT pg_try_advisory_lock(1)"), "t");
+  for (auto& worker : cluster.workers) worker.process.restart_process();
+  ASSERT_EQ(cluster.run_with_retries("SELECT pg_try_advisory_xact_lock(1)"), "t");
+  EXPECT_EQ(cluster.run_query(holder, "SELECT 1"), "error 57P01");
+}
+
+// Commits `statements` until they are prepared on `participant`, whose primary then restarts. The
+// transaction stays in doubt, because its coordinator and its home shard are down.
+void leave_in_doubt(ScenarioCluster& cluster, const Account& home, const Account& participant,
+                    const std::string& statements) {
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client, "SET tessera.parallel_commit = off"), "");
+  ASSERT_EQ(cluster.run_query(client, statements), "0");
+  cluster.intercept_request<proto::CommitRequest>([&] {
+    cluster.simulator.schedule_event(0ms, [&] {
+      cluster.coordinators[0].process.crash_process();
+      home.primary->crash_process();
+      participant.primary->restart_process();
+    });
+  });
+  ScenarioCluster::start_query(client, "COMMIT");
+  cluster.simulator.run_for(15s);
+}
+
+TEST(LockScenario, PreparedTransactionKeepsItsLockModeThroughARestart) {
+  ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  const std::string query = fmt::format("SELECT balance FROM accounts WHERE id = {} FOR ", participant.id);
+  ASSERT_EQ(cluster.run_with_retries(query + "UPDATE"), "0");
+  leave_in_doubt(cluster, home, participant, "BEGIN;" + make_deposit(home) + query + "KEY SHARE");
+  EXPECT_EQ(cluster.run_with_retries(query + "NO KEY UPDATE NOWAIT"), "0");
+  EXPECT_EQ(cluster.run_with_retries(query + "UPDATE NOWAIT"), "error 55P03");
+}
+
+TEST(LockScenario, PreparedTransactionProtectsItsReadsThroughARestart) {
+  ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
+  ASSERT_EQ(cluster.run_with_retries(make_balance_query(participant)), "0");
+  // A later snapshot would not cover the participant.
+  SqlClient& writer = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(writer, begin + "SELECT 1"), "1");
+  leave_in_doubt(cluster, home, participant, begin + make_deposit(home) + make_balance_query(participant));
+  ASSERT_EQ(cluster.run_query(writer, make_deposit(participant)), "");
+  const auto reply = ScenarioCluster::start_query(writer, "COMMIT");
+  cluster.simulator.run_for(2s);
+  EXPECT_FALSE(reply->has_value());
+  home.primary->restart_process();
+  EXPECT_EQ(cluster.wait_for_reply(reply), "");
+}
+
+}  // namespace
+}  // namespace tessera
