@@ -237,16 +237,19 @@ AdvisoryLocks::LockId get_advisory_lock_id(Call call) {
 template <bool kIsShared, auto kAcquire>
 Task<Value> acquire_advisory_lock(Call call) {
   const bool waits = call.function.result_type == TypeId::kVoid;
-  const bool is_acquired = co_await (call.session.advisory_locks.*kAcquire)(get_advisory_lock_id<kIsShared>(call), waits);
+  const bool is_acquired = co_await (call.session.advisory_locks.*kAcquire)(
+      get_advisory_lock_id<kIsShared>(call), waits);
   co_return waits ? make_void() : Value::from_bool(is_acquired);
 }
 
 template <bool kIsShared>
 Task<Value> release_advisory_lock(Call call) {
-  const bool was_held = co_await call.session.advisory_locks.release_session_lock(get_advisory_lock_id<kIsShared>(call));
+  const bool was_held = co_await call.session.advisory_locks.release_session_lock(
+      get_advisory_lock_id<kIsShared>(call));
   if (!was_held) {
     call.session.send_notice(NoticeSeverity::kWarning,
-        {SqlState::kWarning, "you don't own a lock of type {}", kIsShared ? "ShareLock" : "ExclusiveLock"});
+                             {SqlState::kWarning, "you don't own a lock of type {}",
+                              kIsShared ? "ShareLock" : "ExclusiveLock"});
   }
   co_return Value::from_bool(was_held);
 }
@@ -313,13 +316,15 @@ class FunctionTable {
   template <bool kIsShared>
   void add_advisory_functions() {
     using enum TypeId;
-    const auto add_overloads = [&](std::string name, TypeId result_type, Implementation implementation) {
+    const auto add_overloads = [&](std::string name, TypeId result_type,
+                                   Implementation implementation) {
       if (kIsShared) name += "_shared";
       add_function(name, {kInt8}, result_type, Volatility::kVolatile, implementation);
       add_function(name, {kInt4, kInt4}, result_type, Volatility::kVolatile, implementation);
     };
     const auto for_session = acquire_advisory_lock<kIsShared, &AdvisoryLocks::acquire_session_lock>;
-    const auto for_transaction = acquire_advisory_lock<kIsShared, &AdvisoryLocks::acquire_transaction_lock>;
+    const auto for_transaction =
+        acquire_advisory_lock<kIsShared, &AdvisoryLocks::acquire_transaction_lock>;
     add_overloads("pg_advisory_lock", kVoid, for_session);
     add_overloads("pg_try_advisory_lock", kBool, for_session);
     add_overloads("pg_advisory_xact_lock", kVoid, for_transaction);

@@ -81,7 +81,8 @@ void SessionTransaction::check_writable(std::string_view command) const {
 IsolationLevel SessionTransaction::get_isolation_level() const {
   const auto level = settings_.get_transaction_modes().isolation_level;
   if (level == ast::IsolationLevel::kSerializable) return IsolationLevel::kSerializable;
-  return level == ast::IsolationLevel::kRepeatableRead ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted;
+  return level == ast::IsolationLevel::kRepeatableRead ? IsolationLevel::kRepeatableRead
+                                                       : IsolationLevel::kReadCommitted;
 }
 
 void SessionTransaction::begin_statement(bool is_last_statement,

@@ -17,7 +17,8 @@ void ReadSet::add_range(const proto::ReadRange& range) {
   std::string start = range.start();
   std::string end = range.end();
   auto next = ranges.upper_bound(start);
-  if (next != ranges.begin() && (std::prev(next)->second.empty() || std::prev(next)->second >= start)) {
+  if (next != ranges.begin() &&
+      (std::prev(next)->second.empty() || std::prev(next)->second >= start)) {
     start = (--next)->first;
   }
   while (next != ranges.end() && (end.empty() || next->first <= end)) {
@@ -48,7 +49,8 @@ std::vector<RelationRanges> decode_read_ranges(const std::string& bytes) {
     if (relations.empty() || relations.back().relation_id != range.relation_id()) {
       relations.push_back({.relation_id = range.relation_id()});
     }
-    relations.back().ranges.push_back({range.start(), range.end(), range.end() == get_next_key(range.start())});
+    relations.back().ranges.push_back(
+        {range.start(), range.end(), range.end() == get_next_key(range.start())});
   }
   return relations;
 }

@@ -12,15 +12,17 @@ ShardId get_lock_shard(const DistributedTransaction& transaction, const std::str
   return get_shard_for_value(Value::from_string(key), transaction.get_shard_count());
 }
 
-Task<bool> request_lock(DistributedTransaction& transaction, const AdvisoryLocks::LockId& id, bool waits) {
+Task<bool> request_lock(DistributedTransaction& transaction, const AdvisoryLocks::LockId& id,
+                        bool waits) {
   const auto& [key, is_shared] = id;
   // kShareLock would overtake waiting requests, which PostgreSQL's advisory locks do not.
-  const std::string policy{static_cast<char>(is_shared ? LockMode::kRowShare : LockMode::kExclusive),
-                           static_cast<char>(waits ? LockWaitPolicy::kWait : LockWaitPolicy::kSkipLocked)};
-  const std::unique_ptr<ShardStream> stream = transaction.start_request(
-      {.shards = {{get_lock_shard(transaction, key), policy + key}},
-       .takes_locks = true,
-       .operation = ShardOperation::kAcquireAdvisoryLock});
+  const std::string policy{
+      static_cast<char>(is_shared ? LockMode::kRowShare : LockMode::kExclusive),
+      static_cast<char>(waits ? LockWaitPolicy::kWait : LockWaitPolicy::kSkipLocked)};
+  const std::unique_ptr<ShardStream> stream =
+      transaction.start_request({.shards = {{get_lock_shard(transaction, key), policy + key}},
+                                 .takes_locks = true,
+                                 .operation = ShardOperation::kAcquireAdvisoryLock});
   std::string batch;
   co_return co_await stream->read_batch(batch);
 }
@@ -35,7 +37,8 @@ std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> nu
 }
 
 SqlError AdvisoryLocks::make_lost_lock_error() {
-  return SqlError(SqlState::kAdminShutdown, "terminating connection because a session-level advisory lock was lost")
+  return SqlError(SqlState::kAdminShutdown,
+                  "terminating connection because a session-level advisory lock was lost")
       .with_detail("The lock's shard has changed its primary or become unreachable.");
 }
 
@@ -49,15 +52,17 @@ Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
     co_return true;
   }
   if (session_locks_.size() == kMaxSessionLockCount) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks", kMaxSessionLockCount);
+    throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks",
+                   kMaxSessionLockCount);
   }
-  SessionLock lock{.holder = transaction_.get_distributed_transaction().create_sibling(), .hold_count = 1};
+  SessionLock lock{.holder = transaction_.get_distributed_transaction().create_sibling(),
+                   .hold_count = 1};
   lock.holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
   transaction_.throw_if_canceled();
   if (!co_await request_lock(*lock.holder, id, waits)) co_return false;
-  lock.watch = lock.holder->start_request(
-      {.shards = {{.shard_id = get_lock_shard(*lock.holder, id.first)}},
-       .operation = ShardOperation::kWatchTransaction});
+  lock.watch =
+      lock.holder->start_request({.shards = {{.shard_id = get_lock_shard(*lock.holder, id.first)}},
+                                  .operation = ShardOperation::kWatchTransaction});
   session_locks_.emplace(std::move(id), std::move(lock));
   co_return true;
 }

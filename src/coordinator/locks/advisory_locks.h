@@ -29,7 +29,8 @@ class AdvisoryLocks {
 
   // True once a shard has lost a session-level lock, so that another session can have it.
   [[nodiscard]] bool has_lost_lock() const {
-    return !session_locks_.empty() && transaction_.get_distributed_transaction().has_lost_watched_locks();
+    return !session_locks_.empty() &&
+           transaction_.get_distributed_transaction().has_lost_watched_locks();
   }
   static SqlError make_lost_lock_error();
 

@@ -86,7 +86,9 @@ struct DriverSession {
   std::shared_ptr<SessionFamily> family;
 
   SessionFamily& open_family() {
-    if (!family) family = std::make_shared<SessionFamily>(SessionFamily{context.loop.generate_random() | 1U, {this}});
+    if (!family)
+      family = std::make_shared<SessionFamily>(
+          SessionFamily{context.loop.generate_random() | 1U, {this}});
     return *family;
   }
   void observe_timestamp(Timestamp timestamp) {

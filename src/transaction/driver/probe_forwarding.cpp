@@ -26,7 +26,8 @@ void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockP
     redirected.set_target_transaction_id(sibling->transaction.id);
     if (!probe.has_confirmed_count()) {
       redirected.add_path()->set_transaction_id(session.transaction.id);
-    } else if (probe.path(static_cast<int>(probe.confirmed_count() % probe.path_size())).wait_id() == 0) {
+    } else if (probe.path(static_cast<int>(probe.confirmed_count() % probe.path_size()))
+                   .wait_id() == 0) {
       redirected.set_confirmed_count(probe.confirmed_count() + 1);
     } else {
       continue;

@@ -29,7 +29,8 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       shard_count_(request_.shards.size()),
       savepoint_id_(session.statement.options.savepoint_id),
       is_rollback_(session.statement.is_rollback),
-      reports_reads_(session.statement.options.isolation_level == IsolationLevel::kSerializable && !request_.program.empty()),
+      reports_reads_(session.statement.options.isolation_level == IsolationLevel::kSerializable &&
+                     !request_.program.empty()),
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
@@ -79,7 +80,8 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
 void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
-  const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1 || session_.family;
+  const bool holds_other_locks =
+      !transaction.participants.empty() || shard_count_ > 1 || session_.family;
   std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
   PeerGroups<CallPointer> groups;
@@ -139,7 +141,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_operation(static_cast<uint32_t>(request_.operation));
   request.set_reports_reads(reports_reads_);
   if (!request_.takes_locks) return;
-  if (request_.operation == ShardOperation::kAcquireAdvisoryLock) request.set_family_id(session_.open_family().id);
+  if (request_.operation == ShardOperation::kAcquireAdvisoryLock)
+    request.set_family_id(session_.open_family().id);
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
   request.set_must_log_commit(transaction.is_id_disclosed);
@@ -179,7 +182,8 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
       }
     }
   }
-  if (request_.operation == ShardOperation::kWatchTransaction) session_.open_family().has_lost_watched_locks = true;
+  if (request_.operation == ShardOperation::kWatchTransaction)
+    session_.open_family().has_lost_watched_locks = true;
   call.result = std::move(result);
   session_.wakeup.notify_all();
 }

@@ -28,9 +28,9 @@ class SessionTransaction final : public DistributedTransaction {
   SessionTransaction(const SessionTransaction&) = delete;
   SessionTransaction& operator=(const SessionTransaction&) = delete;
   ~SessionTransaction() override {
- SessionTransaction::abort_transaction();
- if (session_.family) std::erase(session_.family->members, &session_);
-}
+    SessionTransaction::abort_transaction();
+    if (session_.family) std::erase(session_.family->members, &session_);
+  }
 
   [[nodiscard]] uint32_t get_shard_count() const override {
     return session_.context.cluster_view.get_shard_count();
@@ -41,7 +41,8 @@ class SessionTransaction final : public DistributedTransaction {
     session_.statement = {.options = options,
                           .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot};
     session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
-    session_.transaction.is_serializable |= options.isolation_level == IsolationLevel::kSerializable;
+    session_.transaction.is_serializable |=
+        options.isolation_level == IsolationLevel::kSerializable;
     ++session_.command_id;
     time_slice_.restart_slice();
   }
@@ -233,9 +234,11 @@ class SessionTransaction final : public DistributedTransaction {
   // A shard without reads must still test the writes against other transactions' reads.
   Task<> validate_reads() {
     TransactionRecord& transaction = session_.transaction;
-    for (const auto& [shard_id, participant] : transaction.participants) transaction.read_sets[shard_id];
+    for (const auto& [shard_id, participant] : transaction.participants)
+      transaction.read_sets[shard_id];
     ShardRequest request{.takes_locks = true, .operation = ShardOperation::kValidateReads};
-    for (const auto& [shard_id, reads] : transaction.read_sets) request.shards.push_back({shard_id, reads.encode_ranges()});
+    for (const auto& [shard_id, reads] : transaction.read_sets)
+      request.shards.push_back({shard_id, reads.encode_ranges()});
     session_.statement.snapshot = transaction.snapshot;
     RequestStream stream(session_, std::move(request), std::nullopt);
     std::string batch;

@@ -17,7 +17,8 @@ Task<bool> Execution::acquire_advisory_lock() {
     throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
   }
   const LockPolicy policy{static_cast<LockMode>(input[0]), static_cast<LockWaitPolicy>(input[1])};
-  co_return co_await acquire_row_lock(target, kAdvisoryLockRelationId, input.substr(2), policy) != nullptr;
+  co_return co_await acquire_row_lock(target, kAdvisoryLockRelationId, input.substr(2), policy) !=
+      nullptr;
 }
 
 Task<> Execution::watch_transaction() {

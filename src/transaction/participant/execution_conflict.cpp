@@ -13,8 +13,8 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
   if (!locks_existing_row && request_.reports_reads()) {
- record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
-}
+    record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  }
   const auto check_visibility = [&](const RowVersion& version) {
     if (request_.is_repeatable_read() && version.commit_timestamp > snapshot_) {
       throw SqlError(SqlState::kSerializationFailure,

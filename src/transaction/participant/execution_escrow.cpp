@@ -43,9 +43,9 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     }
     const IncrementAction action = try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
- record_increment(target, relation_id, key);
- co_return true;
-}
+      record_increment(target, relation_id, key);
+      co_return true;
+    }
 
     // Two statements that kept an unused escrow lock and then upgraded it would deadlock.
     locks.restore_row_lock(transaction, row, held_modes);

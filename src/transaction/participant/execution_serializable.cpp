@@ -32,9 +32,11 @@ bool has_write_in(const RowTable& rows, ShardTransaction& writer,
     if (drops_relation(writer, relation_id)) return true;
     for (const KeyRange& range : ranges) {
       for (auto row = rows.lower_bound(RowIdView(relation_id, range.start));
-           row != rows.end() && row->first.first == relation_id && range.contains_key(row->first.second);
+           row != rows.end() && row->first.first == relation_id &&
+           range.contains_key(row->first.second);
            ++row) {
-        if (row->second.is_changed_under(row->second.lock.get_modes(writer), /*includes_increments=*/true)) {
+        if (row->second.is_changed_under(row->second.lock.get_modes(writer),
+                                         /*includes_increments=*/true)) {
           return true;
         }
       }
@@ -48,7 +50,8 @@ ShardTransactionPointer find_validated_reader(LockTable& locks, ShardTransaction
   for (const auto& [id, reader] : locks.get_transactions()) {
     if (reader.get() == &writer || !reader->is_validated) continue;
     // The log does not have the ranges.
-    if (reader->is_restored ? writer.has_writes : has_write_in(locks.get_rows(), writer, reader->read_ranges)) {
+    if (reader->is_restored ? writer.has_writes
+                            : has_write_in(locks.get_rows(), writer, reader->read_ranges)) {
       return reader;
     }
   }
@@ -58,13 +61,17 @@ ShardTransactionPointer find_validated_reader(LockTable& locks, ShardTransaction
 // Other writers have yet to validate, and will then find `reader`.
 bool has_committing_writer(LockTable& locks, const ShardTransaction& reader) {
   for (const auto& [relation_id, ranges] : reader.read_ranges) {
-    if (!locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp, /*includes_increments=*/true).empty()) {
+    if (!locks
+             .find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
+                                       /*includes_increments=*/true)
+             .empty()) {
       return true;
     }
   }
   return std::ranges::any_of(locks.get_transactions(), [&](const auto& entry) {
     ShardTransaction& writer = *entry.second;
-    return &writer != &reader && writer.is_validated && has_write_in(locks.get_rows(), writer, reader.read_ranges);
+    return &writer != &reader && writer.is_validated &&
+           has_write_in(locks.get_rows(), writer, reader.read_ranges);
   });
 }
 
@@ -75,14 +82,16 @@ void Execution::record_read(const Target& target, RelationId relation_id, const 
   read_ranges_.push_back(make_read_range(target.primary->get_shard_id(), relation_id, range));
 }
 
-void Execution::record_increment(const Target& target, RelationId relation_id, std::string_view key) {
+void Execution::record_increment(const Target& target, RelationId relation_id,
+                                 std::string_view key) {
   if (!request_.reports_reads()) return;
   const proto::ReadRange row = make_read_range(target.primary->get_shard_id(), relation_id,
                                                {.start = std::string(key), .is_single_key = true});
-  const auto read = std::find_if(read_ranges_.rbegin(), read_ranges_.rend(), [&](const proto::ReadRange& range) {
-    return range.start() == row.start() && range.end() == row.end() &&
-           range.relation_id() == relation_id && range.shard_id() == row.shard_id();
-  });
+  const auto read =
+      std::find_if(read_ranges_.rbegin(), read_ranges_.rend(), [&](const proto::ReadRange& range) {
+        return range.start() == row.start() && range.end() == row.end() &&
+               range.relation_id() == relation_id && range.shard_id() == row.shard_id();
+      });
   if (read != read_ranges_.rend()) read_ranges_.erase(std::prev(read.base()));
 }
 
@@ -94,12 +103,14 @@ void Execution::report_reads(proto::ExecuteResponse& response) {
 Task<> Execution::validate_reads() {
   for (size_t index = 0; index < targets_.size(); ++index) {
     const Target& target = targets_[index];
-    co_await protect_reads(target, decode_read_ranges(request_.shards(static_cast<int>(index)).input()));
+    co_await protect_reads(target,
+                           decode_read_ranges(request_.shards(static_cast<int>(index)).input()));
     for (const auto& [relation_id, ranges] : target.transaction->read_ranges) {
       for (const KeyRange& range : ranges) {
         co_await yield_if_needed();
         if (!co_await is_range_unchanged(target, relation_id, range)) {
-          throw make_dependency_error(shard_ids_[index], "rows that the transaction read have changed");
+          throw make_dependency_error(shard_ids_[index],
+                                      "rows that the transaction read have changed");
         }
       }
     }
@@ -126,7 +137,8 @@ Task<> Execution::protect_reads(const Target& target, std::vector<RelationRanges
 }
 
 // Compares values, because a row that has changed back would give the same result.
-Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relation_id, KeyRange range) {
+Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relation_id,
+                                         KeyRange range) {
   const TableShard table{relation_id, target.primary->get_shard_id()};
   const auto is_dropped = [&] {
     check_target(target);
@@ -143,7 +155,8 @@ Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relati
   }
   while (true) {
     RowBuffer old_rows;
-    std::optional<std::string> remainder = co_await store.scan_rows(table, range, snapshot_, kComparedRowCount, old_rows);
+    std::optional<std::string> remainder =
+        co_await store.scan_rows(table, range, snapshot_, kComparedRowCount, old_rows);
     if (is_dropped()) co_return false;
     size_t old_index = 0;
     for (std::optional<std::string> start = range.start; start;) {
@@ -152,7 +165,8 @@ Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relati
       start = co_await store.scan_rows(table, part, kMaxTimestamp, kComparedRowCount + 1, new_rows);
       if (is_dropped()) co_return false;
       for (size_t index = 0; index < new_rows.get_row_count(); ++index, ++old_index) {
-        if (old_index == old_rows.get_row_count() || old_rows.get_key(old_index) != new_rows.get_key(index) ||
+        if (old_index == old_rows.get_row_count() ||
+            old_rows.get_key(old_index) != new_rows.get_key(index) ||
             old_rows.get_value(old_index) != new_rows.get_value(index)) {
           co_return false;
         }

@@ -15,7 +15,9 @@ bool is_same_owner(const ShardTransaction& left, const ShardTransaction& right) 
 }  // namespace
 
 bool Lock::is_upgrade(const ShardTransaction& transaction) const {
-  return std::ranges::any_of(holders_, [&](const Holder& holder) { return is_same_owner(transaction, *holder.transaction); });
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return is_same_owner(transaction, *holder.transaction);
+  });
 }
 namespace {
 
@@ -39,7 +41,8 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
 
 bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return (holder.modes & get_conflicting_modes(mode)) != 0 && !is_same_owner(transaction, *holder.transaction);
+    return (holder.modes & get_conflicting_modes(mode)) != 0 &&
+           !is_same_owner(transaction, *holder.transaction);
   });
 }
 
@@ -133,7 +136,8 @@ void Lock::grant_waiters() {
 TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
   TransactionList blockers;
   for (const auto& [holder, modes] : holders_) {
-    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && !is_same_owner(waiter.transaction, *holder)) {
+    if ((modes & get_conflicting_modes(waiter.mode)) != 0 &&
+        !is_same_owner(waiter.transaction, *holder)) {
       blockers.push_back(holder);
     }
   }

@@ -29,7 +29,9 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
       remainder = merge_own_writes(range, stored_rows, std::move(remainder), row_count, rows);
     }
     if (execution_.request_.reports_reads()) {
-      execution_.record_read(target_, relation_id_, remainder && !range.is_single_key ? KeyRange{range.start, *remainder} : range);
+      execution_.record_read(
+          target_, relation_id_,
+          remainder && !range.is_single_key ? KeyRange{range.start, *remainder} : range);
     }
     if (remainder) {
       range.start = std::move(*remainder);

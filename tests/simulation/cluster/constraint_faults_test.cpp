@@ -18,11 +18,12 @@ constexpr uint64_t kDefaultSeedCount = 16;
 std::vector<std::string> run_seed(uint64_t seed, PathCounts& totals) {
   spdlog::set_level(spdlog::level::off);
   const bool has_moves = seed % 2 == 0;
-  SimulatedCluster cluster(seed, {.worker_count = static_cast<uint32_t>(3 + seed % 3),
-                                  .spare_worker_count = has_moves ? 1U : 0U,
-                                  .shard_count = static_cast<uint32_t>(2 + seed % 7),
-                                  .simulator = {.max_network_latency = seed % 3 == 0 ? 3000us : 300us,
-                                                .max_wall_clock_skew = seed % 4 < 2 ? 0ms : 10000ms}});
+  SimulatedCluster cluster(seed,
+                           {.worker_count = static_cast<uint32_t>(3 + seed % 3),
+                            .spare_worker_count = has_moves ? 1U : 0U,
+                            .shard_count = static_cast<uint32_t>(2 + seed % 7),
+                            .simulator = {.max_network_latency = seed % 3 == 0 ? 3000us : 300us,
+                                          .max_wall_clock_skew = seed % 4 < 2 ? 0ms : 10000ms}});
   Simulator& simulator = cluster.simulator;
   ConstraintWorkload workload(cluster);
   MessageTap tap(simulator);
@@ -44,7 +45,8 @@ std::vector<std::string> run_seed(uint64_t seed, PathCounts& totals) {
       throw std::runtime_error("a client is still waiting after kRecoveryTimeout");
     }
     SqlClient& client = open_client(cluster);
-    violations = simulator.run_task(client.get_loop(), workload.check_final_state(client), kRecoveryTimeout);
+    violations =
+        simulator.run_task(client.get_loop(), workload.check_final_state(client), kRecoveryTimeout);
     if (has_moves && violations.empty()) violations = moves.check_final_state();
     if (violations.empty()) violations = find_leaks(cluster, monitor);
   } catch (const std::exception& error) {

@@ -16,7 +16,8 @@ TEST(LockScenario, CrashOfACoordinatorReleasesItsAdvisoryLocks) {
   SqlClient& waiter = open_client(cluster, 1);
   ASSERT_EQ(cluster.run_query(holder, "SELECT pg_try_advisory_lock(1)"), "t");
   ASSERT_EQ(cluster.run_query(waiter, "SELECT pg_try_advisory_lock(1)"), "f");
-  const auto reply = ScenarioCluster::start_query(waiter, "SELECT 1 FROM (SELECT pg_advisory_lock(1)) AS locked");
+  const auto reply =
+      ScenarioCluster::start_query(waiter, "SELECT 1 FROM (SELECT pg_advisory_lock(1)) AS locked");
   cluster.coordinators[0].process.crash_process();
   EXPECT_EQ(cluster.wait_for_reply(reply), "1");
 }
@@ -52,7 +53,8 @@ TEST(LockScenario, PreparedTransactionKeepsItsLockModeThroughARestart) {
   ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
   const Account& home = cluster.accounts[0];
   const Account& participant = cluster.find_remote_account(home);
-  const std::string query = fmt::format("SELECT balance FROM accounts WHERE id = {} FOR ", participant.id);
+  const std::string query =
+      fmt::format("SELECT balance FROM accounts WHERE id = {} FOR ", participant.id);
   ASSERT_EQ(cluster.run_with_retries(query + "UPDATE"), "0");
   leave_in_doubt(cluster, home, participant, "BEGIN;" + make_deposit(home) + query + "KEY SHARE");
   EXPECT_EQ(cluster.run_with_retries(query + "NO KEY UPDATE NOWAIT"), "0");
@@ -68,7 +70,8 @@ TEST(LockScenario, PreparedTransactionProtectsItsReadsThroughARestart) {
   // A later snapshot would not cover the participant.
   SqlClient& writer = open_client(cluster, 1);
   ASSERT_EQ(cluster.run_query(writer, begin + "SELECT 1"), "1");
-  leave_in_doubt(cluster, home, participant, begin + make_deposit(home) + make_balance_query(participant));
+  leave_in_doubt(cluster, home, participant,
+                 begin + make_deposit(home) + make_balance_query(participant));
   ASSERT_EQ(cluster.run_query(writer, make_deposit(participant)), "");
   const auto reply = ScenarioCluster::start_query(writer, "COMMIT");
   cluster.simulator.run_for(2s);

@@ -29,20 +29,21 @@ TEST_F(TransactionBlockTest, FailedBlockReleasesItsLocksAndRejectsStatements) {
 }
 
 TEST_F(TransactionBlockTest, AppliesModesAndWarnsAboutMisuse) {
-  expect_script(client, {
-                            {"ROLLBACK", "N(25P01) C(ROLLBACK) Z(I)"},
-                            {"COMMIT AND CHAIN", "E(25P01) Z(I)"},
-                            {"SET LOCAL lock_timeout = 5", "N(25P01) C(SET) Z(I)"},
-                            {"BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT", "C(BEGIN) C(COMMIT) Z(I)"},
-                            {"BEGIN READ ONLY; BEGIN", "C(BEGIN) N(25001) C(BEGIN) Z(T)"},
-                            {"DELETE FROM items", "E(25006) Z(E)"},
-                            {"ROLLBACK AND CHAIN", "C(ROLLBACK) Z(T)"},
-                            {"DROP TABLE items", "E(25006) Z(E)"},
-                            {"END; BEGIN; VACUUM", "C(ROLLBACK) C(BEGIN) E(25001) Z(E)"},
-                            {"ABORT", "C(ROLLBACK) Z(I)"},
-                            {"VACUUM ANALYZE items", "C(VACUUM) Z(I)"},
-                            {"ANALYZE missing", "E(42P01) Z(I)"},
-                        });
+  expect_script(client,
+                {
+                    {"ROLLBACK", "N(25P01) C(ROLLBACK) Z(I)"},
+                    {"COMMIT AND CHAIN", "E(25P01) Z(I)"},
+                    {"SET LOCAL lock_timeout = 5", "N(25P01) C(SET) Z(I)"},
+                    {"BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT", "C(BEGIN) C(COMMIT) Z(I)"},
+                    {"BEGIN READ ONLY; BEGIN", "C(BEGIN) N(25001) C(BEGIN) Z(T)"},
+                    {"DELETE FROM items", "E(25006) Z(E)"},
+                    {"ROLLBACK AND CHAIN", "C(ROLLBACK) Z(T)"},
+                    {"DROP TABLE items", "E(25006) Z(E)"},
+                    {"END; BEGIN; VACUUM", "C(ROLLBACK) C(BEGIN) E(25001) Z(E)"},
+                    {"ABORT", "C(ROLLBACK) Z(I)"},
+                    {"VACUUM ANALYZE items", "C(VACUUM) Z(I)"},
+                    {"ANALYZE missing", "E(42P01) Z(I)"},
+                });
 }
 
 TEST_F(TransactionBlockTest, FirstQueryFixesTheRepeatableReadSnapshot) {
