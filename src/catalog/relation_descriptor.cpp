@@ -74,6 +74,7 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
   stored.set_is_hash(index.is_hash);
   stored.set_has_global_option(index.has_global_option);
   stored.set_state(static_cast<uint32_t>(index.state));
+  stored.set_timing(static_cast<uint32_t>(index.timing));
   for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
 }
 
@@ -88,7 +89,8 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .has_equal_nulls = stored.has_equal_nulls(),
                         .is_hash = stored.is_hash(),
                         .has_global_option = stored.has_global_option(),
-                        .state = static_cast<IndexState>(stored.state())};
+                        .state = static_cast<IndexState>(stored.state()),
+                        .timing = static_cast<ConstraintTiming>(stored.timing())};
   for (const uint32_t column : stored.included_columns()) {
     index.included_columns.push_back(check_column_index(column, table));
   }

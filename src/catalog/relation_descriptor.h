@@ -103,8 +103,13 @@ struct IndexDescriptor {
   IndexState state = IndexState::kValid;
   // INCLUDE. The entries do not store these columns.
   std::vector<uint32_t> included_columns;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
 
   bool operator==(const IndexDescriptor&) const = default;
+
+  [[nodiscard]] bool is_deferrable() const { return timing != ConstraintTiming::kNotDeferrable; }
+  // A deferrable constraint lets a transaction store duplicates for a while.
+  [[nodiscard]] bool has_unique_entries() const { return is_unique && !is_deferrable(); }
 };
 
 // The characters are those of pg_constraint.confdeltype, and are stored.

@@ -56,10 +56,10 @@ const IndexDescriptor* find_index(const RelationDescriptor& table, std::string_v
 const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
                                          std::span<const uint32_t> columns) {
   for (const IndexDescriptor& index : table.indexes) {
-    if (index.is_unique && index.state == IndexState::kValid && index.predicate.empty() &&
-        index.keys.size() == columns.size() && std::ranges::all_of(columns, [&](uint32_t column) {
-          return has_key_column(index, column);
-        })) {
+    if (index.has_unique_entries() && index.state == IndexState::kValid &&
+        index.predicate.empty() && index.keys.size() == columns.size() &&
+        std::ranges::all_of(columns,
+                            [&](uint32_t column) { return has_key_column(index, column); })) {
       return &index;
     }
   }

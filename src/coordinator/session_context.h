@@ -5,6 +5,7 @@
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
+#include "coordinator/indexes/deferrable_keys.h"
 #include "coordinator/locks/advisory_locks.h"
 #include "coordinator/loop_context.h"
 #include "coordinator/session_activity.h"
@@ -34,6 +35,10 @@ struct SessionContext final : SessionServices {
     return system_catalog.open_table(relation, std::move(lookups));
   }
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
+                                 std::string_view operations) override {
+    return deferrable_keys.enforce_keys(tables, operations);
+  }
   Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
     return foreign_keys.enforce_changes(std::move(changes));
   }
@@ -50,6 +55,7 @@ struct SessionContext final : SessionServices {
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
+  DeferrableKeys deferrable_keys{*this};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.
   std::string command_tag;

@@ -101,15 +101,18 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
 Task<> TransactionBlock::commit_transaction(bool is_chained) {
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
-  if (session_.foreign_keys.get_deferred_checks().has_checks()) {
+  if (session_.foreign_keys.get_deferred_checks().has_checks() ||
+      session_.deferrable_keys.has_pending_keys()) {
     try {
       co_await session_.foreign_keys.run_deferred_checks();
+      co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
     } catch (const SqlError&) {
       abort_transaction(/*keeps_modes=*/false);
       throw;
     }
   }
   session_.foreign_keys.end_transaction();
+  session_.deferrable_keys.end_transaction();
   reset_state(BlockStatus::kIdle);
   std::exception_ptr error;
   if (session_.transaction.has_started()) {
@@ -153,6 +156,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   reset_state(BlockStatus::kIdle);
   session_.transaction.abort_transaction();
   session_.foreign_keys.end_transaction();
+  session_.deferrable_keys.end_transaction();
   session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
   session_.catalog.discard_changes();

@@ -14,7 +14,50 @@ SqlError make_undefined_constraint_error(const RelationDescriptor& table, std::s
           table.name};
 }
 
+Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constraint) {
+  const IndexDescriptor* index = find_index(table_, constraint.index_name);
+  if (index == nullptr && constraint.index_name != table_.primary_key_name) {
+    throw SqlError(SqlState::kUndefinedObject, R"(table "{}" has no index "{}")", table_.name,
+                   constraint.index_name);
+  }
+  if (index == nullptr || index->is_constraint || index->state != IndexState::kValid) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   R"(index "{}" is not valid, or already belongs to a constraint)",
+                   constraint.index_name);
+  }
+  ast::TableConstraints primary_key;
+  ast::PrimaryKeyConstraint& key = primary_key.primary_key.emplace();
+  key.name = constraint.name.empty() ? index->name : constraint.name;
+  for (const auto& [column, expression, is_descending, has_nulls_first, operator_class] :
+       index->keys) {
+    if (!index->is_unique || !index->predicate.empty() || !column || is_descending ||
+        has_nulls_first) {
+      throw SqlError(SqlState::kWrongObjectType, R"(index "{}" cannot implement a constraint)",
+                     index->name)
+          .with_detail(
+              "It must be unique, and have only columns in the default order, and no predicate.");
+    }
+    key.columns.push_back(table_.columns[*column].name);
+  }
+  if (has_constraint(table_, key.name)) {
+    throw SqlError(SqlState::kDuplicateObject,
+                   R"(constraint "{}" for relation "{}" already exists)", key.name, table_.name);
+  }
+  const auto position = static_cast<uint32_t>(index - table_.indexes.data());
+  if (!constraint.is_primary_key) {
+    table_.indexes[position].name = key.name;
+    table_.indexes[position].is_constraint = true;
+    co_return;
+  }
+  co_await store_changes();
+  stored_ = co_await remove_table_index(session_, stored_, position);
+  co_await reload_table();
+  co_await add_constraints(primary_key);
+}
+
 Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints) {
+  if (constraints.index_constraint)
+    co_return co_await add_index_constraint(*constraints.index_constraint);
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
   bind_constraints(constraints, session_.create_binding_context({}), table_);
   for (const CheckConstraint& check : table_.check_constraints) {

@@ -49,6 +49,7 @@ class TableAlteration {
 
   // alter_constraint.cpp
   Task<> add_constraints(const ast::TableConstraints& constraints);
+  Task<> add_index_constraint(const ast::IndexConstraint& constraint);
   Task<> drop_constraint(const ast::AlterAction& action);
   Task<> drop_primary_key(bool is_cascading);
   Task<> drop_index(std::string name, bool is_cascading);

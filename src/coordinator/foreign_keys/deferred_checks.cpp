@@ -15,10 +15,14 @@ QualifiedName get_referencing_table(const ReferenceChange& change) {
 
 bool DeferredChecks::is_deferred(const ReferenceChange& change) const {
   const ForeignKey& key = change.get_key();
-  if (key.timing == ConstraintTiming::kNotDeferrable) return false;
-  const auto named = modes_.by_name.find({get_referencing_table(change).schema, key.name});
+  return is_deferred({get_referencing_table(change).schema, key.name}, key.timing);
+}
+
+bool DeferredChecks::is_deferred(const QualifiedName& constraint, ConstraintTiming timing) const {
+  if (timing == ConstraintTiming::kNotDeferrable) return false;
+  const auto named = modes_.by_name.find(constraint);
   if (named != modes_.by_name.end()) return named->second;
-  return modes_.for_all.value_or(key.timing == ConstraintTiming::kDeferred);
+  return modes_.for_all.value_or(timing == ConstraintTiming::kDeferred);
 }
 
 void DeferredChecks::reject_pending_checks(const RelationDescriptor& table,

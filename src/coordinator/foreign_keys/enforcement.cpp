@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/table_indexes.h"
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
@@ -87,8 +88,10 @@ Task<std::string> resolve_constraint(SessionContext& session,
     for (const DescriptorPtr& table : entries) {
       if (table->schema != schema || !has_constraint(*table, name.name)) continue;
       const ForeignKey* key = find_foreign_key(*table, name.name);
+      const IndexDescriptor* index = find_index(*table, name.name);
       if (must_be_deferrable &&
-          (key == nullptr || key->timing == ConstraintTiming::kNotDeferrable)) {
+          (key == nullptr || key->timing == ConstraintTiming::kNotDeferrable) &&
+          (index == nullptr || !index->is_deferrable())) {
         throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)",
                        name.name);
       }
@@ -190,6 +193,7 @@ Task<> ForeignKeyEnforcer::set_constraints(const ast::SetConstraintsStatement& s
       deferred_.get_modes().by_name[{std::move(schema), name.name}] = statement.is_deferred;
     }
   }
+  co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/false);
   co_await run_undeferred_checks();
 }
 

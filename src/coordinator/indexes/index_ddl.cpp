@@ -51,7 +51,7 @@ Task<> name_index(SessionContext& session, const RelationDescriptor& table,
 
 bool is_same_constraint(const IndexDescriptor& left, const IndexDescriptor& right) {
   return left.keys == right.keys && left.included_columns == right.included_columns &&
-         left.has_equal_nulls == right.has_equal_nulls;
+         left.has_equal_nulls == right.has_equal_nulls && left.timing == right.timing;
 }
 
 struct LockedIndex {
@@ -251,6 +251,10 @@ Task<> rebuild_indexes(SessionContext& session, const TransactionBlock& block,
     const IndexDescriptor& index = locked.table->indexes[position];
     if (!statement.is_table && &index != locked.index) continue;
     if (statement.is_concurrent) {
+      if (index.is_deferrable()) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "REINDEX CONCURRENTLY of a deferrable constraint is not supported");
+      }
       co_await rebuild_index_concurrently(session, table, index);
     } else {
       table = co_await rebuild_table_index(session, table, position);

@@ -138,6 +138,12 @@ void check_index_count(const RelationDescriptor& table) {
 }
 
 Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
+  if (position != BoundIndex::kPrimaryKey && table->indexes[position].is_deferrable()) {
+    // The existing rows are verified at once.
+    const auto copy = std::make_shared<RelationDescriptor>(*table);
+    copy->indexes[position].timing = ConstraintTiming::kImmediate;
+    table = copy;
+  }
   IndexTaskNode task{TaskKind::kBuild,
                      {bind_table_index(*table, position, session.create_binding_context({}))}};
   co_await read_all_rows(session, plan_whole_table_task(std::move(task), table));

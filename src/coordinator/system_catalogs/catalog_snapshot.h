@@ -87,6 +87,7 @@ struct ConstraintObject {
   const RelationObject* referenced_table = nullptr;
 
   [[nodiscard]] ConstraintTiming get_timing() const {
+    if (kind == Kind::kUnique) return index->index->timing;
     return foreign_key == nullptr ? ConstraintTiming::kNotDeferrable : foreign_key->timing;
   }
 };

@@ -43,6 +43,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indisunique", index.is_unique},
                 {"indnullsnotdistinct", index.has_equal_nulls},
                 {"indisprimary", relation.is_primary_key()},
+                {"indimmediate", !index.is_deferrable()},
                 {"indisvalid", index.state == IndexState::kValid},
                 {"indisready", index.state != IndexState::kDeleteOnly},
                 {"indkey", make_array(column_numbers, 0)},

@@ -60,6 +60,11 @@ std::string format_key_options(const IndexKey& key) {
   return text;
 }
 
+std::string_view format_timing(ConstraintTiming timing) {
+  if (timing == ConstraintTiming::kNotDeferrable) return "";
+  return timing == ConstraintTiming::kDeferred ? " DEFERRABLE INITIALLY DEFERRED" : " DEFERRABLE";
+}
+
 std::string format_foreign_key(const CatalogReader& catalog, const ConstraintObject& constraint) {
   const ForeignKey& key = *constraint.foreign_key;
   const RelationDescriptor& table = *constraint.table->descriptor;
@@ -74,8 +79,7 @@ std::string format_foreign_key(const CatalogReader& catalog, const ConstraintObj
     text += fmt::format(" ON {} {}", event, format_referential_action(action));
   }
   if (!key.delete_set_columns.empty()) text += ' ' + format_columns(table, key.delete_set_columns);
-  if (key.timing != ConstraintTiming::kNotDeferrable) text += " DEFERRABLE";
-  if (key.timing == ConstraintTiming::kDeferred) text += " INITIALLY DEFERRED";
+  text += format_timing(key.timing);
   return key.is_validated ? text : text + " NOT VALID";
 }
 
@@ -234,10 +238,10 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
         check->is_validated ? "" : " NOT VALID");
   }
   const IndexDescriptor& index = *constraint.index->index;
-  return fmt::format("{}{} {}{}", constraint.index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
+  return fmt::format("{}{} {}{}{}", constraint.index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
                      index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
                      format_columns(table, list_key_columns(index)),
-                     format_included_columns(*constraint.index));
+                     format_included_columns(*constraint.index), format_timing(index.timing));
 }
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {

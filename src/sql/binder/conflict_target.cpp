@@ -9,10 +9,19 @@
 namespace tessera {
 namespace {
 
+uint32_t accept_arbiter(const BoundIndex& index) {
+  if (index.descriptor.is_deferrable()) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "ON CONFLICT does not support deferrable unique constraints as arbiters");
+  }
+  return index.position;
+}
+
 uint32_t find_constraint_index(const RelationDescriptor& relation, const IndexList& indexes,
                                const std::string& name) {
   for (const BoundIndex& index : indexes) {
-    if (index.descriptor.is_constraint && index.descriptor.name == name) return index.position;
+    if (index.descriptor.is_constraint && index.descriptor.name == name)
+      return accept_arbiter(index);
   }
   if (std::ranges::count(relation.check_constraints, name, &CheckConstraint::name) > 0 ||
       std::ranges::count(relation.foreign_keys, name, &ForeignKey::name) > 0) {
@@ -50,7 +59,7 @@ std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
     if (!index.descriptor.is_unique || index.descriptor.state == IndexState::kDeleteOnly) continue;
     if (keys.empty() || (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
                          implies_predicate(condition, index.predicate))) {
-      arbiters.push_back(index.position);
+      arbiters.push_back(accept_arbiter(index));
       has_valid_arbiter |= index.descriptor.state == IndexState::kValid;
     }
   }

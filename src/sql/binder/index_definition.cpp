@@ -108,7 +108,10 @@ IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
                         .is_constraint = definition.is_constraint,
                         .has_equal_nulls = definition.has_equal_nulls,
                         .is_hash = definition.is_hash,
-                        .has_global_option = definition.has_global_option};
+                        .has_global_option = definition.has_global_option,
+                        .timing = definition.is_initially_deferred ? ConstraintTiming::kDeferred
+                                  : definition.is_deferrable       ? ConstraintTiming::kImmediate
+                                                             : ConstraintTiming::kNotDeferrable};
   StatementState state(context);
   if (definition.predicate) {
     require_immutable(*bind_index_predicate(state, table, *definition.predicate), "predicate");

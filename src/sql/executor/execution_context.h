@@ -50,6 +50,8 @@ struct ExecutionContext : EvaluationContext {
   PlanStatistics* statistics = nullptr;
   // The rows of each WorkTableNode, which its recursive union sets.
   std::vector<const RowBatch*> work_tables;
+  // Encoded GlobalEntryOperations of the kind kVerify.
+  std::string deferrable_keys;
   // From GlobalEntryOperation::Kind::kRetryRow.
   std::vector<int64_t> retried_ordinals;
   // Cleared by the first request.

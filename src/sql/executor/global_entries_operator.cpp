@@ -49,13 +49,19 @@ class GlobalEntriesOperator final : public Operator {
   }
 
   Task<> look_up_key(const GlobalEntryOperation& operation, RowBatch& batch) {
-    const bool is_unique = node_.index.descriptor.is_unique;
+    const bool is_unique = node_.index.descriptor.has_unique_entries();
     const auto cursor = access_.open_cursor(
         operation.entry_shard, index_id_,
         {{operation.key, is_unique ? "" : get_prefix_successor(operation.key), is_unique}});
     absl::btree_set<ShardId> row_shards;
+    size_t entry_count = 0;
     for (bool has_more = true; has_more;) {
       has_more = co_await cursor->read_rows(kBatchRowCount, entries_);
+      if (operation.kind == Kind::kVerify) {
+        entry_count += entries_.get_row_count();
+        if (entry_count > 1) throw_unique_violation(operation);
+        continue;
+      }
       for (size_t index = 0; index < entries_.get_row_count(); ++index) {
         row_shards.insert(decode_row_shard(entries_.get_value(index)));
       }
@@ -69,6 +75,8 @@ class GlobalEntriesOperator final : public Operator {
     const std::string& key = operation.key;
     if (operation.kind == Kind::kDelete) {
       co_await access_.overwrite_row(shard_id, index_id_, key, std::nullopt);
+    } else if (operation.kind == Kind::kLockValues) {
+      co_await access_.lock_newest_row(shard_id, index_id_, key);
     } else if (operation.kind == Kind::kRelease) {
       access_.release_unused_lock(shard_id, index_id_, key);
     } else if (operation.kind == Kind::kProbe) {
@@ -76,16 +84,20 @@ class GlobalEntriesOperator final : public Operator {
                                                                    /*locks_existing_row=*/false)) {
         append_result(operation.ordinal, decode_row_shard(found->value), batch);
       }
-    } else if (!node_.index.descriptor.is_unique) {
+    } else if (!node_.index.descriptor.has_unique_entries()) {
       co_await access_.overwrite_row(shard_id, index_id_, key,
                                      encode_row_shard(operation.row_shard));
     } else if (!co_await access_.insert_row(shard_id, index_id_, key,
                                             encode_row_shard(operation.row_shard))) {
-      SqlError error = make_unique_violation_error(*node_.relation, node_.index, operation.values,
-                                                   context_.functions);
-      if (operation.ordinal >= 0) attach_input_row_index(error, operation.ordinal);
-      throw error;
+      throw_unique_violation(operation);
     }
+  }
+
+  [[noreturn]] void throw_unique_violation(const GlobalEntryOperation& operation) const {
+    SqlError error = make_unique_violation_error(*node_.relation, node_.index, operation.values,
+                                                 context_.functions);
+    if (operation.ordinal >= 0) attach_input_row_index(error, operation.ordinal);
+    throw error;
   }
 
   const GlobalEntriesNode& node_;

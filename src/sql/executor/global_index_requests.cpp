@@ -1,12 +1,15 @@
 #include "sql/executor/global_index_requests.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
 #include <limits>
+#include <tuple>
 #include <utility>
 
+#include "sql/executor/fragment_codec.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/shard_requests.h"
 #include "types/row_codec.h"
@@ -86,6 +89,8 @@ Task<> write_global_entries(ExecutionContext& context) {
     auto operation = GlobalEntryOperation::decode_operation(input);
     if (operation.kind == Kind::kRetryRow) {
       context.retried_ordinals.push_back(operation.ordinal);
+    } else if (operation.kind == Kind::kVerify) {
+      operation.encode_operation(context.deferrable_keys);
     } else {
       operations_by_index[operation.index_id].push_back(std::move(operation));
     }
@@ -100,10 +105,10 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
   std::vector<GlobalEntryMatch> matches;
   if (operations.empty()) co_return matches;
   const Fragment& fragment = context.plan->global_entry_fragments.at(
-      {operations[0].index_id, /*takes_locks=*/operations[0].kind != Kind::kLookUp});
+      {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
   // A row can take a key that another row of the statement has left.
   std::ranges::sort(operations, {}, [](const GlobalEntryOperation& operation) {
-    return std::pair(operation.kind, operation.ordinal);
+    return std::tie(operation.kind, operation.ordinal, operation.key);
   });
   absl::btree_map<ShardId, std::string> data_by_shard;
   for (const GlobalEntryOperation& operation : std::exchange(operations, {})) {
@@ -125,6 +130,42 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
     }
   }
   co_return matches;
+}
+
+// Of two transactions with equal values, the second to lock them counts the entries of the first.
+Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
+                          FormatContext format_context, ShardDispatcher& dispatcher) {
+  const RelationId index_id = node.index.descriptor.id;
+  StatementPlan plan;
+  plan.root = make_plan_node(ValuesNode{});
+  for (const bool takes_locks : {false, true}) {
+    node.takes_locks = takes_locks;
+    plan.global_entry_fragments[{index_id, takes_locks}] =
+        encode_fragment(*make_plan_node(node), node.relation);
+  }
+  ExecutionContext context;
+  static_cast<FormatContext&>(context.functions) = std::move(format_context);
+  context.shard_count = dispatcher.get_shard_count();
+  context.plan = &plan;
+  context.dispatcher = &dispatcher;
+  while (!operations.empty()) {
+    std::vector<GlobalEntryOperation> chunk;
+    absl::btree_set<ShardId> shard_ids;
+    for (const size_t start_size = operations.size();
+         !operations.empty() && start_size - operations.size() < kMaxPendingChangeSize;) {
+      GlobalEntryOperation operation = GlobalEntryOperation::decode_operation(operations);
+      // The table can have been rewritten since, and can then be on other shards.
+      if (operation.index_id != index_id) continue;
+      operation.kind = Kind::kLockValues;
+      shard_ids.insert(operation.entry_shard);
+      chunk.push_back(std::move(operation));
+    }
+    co_await run_global_operations(chunk, context);
+    const std::vector<ShardId> sorted_shard_ids(shard_ids.begin(), shard_ids.end());
+    co_await dispatcher.acquire_snapshot({&node.relation->id, 1}, sorted_shard_ids);
+    for (GlobalEntryOperation& operation : chunk) operation.kind = Kind::kVerify;
+    co_await run_global_operations(std::move(chunk), context);
+  }
 }
 
 std::optional<std::vector<GlobalEntryOperation>> list_shard_lookups(const ScanNode& scan,

@@ -25,13 +25,19 @@ std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardS
 // Writes ExecutionContext::global_entry_changes. Throws 23505.
 Task<> write_global_entries(ExecutionContext& context);
 
+// Runs the encoded kVerify `operations` of the deferrable index of `node`, as a READ COMMITTED
+// statement of its own. Their values stay locked. Throws 23505.
+Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
+                          FormatContext format_context, ShardDispatcher& dispatcher);
+
 // A result of a lookup or a probe.
 struct GlobalEntryMatch {
   size_t ordinal = 0;
   ShardId row_shard = 0;
 };
 
-// Runs `operations`, which are of one index and either all lookups or none, in one request.
+// Runs `operations`, which are of one index and of which either all take locks or none, in one
+// request.
 Task<std::vector<GlobalEntryMatch>> run_global_operations(
     std::vector<GlobalEntryOperation> operations, ExecutionContext& context);
 

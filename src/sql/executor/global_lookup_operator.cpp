@@ -50,7 +50,7 @@ class GlobalLookupOperator final : public Operator {
     auto lookups = list_shard_lookups(scan_, context_);
     const bool has_snapshot = context_.plan->has_several_cursors;
     if (!has_snapshot && lookups && lookups->size() == 1 &&
-        scan_.shard_lookup->index.descriptor.is_unique && is_row_driven(node_)) {
+        scan_.shard_lookup->index.descriptor.has_unique_entries() && is_row_driven(node_)) {
       std::vector<ShardInput> shards = co_await look_up_shards(*lookups, context_);
       if (shards.empty()) co_return false;
       send_request(std::move(shards));

@@ -40,13 +40,13 @@ void IndexEntry::assign_row(const BoundIndex& index, std::span<const Value> row,
   values_.resize(index.keys.size());
   evaluate_expressions(index.keys, row, context, values_);
   key_ += kLocalEntryTag;
-  bool is_unique = index.descriptor.is_unique;
+  is_constrained_ = index.descriptor.is_unique;
   for (size_t position = 0; position < values_.size(); ++position) {
     append_index_value(values_[position], index.descriptor.keys[position], key_);
-    is_unique &= !values_[position].is_null() || index.descriptor.has_equal_nulls;
+    is_constrained_ &= !values_[position].is_null() || index.descriptor.has_equal_nulls;
   }
   values_end_ = key_.size();
-  if (!is_unique) key_ += row_key;
+  if (!is_constrained_ || index.descriptor.is_deferrable()) key_ += row_key;
 }
 
 std::string IndexEntry::make_global_key(ShardId row_shard) const {
@@ -54,6 +54,10 @@ std::string IndexEntry::make_global_key(ShardId row_shard) const {
   key[0] = kGlobalEntryTag;
   if (!is_unique()) key.insert(values_end_, encode_row_shard(row_shard));
   return key;
+}
+
+std::string IndexEntry::make_key_prefix(char entry_tag) const {
+  return entry_tag + key_.substr(1, values_end_ - 1);
 }
 
 ShardId IndexEntry::get_global_shard(uint32_t shard_count) const {

@@ -13,8 +13,9 @@
 //   local   the row's shard             0, key values [, row key]            row key
 //   global  the hash of the key values  1, key values [, shard, row key]     the row's shard
 //
-// A key has the part in brackets unless the index makes its values unique. A global index has both
-// kinds of entries, except that a unique one has no global entry for a row with a distinct NULL.
+// A key has the part in brackets unless the index keeps its values unique at all times. A global
+// index has both kinds of entries, except that a unique one has no global entry for a row with a
+// distinct NULL.
 namespace tessera {
 
 inline constexpr char kLocalEntryTag = 0;
@@ -35,19 +36,23 @@ class IndexEntry {
 
   // False if the row is outside a partial index.
   [[nodiscard]] bool is_present() const { return !key_.empty(); }
-  // Whether no other row may have the same key.
+  // Whether no other row may have the same values.
+  [[nodiscard]] bool is_constrained() const { return is_present() && is_constrained_; }
+  // Whether that is enforced at once, because the key has nothing but the values.
   [[nodiscard]] bool is_unique() const { return is_present() && key_.size() == values_end_; }
   [[nodiscard]] bool has_global_entry(const BoundIndex& index) const {
-    return index.is_global && (index.descriptor.is_unique ? is_unique() : is_present());
+    return index.is_global && (index.descriptor.is_unique ? is_constrained() : is_present());
   }
   [[nodiscard]] const std::string& get_local_key() const { return key_; }
   [[nodiscard]] std::string make_global_key(ShardId row_shard) const;
+  [[nodiscard]] std::string make_key_prefix(char entry_tag) const;
   [[nodiscard]] ShardId get_global_shard(uint32_t shard_count) const;
   [[nodiscard]] const Row& get_values() const { return values_; }
 
  private:
   std::string key_;
   size_t values_end_ = 0;
+  bool is_constrained_ = false;
   Row values_;
 };
 
@@ -70,8 +75,13 @@ struct GlobalEntryOperation {
     kRelease,
     // Waits for other writers of the unique `key`, and locks it if it has no entry.
     kProbe,
-    // Reads the entries that start with `key` at the statement's snapshot.
+    // Locks `key`, the common prefix of the entries that have equal values, but stores nothing
+    // there.
+    kLockValues,
+    // The next two take no locks, and read the entries that start with `key`.
     kLookUp,
+    // Throws 23505 if there are several. The entries can be local ones.
+    kVerify,
     // Only to the coordinator: the row that a probe found for the input row `ordinal` is gone.
     kRetryRow,
   };
@@ -88,7 +98,7 @@ struct GlobalEntryOperation {
   ShardId row_shard = 0;
   // The index of the row in the statement's input, or of the key in a lookup. Otherwise -1.
   int64_t ordinal = -1;
-  // For an insertion into a unique index: the key values, for the error.
+  // For kVerify and for an insertion into a unique index: the key values, for the error.
   Row values;
 };
 

@@ -17,6 +17,8 @@ struct BoundIndex {
 
   BoundIndex(const RelationDescriptor& table, uint32_t index_position, ExpressionList key_values,
              ExpressionPtr condition);
+  // Whether a worker's writes leave GlobalEntryOperations for the coordinator.
+  [[nodiscard]] bool needs_coordinator() const { return is_global || descriptor.is_deferrable(); }
   [[nodiscard]] bool is_primary_key() const { return position == kPrimaryKey; }
 
   // An index in RelationDescriptor::indexes.
@@ -58,7 +60,7 @@ struct IndexTaskNode {
 struct GlobalEntriesNode {
   std::shared_ptr<const RelationDescriptor> relation;
   BoundIndex index;
-  // Otherwise all operations are lookups.
+  // Otherwise all operations only read.
   bool takes_locks = false;
 };
 

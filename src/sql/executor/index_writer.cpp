@@ -84,6 +84,7 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
   const RelationId index_id = index.descriptor.id;
   const std::string& entry_key = new_entry_.get_local_key();
   if (!new_entry_.is_unique()) {
+    if (new_entry_.is_constrained()) add_verification(index, shard_id);
     co_await access.overwrite_row(shard_id, index_id, entry_key, std::string(key));
     co_return true;
   }
@@ -93,6 +94,16 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
     co_return false;
   }
   throw make_unique_violation_error(table_, index, new_entry_.get_values(), context_.functions);
+}
+
+void IndexWriter::add_verification(const BoundIndex& index, ShardId shard_id) {
+  GlobalEntryOperation{
+      .kind = Kind::kVerify,
+      .index_id = index.descriptor.id,
+      .entry_shard = index.is_global ? new_entry_.get_global_shard(context_.shard_count) : shard_id,
+      .key = new_entry_.make_key_prefix(index.is_global ? kGlobalEntryTag : kLocalEntryTag),
+      .values = new_entry_.get_values()}
+      .encode_operation(context_.global_entry_changes);
 }
 
 void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId shard_id,

@@ -33,6 +33,7 @@ class IndexWriter {
   // Both return false if they change nothing, which happens only while the index is being built.
   Task<bool> delete_local_entry(const BoundIndex& index, ShardId shard_id, const IndexEntry& entry);
   Task<bool> insert_local_entry(const BoundIndex& index, ShardId shard_id, std::string_view key);
+  void add_verification(const BoundIndex& index, ShardId shard_id);
   void add_global_change(GlobalEntryOperation::Kind kind, const BoundIndex& index, ShardId shard_id,
                          const IndexEntry& entry, int64_t ordinal = -1);
 

@@ -107,7 +107,7 @@ KeyRangeSelection::KeyRangeSelection(const ScanNode& scan, const IndexAccess& ac
          access.index.keys[position]->type.id, &key,
          table.is_hash_distributed() && key.column == table.placement.distribution_column});
   }
-  select_ranges(scan, columns, index.is_unique);
+  select_ranges(scan, columns, index.has_unique_entries());
 }
 
 void KeyRangeSelection::select_ranges(const ScanNode& scan, const KeyColumns& columns,

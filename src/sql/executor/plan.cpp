@@ -132,7 +132,8 @@ class PlanFinalizer {
     add_relation(relation);
     if (const IndexList* indexes = find_maintained_indexes(root.operation)) {
       for (const BoundIndex& index : *indexes) {
-        if (index.is_global) add_global_entry_fragment({relation, index, /*takes_locks=*/true});
+        if (index.needs_coordinator())
+          add_global_entry_fragment({relation, index, /*takes_locks=*/true});
       }
     }
     for (const auto& joined_relation : fragment.joined_relations) {

@@ -177,7 +177,7 @@ const IndexList* find_maintained_indexes(const PlanOperation& operation) {
 
 bool changes_global_indexes(const PlanOperation& operation) {
   const IndexList* indexes = find_maintained_indexes(operation);
-  return indexes != nullptr && std::ranges::any_of(*indexes, &BoundIndex::is_global);
+  return indexes != nullptr && std::ranges::any_of(*indexes, &BoundIndex::needs_coordinator);
 }
 
 const ScanNode* find_scan(const PlanNode& node) {

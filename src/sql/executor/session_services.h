@@ -46,6 +46,13 @@ class SessionServices {
                                                         std::vector<ColumnLookup> lookups) = 0;
   // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+  // Takes the encoded kVerify operations (index_entries.h) of a statement that has written
+  // `tables`.
+  virtual Task<> enforce_deferrable_keys(
+      std::span<const std::shared_ptr<const RelationDescriptor>> /*tables*/,
+      std::string_view /*operations*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "deferrable constraints are not supported here");
+  }
   // Checks the foreign keys and runs their actions, once a statement has made all of its changes.
   virtual Task<> enforce_foreign_keys(std::vector<ReferenceChange> /*changes*/) {
     throw SqlError(SqlState::kFeatureNotSupported, "foreign keys are not supported here");

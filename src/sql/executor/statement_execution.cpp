@@ -67,6 +67,10 @@ class PlanExecution final : public StatementExecution {
     } while (!is_complete_ && batch.get_row_count() == 0);
     if (std::exchange(has_pending_modifications_, false)) co_await ctes_->finish_modifications();
     if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
+    if (!context_.deferrable_keys.empty()) {
+      const std::string operations = std::exchange(context_.deferrable_keys, {});
+      co_await context_.services->enforce_deferrable_keys(plan_->relations, operations);
+    }
     if (!context_.reference_changes.empty()) {
       co_await context_.services->enforce_foreign_keys(
           std::exchange(context_.reference_changes, {}));

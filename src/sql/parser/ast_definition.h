@@ -50,6 +50,7 @@ struct CheckConstraint {
 struct TableConstraints {
   std::optional<PrimaryKeyConstraint> primary_key;
   std::vector<IndexDefinition> unique_constraints;
+  std::optional<IndexConstraint> index_constraint;
   std::vector<CheckConstraint> checks;
   std::vector<ForeignKeyConstraint> foreign_keys;
 };

@@ -26,7 +26,17 @@ struct IndexDefinition {
   bool has_equal_nulls = false;
   bool is_hash = false;
   bool has_global_option = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
   int position = 0;
+};
+
+// ALTER TABLE ... ADD UNIQUE or PRIMARY KEY with USING INDEX.
+struct IndexConstraint {
+  // Empty if the constraint takes the index's name.
+  std::string name;
+  std::string index_name;
+  bool is_primary_key = false;
 };
 
 struct CreateIndexStatement {

@@ -11,7 +11,6 @@ void reject_constraint_options(const Constraint& node) {
     throw_unsupported("NOT VALID", location);
   if (node.including != nullptr) throw_unsupported("INCLUDE", location);
   if (node.options != nullptr) throw_unsupported("a storage parameter", location);
-  if (node.indexname != nullptr) throw_unsupported("USING INDEX", location);
   if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", location);
 }
 
@@ -30,6 +29,12 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
 
 void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                                std::string_view table_name, ast::TableConstraints& constraints) {
+  if (node.indexname != nullptr) {
+    reject_constraint_options(node);
+    constraints.index_constraint = {copy_optional_string(node.conname), node.indexname,
+                                    node.contype == CONSTR_PRIMARY};
+    return;
+  }
   if (node.contype == CONSTR_UNIQUE) {
     constraints.unique_constraints.push_back(
         convert_unique_constraint(node, std::move(key_columns)));

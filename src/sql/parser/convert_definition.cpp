@@ -68,6 +68,7 @@ ast::CreateTableStatement Converter::convert_create_table(const CreateStmt& node
           convert_like(cast_node<TableLikeClause>(cell.ptr_value), statement.columns.size()));
     }
   }
+  if (statement.constraints.index_constraint) throw_unsupported("USING INDEX in CREATE TABLE");
   return statement;
 }
 
@@ -114,8 +115,12 @@ ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node
       column.default_value = convert_expression(constraint.raw_expr);
     } else {
       add_constraint(constraint, {column.name.name}, table_name, constraints);
-      if (constraint.contype != CONSTR_FOREIGN) continue;
-      index += apply_timing_clauses(clauses.subspan(index + 1), constraints.foreign_keys.back());
+      const auto apply_timing = [&](auto& key) {
+        index += apply_timing_clauses(clauses.subspan(index + 1), key.is_deferrable,
+                                      key.is_initially_deferred);
+      };
+      if (constraint.contype == CONSTR_FOREIGN) apply_timing(constraints.foreign_keys.back());
+      if (constraint.contype == CONSTR_UNIQUE) apply_timing(constraints.unique_constraints.back());
     }
   }
   return column;

@@ -17,7 +17,8 @@ ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,
           .is_not_valid = node.skip_validation};
 }
 
-size_t apply_timing_clauses(std::span<const ListCell> clauses, ast::ForeignKeyConstraint& key) {
+size_t apply_timing_clauses(std::span<const ListCell> clauses, bool& is_key_deferrable,
+                            bool& is_initially_deferred) {
   std::optional<bool> is_deferrable;
   std::optional<bool> is_deferred;
   size_t clause_count = 0;
@@ -42,8 +43,8 @@ size_t apply_timing_clauses(std::span<const ListCell> clauses, ast::ForeignKeyCo
     }
     ++clause_count;
   }
-  key.is_initially_deferred = is_deferred.value_or(false);
-  key.is_deferrable = is_deferrable.value_or(key.is_initially_deferred);
+  is_initially_deferred = is_deferred.value_or(false);
+  is_key_deferrable = is_deferrable.value_or(is_initially_deferred);
   return clause_count;
 }
 

@@ -91,14 +91,14 @@ ast::CreateIndexStatement Converter::convert_create_index(const IndexStmt& node)
 
 ast::IndexDefinition Converter::convert_unique_constraint(const Constraint& node,
                                                           std::vector<std::string> key_columns) {
-  if (node.deferrable || node.initdeferred) throw_unsupported("DEFERRABLE UNIQUE", node.location);
-  if (node.indexname != nullptr) throw_unsupported("USING INDEX", node.location);
   if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", node.location);
   ast::IndexDefinition index{.name = copy_optional_string(node.conname),
                              .included_columns = convert_names(node.including),
                              .is_unique = true,
                              .is_constraint = true,
                              .has_equal_nulls = node.nulls_not_distinct,
+                             .is_deferrable = node.deferrable,
+                             .is_initially_deferred = node.initdeferred,
                              .position = node.location + 1};
   for (std::string& name : key_columns) index.elements.push_back({.column_name = std::move(name)});
   apply_index_options(node.options, index);

@@ -63,7 +63,8 @@ ast::TypeName convert_type_name(const TypeName& type);
 ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,
                                               std::vector<std::string> columns);
 // Applies the DEFERRABLE and INITIALLY clauses at the start of `clauses`, and returns their number.
-size_t apply_timing_clauses(std::span<const ListCell> clauses, ast::ForeignKeyConstraint& key);
+size_t apply_timing_clauses(std::span<const ListCell> clauses, bool& is_key_deferrable,
+                            bool& is_initially_deferred);
 ast::SetConstraintsStatement convert_set_constraints(const ConstraintsSetStmt& node);
 ast::LockTableStatement convert_lock_table(const LockStmt& node);
 

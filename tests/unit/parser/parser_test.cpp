@@ -80,7 +80,7 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT B'1'", "bit string"},
       {"INSERT INTO t VALUES (1) ON CONFLICT (a int4_ops) DO NOTHING", "ON CONFLICT"},
       {"DELETE FROM t WHERE CURRENT OF c", "CURRENT OF"},
-      {"CREATE TABLE t (a int, UNIQUE (a) DEFERRABLE)", "DEFERRABLE"},
+      {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},

@@ -1,0 +1,78 @@
+#include "coordinator/indexes/deferrable_keys.h"
+
+#include <algorithm>
+
+#include "coordinator/session_context.h"
+#include "sql/binder/index_definition.h"
+#include "sql/executor/global_index_requests.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxPendingSize = size_t{1} << 30;
+
+}  // namespace
+
+bool DeferrableKeys::is_deferred(const RelationDescriptor& table,
+                                 const IndexDescriptor& index) const {
+  return session_.foreign_keys.get_deferred_checks().is_deferred({table.schema, index.name},
+                                                                 index.timing);
+}
+
+Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
+                                    std::string_view operations) {
+  std::map<RelationId, std::string> operations_by_index;
+  while (!operations.empty()) {
+    const auto operation = GlobalEntryOperation::decode_operation(operations);
+    operation.encode_operation(operations_by_index[operation.index_id]);
+  }
+  for (const DescriptorPtr& table : tables) {
+    for (uint32_t position = 0; position < table->indexes.size(); ++position) {
+      const IndexDescriptor& index = table->indexes[position];
+      const auto written = operations_by_index.find(index.id);
+      if (written == operations_by_index.end()) continue;
+      if (!is_deferred(*table, index)) {
+        co_await verify_keys(table, position, written->second);
+        continue;
+      }
+      PendingKeys& pending = pending_keys_[index.oid];
+      if (pending.operations.size() + written->second.size() > kMaxPendingSize) {
+        throw SqlError(SqlState::kOutOfMemory,
+                       R"(the deferred keys of constraint "{}" exceed {} bytes)", index.name,
+                       kMaxPendingSize);
+      }
+      pending.table = table;
+      pending.operations += written->second;
+    }
+  }
+}
+
+// If the transaction has rewritten a table, the copy has written all of its keys again.
+Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
+  if (pending_keys_.empty()) co_return;
+  for (const auto& [index_oid, pending] : pending_keys_) {
+    DescriptorPtr table = co_await session_.catalog.find_entry(get_catalog_key(*pending.table),
+                                                               SessionCatalog::Source::kCache);
+    if (!table || table->oid != pending.table->oid) {
+      const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
+      const auto renamed = std::ranges::find(entries, pending.table->oid, &RelationDescriptor::oid);
+      if (renamed == entries.end()) continue;
+      table = *renamed;
+    }
+    const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
+    if (index != table->indexes.end() && (includes_deferred || !is_deferred(*table, *index))) {
+      co_await verify_keys(table, index - table->indexes.begin(), pending.operations);
+    }
+  }
+}
+
+Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
+                                   std::string_view operations) {
+  const BoundIndex index = bind_table_index(*table, position, session_.create_binding_context({}));
+  session_.transaction.begin_statement(/*is_last_statement=*/false, IsolationLevel::kReadCommitted);
+  co_await verify_unique_keys({std::move(table), index}, operations,
+                              session_.transaction.get_format_context(),
+                              session_.transaction.get_distributed_transaction());
+}
+
+}  // namespace tessera
