@@ -170,6 +170,15 @@ std::string parse_message_level(const SettingDefinition& definition, std::string
   return level;
 }
 
+// Every level gets the guarantee of the strongest.
+std::string parse_commit_level(const SettingDefinition& definition, std::string_view text,
+                               SettingValues& values) {
+  for (const std::string_view level : {"local", "remote_write", "remote_apply"}) {
+    if (boost::iequals(text, level)) return std::string(level);
+  }
+  return parse_any_boolean(definition, text, values);
+}
+
 std::string parse_date_style(const SettingDefinition& definition, std::string_view text,
                              SettingValues& /*values*/) {
   constexpr std::string_view kSupported[] = {"iso",     "mdy",         "us",
@@ -227,12 +236,17 @@ constexpr SettingDefinition kDefinitions[] = {
     {"DateStyle", "ISO, MDY", parse_date_style, "The text format of dates.", kReported | kList},
     {"default_table_access_method", "heap", parse_default_word, "The storage of new tables."},
     {"default_tablespace", "", parse_default_word, "The tablespace of new tables."},
+    {"default_toast_compression", "pglz", parse_default_word,
+     "No effect: storage compresses blocks."},
     {"default_transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
      "Whether new transactions are deferrable."},
     {"default_transaction_isolation", "read committed", parse_isolation_level,
      "The isolation level of new transactions."},
     {"default_transaction_read_only", "off", parse_mode_flag<&TransactionModes::is_read_only>,
      "Whether new transactions are read-only.", kReported},
+    {"default_with_oids", "off", parse_default_word, "Whether new tables have an OID column."},
+    {"escape_string_warning", "on", parse_any_boolean,
+     "No effect: a backslash is never an escape."},
     {"extra_float_digits", "1", parse_extra_float_digits,
      "The precision of printed floats; exact if positive."},
     {"idle_in_transaction_session_timeout", "0",
@@ -242,12 +256,19 @@ constexpr SettingDefinition kDefinitions[] = {
     {"integer_datetimes", "on", nullptr, "Whether timestamps are integers.", kReported},
     {"IntervalStyle", "postgres", parse_default_word, "The text format of intervals.", kReported},
     {"is_superuser", "on", nullptr, "Whether the role has every privilege.", kReported},
-    {"jit", "off", parse_default_word, "Whether plans are compiled to machine code."},
+    {"jit", "off", parse_any_boolean, "No effect: plans are not compiled to machine code."},
     {"lc_collate", "C", nullptr, "The order of strings."},
+    {"lc_ctype", "C", nullptr, "The locale of character classes."},
+    {"lc_messages", "C", parse_default_word, "The language of messages."},
+    {"lc_monetary", "C", parse_default_word, "The locale of amounts of money."},
+    {"lc_numeric", "C", parse_default_word, "The locale of numbers."},
+    {"lc_time", "C", parse_default_word, "The locale of dates and times."},
     {"lock_timeout", "0", parse_timeout<&SettingValues::lock_timeout>,
      "The longest wait for one lock."},
+    {"max_connections", "20000", nullptr, "The most sessions of one coordinator."},
     {"max_identifier_length", "63", nullptr, "The longest name, in bytes."},
     {"max_index_keys", "32", nullptr, "The most columns in a key."},
+    {"max_prepared_transactions", "0", nullptr, "PREPARE TRANSACTION is not supported."},
     {"role", "none", parse_default_word, "The role that replaces the one that logged in."},
     {"row_security", "on", parse_any_boolean, "No effect: there are no row security policies."},
     {"search_path", R"("$user", public)", parse_search_path, "The schemas for unqualified names.",
@@ -257,12 +278,15 @@ constexpr SettingDefinition kDefinitions[] = {
      kReported},
     {"server_version_num", "150000", nullptr, "server_version as an integer."},
     {"session_authorization", "", nullptr, "The role that logged in.", kReported},
+    {"session_replication_role", "origin", parse_default_word,
+     "Whether foreign keys are enforced."},
     {"standard_conforming_strings", "on", parse_default_word,
      "Whether a backslash in a string literal is an ordinary character.", kReported},
     {"statement_timeout", "0", parse_timeout<&SettingValues::statement_timeout>,
      "The longest duration of one statement."},
     {"synchronize_seqscans", "off", parse_default_word, "Whether concurrent scans share reads."},
-    {"synchronous_commit", "on", parse_default_word, "Whether a commit waits for durability."},
+    {"synchronous_commit", "on", parse_commit_level,
+     "No effect: a commit always waits for durability."},
     {"tessera.parallel_commit", "on", parse_parallel_commit,
      "Whether the shards of a small transaction log their votes in one round."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
@@ -321,10 +345,12 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
 
 std::pair<std::string, std::string_view> convert_to_base_unit(const SettingDefinition& definition,
                                                               std::string_view text) {
-  if (!definition.name.ends_with("_timeout")) return {std::string(text), ""};
-  SettingValues values;
-  parse_timeout<&SettingValues::lock_timeout>(definition, text, values);
-  return {std::to_string(values.lock_timeout / std::chrono::milliseconds(1)), "ms"};
+  const bool is_memory = definition.name.ends_with("_mem");
+  if (!is_memory && !definition.name.ends_with("_timeout")) return {std::string(text), ""};
+  const auto units =
+      is_memory ? std::span<const Unit>(kMemoryUnits) : std::span<const Unit>(kTimeUnits);
+  const Unit& unit = units[units.size() - 2];
+  return {std::to_string(parse_quantity(definition, text, units, 0) / unit.size), unit.name};
 }
 
 std::optional<bool> parse_boolean_word(std::string_view text) {

@@ -1,6 +1,7 @@
 // The views of the SQL standard. Their columns have the base types of PostgreSQL's domains.
 
 #include "coordinator/system_catalogs/object_definitions.h"
+#include "sql/binder/modification_target.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -23,6 +24,30 @@ void set_table_name(const CatalogReader& catalog, const RelationObject& table, S
                    {"table_name", table.name}});
 }
 
+// Returns for each column whether INSERT and UPDATE can set it, or nullopt for a read-only
+// relation.
+std::optional<std::vector<bool>> list_updatable_columns(const CatalogReader& catalog,
+                                                        const RelationObject& relation) {
+  if (relation.is_system()) return std::nullopt;
+  if (relation.kind == Kind::kTable) return std::vector<bool>(relation.count_columns(), true);
+  BindingContext context = catalog.create_binding_context();
+  context.tables = catalog.get_objects().get_entries();
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  try {
+    const ModificationTarget target(
+        state, {.schema = relation.descriptor->schema, .name = relation.descriptor->name});
+    return target.list_updatable_columns();
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kObjectNotInPrerequisiteState) throw;
+    return std::nullopt;
+  }
+}
+
+bool is_insertable(const std::optional<std::vector<bool>>& updatable_columns) {
+  return updatable_columns && std::ranges::count(*updatable_columns, true) > 0;
+}
+
 void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, schema] : catalog.get_objects().schemas) {
     rows.add_values(
@@ -39,7 +64,8 @@ void write_tables(const CatalogReader& catalog, SystemRows& rows) {
     rows.set_fields({{"table_type", is_temporary                ? "LOCAL TEMPORARY"
                                     : table.kind == Kind::kView ? "VIEW"
                                                                 : "BASE TABLE"},
-                     {"is_insertable_into", format_flag(table.kind == Kind::kTable)}});
+                     {"is_insertable_into",
+                      format_flag(is_insertable(list_updatable_columns(catalog, table)))}});
   }
 }
 
@@ -47,7 +73,11 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
     if (view.kind != Kind::kView) continue;
     add_named_row(catalog, *view.schema, view.name, rows);
-    if (!view.is_system()) rows.set_fields({{"view_definition", format_view(catalog, view)}});
+    if (view.is_system()) continue;
+    const char* flag = format_flag(is_insertable(list_updatable_columns(catalog, view)));
+    rows.set_fields({{"view_definition", format_view(catalog, view)},
+                     {"is_updatable", flag},
+                     {"is_insertable_into", flag}});
   }
 }
 
@@ -119,15 +149,18 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
 
 void write_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    for (uint32_t index = 0; table.has_rows() && index < table.count_columns(); ++index) {
+    if (!table.has_rows()) continue;
+    const auto updatable_columns = list_updatable_columns(catalog, table);
+    for (uint32_t index = 0; index < table.count_columns(); ++index) {
       const ColumnDescriptor& column = table.descriptor->columns[index];
       if (column.is_dropped) continue;
       add_named_row(catalog, *table.schema, table.name, rows);
-      rows.set_fields({{"column_name", column.name},
-                       {"ordinal_position", index + 1},
-                       {"is_nullable", format_flag(!column.is_not_null)},
-                       {"dtd_identifier", std::to_string(index + 1)},
-                       {"is_updatable", format_flag(table.kind == Kind::kTable)}});
+      rows.set_fields(
+          {{"column_name", column.name},
+           {"ordinal_position", index + 1},
+           {"is_nullable", format_flag(!column.is_not_null)},
+           {"dtd_identifier", std::to_string(index + 1)},
+           {"is_updatable", format_flag(updatable_columns && (*updatable_columns)[index])}});
       set_column_type(catalog, column.type, rows);
       set_column_generation(catalog, table, index, rows);
     }

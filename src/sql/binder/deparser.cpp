@@ -218,8 +218,41 @@ class Deparser {
     return {fmt::format("{}({})", name, print_list(call.arguments, types))};
   }
 
-  static Term print_verbatim(const ast::Expression& expression) {
-    return {remove_unneeded_quotes(format_expression(expression))};
+  // For the forms whose operands get no types. The casts within them still have the usual syntax.
+  Term print_verbatim(const ast::Expression& expression) {
+    const auto print_cast = [&](const ast::Expression& node) {
+      return node.kind == Syntax::kCast && &node != &expression ? '(' + print_term(node).text + ')'
+                                                                : "";
+    };
+    return {
+        remove_unneeded_quotes(format_expression(expression, {.replace_expression = print_cast}))};
+  }
+
+  Term print_array_comparison(const ast::Expression& comparison) {
+    const ast::Expression& value = comparison.arguments[0];
+    const ast::Expression& array = comparison.arguments[1];
+    const TypeId array_type = get_type(array).id;
+    const auto types =
+        resolve_operator(comparison.text, get_type(value).id,
+                         array_type == TypeId::kUnknown ? array_type : get_element_type(array_type))
+            .argument_types;
+    return {fmt::format("{} {} {} ({})", enclose(print_as(value, types[0]), Form::kOperator),
+                        comparison.text, comparison.integer != 0 ? "ALL" : "ANY",
+                        enclose(print_as(array, get_array_type(types[1])), Form::kOperator)),
+            Form::kArrayOperator};
+  }
+
+  Term print_case(const ast::Expression& expression) {
+    const TypeId type = get_type(expression).id;
+    std::string text = "CASE";
+    std::span<const ast::Expression> branches = expression.arguments;
+    for (; branches.size() > 1; branches = branches.subspan(2)) {
+      text += fmt::format(" WHEN {} THEN {}",
+                          enclose(print_as(branches[0], TypeId::kBool), Form::kPrimary),
+                          enclose(print_as(branches[1], type), Form::kPrimary));
+    }
+    return {
+        fmt::format("{} ELSE {} END", text, enclose(print_as(branches[0], type), Form::kPrimary))};
   }
 
   Term print_term(const ast::Expression& expression) {
@@ -255,6 +288,10 @@ class Deparser {
                 Form::kOperator};
       case Syntax::kFunction:
         return print_call(expression);
+      case Syntax::kArrayComparison:
+        return print_array_comparison(expression);
+      case Syntax::kSearchedCase:
+        return print_case(expression);
       case Syntax::kInList:
         return print_in_list(expression);
       default:

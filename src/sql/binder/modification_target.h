@@ -21,6 +21,13 @@ class ModificationTarget {
   // Returns `where`, which can be null, restricted to the rows of the view.
   [[nodiscard]] ExpressionPtr restrict_condition(ExpressionPtr where) const;
 
+  // For each column of a view, whether it is one of the table's.
+  [[nodiscard]] std::vector<bool> list_updatable_columns() const {
+    std::vector<bool> flags;
+    for (const ExpressionPtr& value : view_values_)
+      flags.push_back(value->kind == ExpressionKind::kColumn);
+    return flags;
+  }
   [[nodiscard]] uint32_t resolve_column(const ast::ColumnName& column) const;
   // An empty list stands for all columns, or for the first `max_count` of a view.
   [[nodiscard]] std::vector<uint32_t> resolve_columns(std::span<const ast::ColumnName> columns,

@@ -111,3 +111,14 @@ SELECT 'CREATE VIEW catalog_view_copy AS ' || pg_get_viewdef('catalog_view') AS 
 \set ECHO queries
 SELECT * FROM catalog_view_copy;
 DROP VIEW catalog_view, catalog_view_copy;
+CREATE TABLE catalog_base (a int, b int GENERATED ALWAYS AS (a * 2) STORED);
+CREATE VIEW catalog_updatable AS SELECT a, a + 1 AS c FROM catalog_base;
+CREATE VIEW catalog_read_only AS SELECT DISTINCT a FROM catalog_base;
+SELECT table_name, column_name, is_insertable_into, is_updatable, generation_expression
+FROM information_schema.tables JOIN information_schema.columns USING (table_name)
+WHERE table_name LIKE 'catalog\_%' ORDER BY 1, 2;
+DROP VIEW catalog_updatable, catalog_read_only;
+DROP TABLE catalog_base;
+SET work_mem = '1MB';
+SET synchronous_commit = local;
+SELECT name, setting, unit FROM pg_settings WHERE name IN ('work_mem', 'synchronous_commit') ORDER BY 1;
