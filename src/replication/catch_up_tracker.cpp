@@ -40,8 +40,12 @@ void CatchUpTracker::record_copy(NodeId node_id, LogIndex base_index, uint64_t b
   receiver.copy_progress = progress;
 }
 
+double CatchUpTracker::compute_speed(Position start, LogIndex match_index, TimePoint now) {
+  return static_cast<double>(match_index - start.index) / Seconds(now - start.time).count();
+}
+
 void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_move_target,
-                                  TimePoint now) {
+ bool is_backlogged, TimePoint now) {
   if (!is_move_target && !receivers_.contains(node_id)) return;
   const bool is_close = is_lag_small(node_id, match_index);
   if (!is_move_target && is_close) return remove_receiver(node_id);
@@ -52,17 +56,19 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
   if (match_index == receiver.needed_index && match_index < log_.get_last_index()) return;
   receiver.progress_time = now;
   receiver.needed_index = match_index;
-  receiver.was_close_in_window |= is_close;
-  if (receiver.window_start_time) {
-    if (now - *receiver.window_start_time < kWindowDuration) return;
-    receiver.speed = static_cast<double>(match_index - receiver.window_start_index) /
-                     Seconds(now - *receiver.window_start_time).count();
+  receiver.was_close_in_window |= is_close && !is_backlogged;
+  if (receiver.window_start) {
+    if (now - receiver.window_start->time < kWindowDuration) return;
+    receiver.speed = compute_speed(*receiver.window_start, match_index, now);
+    // A disk that stops for compactions is fast in most windows, and still falls behind.
+    const double sustained_speed =
+        std::min(receiver.speed, compute_speed(receiver.lag_start, match_index, now));
     receiver.rate_limit = receiver.was_close_in_window
                               ? std::min(receiver.rate_limit * kLimitRecoveryFactor, kMaxRateLimit)
-                              : std::max(receiver.speed * kCatchUpSpeedFraction, kMinRateLimit);
+                              : std::max(sustained_speed * kCatchUpSpeedFraction, kMinRateLimit);
   }
-  receiver.window_start_time = now;
-  receiver.window_start_index = match_index;
+  if (!receiver.window_start || receiver.was_close_in_window) receiver.lag_start = {now, match_index};
+  receiver.window_start = {now, match_index};
   receiver.was_close_in_window = false;
 }
 
@@ -71,7 +77,7 @@ void CatchUpTracker::remove_receiver(NodeId node_id) { receivers_.erase(node_id)
 double CatchUpTracker::compute_rate_limit(const Receiver& receiver, TimePoint now,
                                           size_t free_byte_count) const {
   Seconds remaining_time = kMinRemainingCopyTime;
-  if (!receiver.window_start_time) {
+  if (!receiver.window_start) {
     const double progress = std::max(receiver.copy_progress, kMinCopyProgress);
     remaining_time += Seconds(now - receiver.copy_start_time) * (1 - progress) / progress;
   }

@@ -27,7 +27,8 @@ class CatchUpTracker {
   // Call it at each tick for a tracked replica that accepts entries. A move's target is tracked
   // from the first call on. Another replica never slows writers, and is tracked from its copy until
   // it has caught up.
-  void record_match(NodeId node_id, LogIndex match_index, bool is_move_target, TimePoint now);
+  // `is_backlogged`: it has many entries to apply, and so is not close whatever it has acknowledged.
+  void record_match(NodeId node_id, LogIndex match_index, bool is_move_target, bool is_backlogged, TimePoint now);
   void remove_receiver(NodeId node_id);
   void remove_all_receivers() {
     receivers_.clear();
@@ -52,20 +53,26 @@ class CatchUpTracker {
   [[nodiscard]] Duration get_write_delay(TimePoint now) const;
 
  private:
+  struct Position {
+    TimePoint time;
+    LogIndex index = 0;
+  };
   struct Receiver {
     LogIndex needed_index = 0;
     TimePoint progress_time;
     double copy_progress = 0;
     TimePoint copy_start_time;
     // The current measurement window. It starts with the first record_match.
-    std::optional<TimePoint> window_start_time;
-    LogIndex window_start_index = 0;
+    std::optional<Position> window_start;
+    // The end of the last window in which the replica was close, or the start of the first window.
+    Position lag_start;
     bool was_close_in_window = false;
     // In entries per second: the speed in the last window, and the limit, which is 0 if none.
     double speed = 0;
     double rate_limit = 0;
   };
 
+  static double compute_speed(Position start, LogIndex match_index, TimePoint now);
   [[nodiscard]] double compute_rate_limit(const Receiver& receiver, TimePoint now,
                                           size_t free_byte_count) const;
 

@@ -39,7 +39,7 @@ void ShardPrimary::advance_move(TimePoint now) {
   };
   for (const Follower& follower : followers_) {
     if (!is_streaming(follower)) continue;
-    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id),
+    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id), follower.is_backlogged,
                          now);
   }
   const Follower* target = find_transfer_target();

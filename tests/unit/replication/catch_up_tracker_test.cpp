@@ -15,7 +15,8 @@ struct CatchUpResult {
 };
 
 // Models a receiver that takes `receiver_rate` entries per second and starts 20,000 entries behind.
-CatchUpResult run_catch_up(double receiver_rate, bool is_move_target) {
+// It takes none for `stall_duration` of every 10 s.
+CatchUpResult run_catch_up(double receiver_rate, bool is_move_target, Duration stall_duration = 0s) {
   LogMemoryUsage usage;
   ShardLog log(usage);
   CatchUpTracker tracker(log);
@@ -40,9 +41,9 @@ CatchUpResult run_catch_up(double receiver_rate, bool is_move_target) {
       append_entry();
       if (tracker.is_limiting()) tracker.charge_entry(now);
     }
-    match_index += receiver_rate / 1000;
+    if (elapsed % 10s >= stall_duration) match_index += receiver_rate / 1000;
     if (elapsed % 100ms != 0ns) continue;
-    tracker.record_match(kReceiver, static_cast<LogIndex>(match_index), is_move_target, now);
+    tracker.record_match(kReceiver, static_cast<LogIndex>(match_index), is_move_target, /*is_backlogged=*/false, now);
     tracker.handle_tick(now, size_t{512} << 20, [&](NodeId) { return is_move_target; });
     log.trim_entries(tracker.find_needed_index().value_or(0));
   }
@@ -56,6 +57,12 @@ TEST(CatchUpTracker, LimitsWritersToJustBelowTheSpeedOfASlowTarget) {
     EXPECT_LT(result.duration, 120s) << receiver_rate;
     EXPECT_GT(result.write_rate, 0.7 * receiver_rate);
   }
+}
+
+TEST(CatchUpTracker, ConvergesForATargetThatStallsForCompactions) {
+  const CatchUpResult result = run_catch_up(4000, /*is_move_target=*/true, /*stall_duration=*/4s);
+  EXPECT_LT(result.duration, 120s);
+  EXPECT_GT(result.write_rate, 0.5 * 2400);
 }
 
 TEST(CatchUpTracker, DoesNotLimitWritersForAFastTargetOrAnOrdinaryMember) {
