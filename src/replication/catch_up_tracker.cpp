@@ -45,7 +45,7 @@ double CatchUpTracker::compute_speed(Position start, LogIndex match_index, TimeP
 }
 
 void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_move_target,
- bool is_backlogged, TimePoint now) {
+                                  bool is_backlogged, TimePoint now) {
   if (!is_move_target && !receivers_.contains(node_id)) return;
   const bool is_close = is_lag_small(node_id, match_index);
   if (!is_move_target && is_close) return remove_receiver(node_id);
@@ -67,7 +67,8 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
                               ? std::min(receiver.rate_limit * kLimitRecoveryFactor, kMaxRateLimit)
                               : std::max(sustained_speed * kCatchUpSpeedFraction, kMinRateLimit);
   }
-  if (!receiver.window_start || receiver.was_close_in_window) receiver.lag_start = {now, match_index};
+  if (!receiver.window_start || receiver.was_close_in_window)
+    receiver.lag_start = {now, match_index};
   receiver.window_start = {now, match_index};
   receiver.was_close_in_window = false;
 }

@@ -27,8 +27,10 @@ class CatchUpTracker {
   // Call it at each tick for a tracked replica that accepts entries. A move's target is tracked
   // from the first call on. Another replica never slows writers, and is tracked from its copy until
   // it has caught up.
-  // `is_backlogged`: it has many entries to apply, and so is not close whatever it has acknowledged.
-  void record_match(NodeId node_id, LogIndex match_index, bool is_move_target, bool is_backlogged, TimePoint now);
+  // `is_backlogged`: it has many entries to apply, and so is not close whatever it has
+  // acknowledged.
+  void record_match(NodeId node_id, LogIndex match_index, bool is_move_target, bool is_backlogged,
+                    TimePoint now);
   void remove_receiver(NodeId node_id);
   void remove_all_receivers() {
     receivers_.clear();

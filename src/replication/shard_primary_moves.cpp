@@ -39,8 +39,8 @@ void ShardPrimary::advance_move(TimePoint now) {
   };
   for (const Follower& follower : followers_) {
     if (!is_streaming(follower)) continue;
-    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id), follower.is_backlogged,
-                         now);
+    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id),
+                         follower.is_backlogged, now);
   }
   const Follower* target = find_transfer_target();
   if (target == nullptr || !target->is_member || !is_streaming(*target) || target->is_backlogged ||

@@ -8,10 +8,13 @@
 #include <string>
 #include <system_error>
 
+#include "common/check.h"
+
 namespace tessera {
 namespace {
 
 thread_local bool is_nonblocking_thread = false;
+thread_local bool is_read_refused = false;
 
 rocksdb::IOStatus make_errno_status(const std::string& path) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
@@ -39,11 +42,12 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         read_count += count;
       } else if (is_nonblocking_thread) {
         // If this is a real error, the blocking read that follows reports it.
+        is_read_refused = true;
         return rocksdb::IOStatus::Busy();
       } else if (count == 0) {
         break;
-      } else if (errno != EINTR) {
-        return make_errno_status(path_);
+      } else {
+        TESSERA_CHECK(errno == EINTR, "could not read {}", make_errno_status(path_).ToString());
       }
     }
     *result = {scratch, read_count};
@@ -85,9 +89,14 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-NonBlockingReadScope::NonBlockingReadScope(bool is_enabled) { is_nonblocking_thread = is_enabled; }
+NonBlockingReadScope::NonBlockingReadScope(bool is_enabled) {
+  is_nonblocking_thread = is_enabled;
+  is_read_refused = false;
+}
 
 NonBlockingReadScope::~NonBlockingReadScope() { is_nonblocking_thread = false; }
+
+bool NonBlockingReadScope::has_refused_read() const { return is_read_refused; }
 
 std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system() {
   return std::make_shared<NonBlockingFileSystem>();

@@ -18,9 +18,14 @@ class NonBlockingReadScope {
   ~NonBlockingReadScope();
   NonBlockingReadScope(const NonBlockingReadScope&) = delete;
   NonBlockingReadScope& operator=(const NonBlockingReadScope&) = delete;
+
+  // True if a read has failed in this scope. An iterator's status is no substitute: RocksDB before
+  // 8.5.2 can drop the error and continue without that file (its pull requests 11783 and 11786).
+  [[nodiscard]] bool has_refused_read() const;
 };
 
-// Returns the default file system, with random access files that obey NonBlockingReadScope.
+// Returns the default file system, with random access files that obey NonBlockingReadScope. Any
+// other failed read stops the process, because a compaction could drop that error too.
 std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system();
 
 }  // namespace tessera

@@ -88,12 +88,12 @@ class RocksDbCursor final : public KeyValueCursor {
       upper_bound_ = end_key_;
     }
     iterator_->Seek(key);
-    load_entry();
+    load_entry(scope);
   }
   void seek_backward(std::string_view key) override {
     const NonBlockingReadScope scope(!may_block_);
     iterator_->SeekForPrev(key);
-    load_entry();
+    load_entry(scope);
   }
   void set_end_key(std::string_view end_key) override {
     end_key_ = end_key;
@@ -102,7 +102,7 @@ class RocksDbCursor final : public KeyValueCursor {
   void move_next() override {
     const NonBlockingReadScope scope(!may_block_);
     iterator_->Next();
-    load_entry();
+    load_entry(scope);
   }
   [[nodiscard]] bool is_valid() const override { return is_valid_; }
   [[nodiscard]] bool is_incomplete() const override { return is_incomplete_; }
@@ -112,14 +112,16 @@ class RocksDbCursor final : public KeyValueCursor {
   }
 
  private:
-  void load_entry() {
-    is_valid_ = iterator_->Valid();
+  void load_entry(const NonBlockingReadScope& scope) {
+    is_incomplete_ = scope.has_refused_read();
+    is_valid_ = !is_incomplete_ && iterator_->Valid();
+    if (is_incomplete_) return;
     if (is_valid_) {
       key_ = iterator_->key().ToStringView();
       return;
     }
     const rocksdb::Status status = iterator_->status();
-    is_incomplete_ = !may_block_ && (status.IsBusy() || status.IsIncomplete());
+    is_incomplete_ = !may_block_ && status.IsIncomplete();
     if (!is_incomplete_) check_status(status, "read from RocksDB");
   }
 

@@ -16,7 +16,8 @@ struct CatchUpResult {
 
 // Models a receiver that takes `receiver_rate` entries per second and starts 20,000 entries behind.
 // It takes none for `stall_duration` of every 10 s.
-CatchUpResult run_catch_up(double receiver_rate, bool is_move_target, Duration stall_duration = 0s) {
+CatchUpResult run_catch_up(double receiver_rate, bool is_move_target,
+                           Duration stall_duration = 0s) {
   LogMemoryUsage usage;
   ShardLog log(usage);
   CatchUpTracker tracker(log);
@@ -43,7 +44,8 @@ CatchUpResult run_catch_up(double receiver_rate, bool is_move_target, Duration s
     }
     if (elapsed % 10s >= stall_duration) match_index += receiver_rate / 1000;
     if (elapsed % 100ms != 0ns) continue;
-    tracker.record_match(kReceiver, static_cast<LogIndex>(match_index), is_move_target, /*is_backlogged=*/false, now);
+    tracker.record_match(kReceiver, static_cast<LogIndex>(match_index), is_move_target,
+                         /*is_backlogged=*/false, now);
     tracker.handle_tick(now, size_t{512} << 20, [&](NodeId) { return is_move_target; });
     log.trim_entries(tracker.find_needed_index().value_or(0));
   }
