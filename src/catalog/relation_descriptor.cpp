@@ -238,6 +238,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   }
   stored.set_is_reference(descriptor.placement.is_reference);
   stored.set_view_query(descriptor.view_query);
+  stored.set_enum_definition(encode_type_definition(descriptor.enum_type));
   if (!descriptor.missing_values.empty())
     encode_row(descriptor.missing_values, *stored.mutable_missing_values());
   encode_entry_fields(descriptor, stored);
@@ -260,6 +261,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
                                 .schema = stored.schema(),
                                 .oid = stored.oid(),
                                 .view_query = stored.view_query()};
+  if (!stored.enum_definition().empty())
+    descriptor.enum_type = decode_type_definition(stored.oid(), stored.enum_definition());
   for (const auto& column : stored.columns()) {
     descriptor.columns.push_back(
         {.name = column.name(),

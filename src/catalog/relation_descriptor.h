@@ -239,6 +239,8 @@ struct RelationDescriptor {
   std::string view_query;
   std::vector<ViewSource> view_sources;
   RelationKind kind = RelationKind::kTable;
+  // For kEnum.
+  TypeId enum_type = TypeId::kNone;
   uint32_t database_oid = 0;
   // The OID of the index called `primary_key_name`.
   uint32_t primary_key_oid = 0;

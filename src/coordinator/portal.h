@@ -11,10 +11,18 @@
 
 namespace tessera {
 
+// A parameter that is decoded with each plan, because the labels of its enum can have changed.
+struct EnumParameter {
+  size_t index = 0;
+  std::string bytes;
+  WireFormat format = WireFormat::kText;
+};
+
 // A statement with its parameters, and the state of its execution.
 struct Portal {
   PreparedStatementPtr statement;
   Row parameters;
+  std::vector<EnumParameter> enum_parameters;
   // As in BindRequest.
   absl::InlinedVector<WireFormat, 16> result_formats;
   // A simple query sends RowDescription with its result.

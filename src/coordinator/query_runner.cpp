@@ -103,6 +103,10 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
                                            ? "SELECT FOR UPDATE"
                                            : format_command(plan->command));
   }
+  for (const auto& [index, bytes, format] : portal.enum_parameters) {
+    portal.parameters[index] =
+        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index], {});
+  }
   portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
 }
 

@@ -21,7 +21,7 @@ void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice
 }
 
 BindingContext SessionContext::create_binding_context(std::span<const DescriptorPtr> tables) const {
-  return {.tables = tables,
+  return {.tables = tables.empty() ? catalog.get_definition_types() : tables,
           .virtual_tables = get_system_tables().descriptors,
           .session_functions = get_session_functions(),
           .format_context = transaction.get_format_context(),

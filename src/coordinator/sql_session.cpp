@@ -33,7 +33,9 @@ void translate_error(SqlError& error, std::string_view text) {
 std::vector<DataType> resolve_parameter_types(std::span<const uint32_t> type_oids) {
   std::vector<DataType> types;
   for (const uint32_t oid : type_oids) {
-    const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : find_type_by_oid(oid);
+    // The context of a parameter determines which enum it is.
+    const std::optional<TypeId> type =
+        oid == 0 || oid >= kFirstUserTypeOid ? TypeId::kUnknown : find_type_by_oid(oid);
     if (!type || type == TypeId::kAny) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "type with OID {} of parameter ${} is not supported", oid, types.size() + 1);
@@ -229,6 +231,14 @@ void SqlSession::bind_portal(const BindRequest& request) {
   const FormatContext format_context = context_.transaction.get_format_context();
   portal->parameters.reserve(request.parameters.size());
   for (size_t index = 0; index < request.parameters.size(); ++index) {
+    if (const WireValue& value = request.parameters[index];
+        value && is_defined_type(compiled.parameter_types[index].id) &&
+        compiled.syntax->is_plannable()) {
+      portal->enum_parameters.push_back(
+          {index, std::string(*value), get_wire_format(request.parameter_formats, index)});
+      portal->parameters.emplace_back();
+      continue;
+    }
     try {
       portal->parameters.push_back(decode_wire_value(
           request.parameters[index], get_wire_format(request.parameter_formats, index),

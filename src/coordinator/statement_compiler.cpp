@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/enums.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"
 
@@ -60,7 +61,8 @@ SqlError make_undefined_statement_error(std::string_view name) {
 
 void check_result_unchanged(const CompiledStatement& described, const CompiledStatement& current) {
   const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
-    return left.name == right.name && left.type == right.type;
+    return left.name == right.name && left.type.typmod == right.type.typmod &&
+           get_type_oid(left.type.id) == get_type_oid(right.type.id);
   };
   if (described.returns_rows == current.returns_rows &&
       std::ranges::equal(described.result_columns, current.result_columns, is_same_column)) {
@@ -182,9 +184,12 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
   const std::vector<DescriptorPtr> tables =
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
-  if (!std::ranges::equal(tables, old->relations, is_same_version)) {
+  const std::vector<DataType> parameter_types =
+      co_await refresh_enum_types(session_.catalog, old->parameter_types);
+  if (!std::ranges::equal(tables, old->relations, is_same_version) ||
+      parameter_types != old->parameter_types) {
     const PreparedStatementPtr replanned = co_await compile_statement(
-        old->source, old->syntax, old->parameter_types, ParameterPolicy::kDeclaredOnly);
+        old->source, old->syntax, parameter_types, ParameterPolicy::kDeclaredOnly);
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&

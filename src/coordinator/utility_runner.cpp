@@ -10,6 +10,7 @@
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/system_catalogs/system_table.h"
+#include "sql/binder/type_binder.h"
 #include "sql/executor/explain.h"
 
 namespace tessera {
@@ -136,6 +137,8 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
                    "EXECUTE of a utility statement is not supported");
   }
   check_result_unchanged(*portal.statement->compiled, *target->compiled);
+  // The arguments can have new labels of an enum.
+  if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
   // The arguments can call functions, but not functions that run statements of their own.
   session_.statement_uses_tables = true;
   std::optional<Row> arguments = co_await session_.transaction.run_plan(plan_execute_arguments(
@@ -187,9 +190,11 @@ Task<> UtilityRunner::prepare_statement(const CompiledStatement& compiled,
                                         const ast::PrepareStatement& statement) {
   std::vector<DataType> parameter_types;
   parameter_types.reserve(statement.parameter_types.size());
+  const std::vector<DescriptorPtr> entries =
+      co_await session_.catalog.find_tables(compiled.syntax->referenced_tables);
   // As in PostgreSQL, a parameter has no type modifier.
   for (const ast::TypeName& type : statement.parameter_types) {
-    parameter_types.emplace_back(resolve_type(type).id);
+    parameter_types.emplace_back(bind_type(type, session_.create_binding_context(entries)).id);
   }
   compiler_.add_statement(
       statement.name, co_await compiler_.compile_statement(

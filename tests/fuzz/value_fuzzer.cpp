@@ -36,7 +36,8 @@ void check_input(uint8_t parser_selector, uint8_t type_selector, std::string_vie
   const TypeId type = types[type_selector % types.size()].id;
   if (!is_column_type(type)) return;
   const std::optional<Value> value = run_parser(parser_selector % 5, input, type, context);
-  if (!value) return;
+  // The binary format of regclass and its like has only the OID.
+  if (!value || is_oid_alias_type(is_array_type(type) ? get_element_type(type) : type)) return;
   const std::string text = format_value(*value, type, context);
   std::string bytes;
   append_binary_value(*value, type, bytes);

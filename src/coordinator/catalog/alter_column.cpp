@@ -33,9 +33,9 @@ bool is_stored_alike(DataType source, DataType target) {
 
 // Whether `expression` is the column itself, or a cast of it that changes no value.
 bool is_plain_conversion(const ast::Expression& expression, const std::string& column_name,
-                         DataType type) {
+                         DataType type, const BindingContext& context) {
   const bool is_cast =
-      expression.kind == ast::ExpressionKind::kCast && bind_type(*expression.type) == type;
+      expression.kind == ast::ExpressionKind::kCast && bind_type(*expression.type, context) == type;
   const ast::Expression& operand = is_cast ? expression.arguments[0] : expression;
   return operand.kind == ast::ExpressionKind::kColumn && operand.text == column_name;
 }
@@ -79,7 +79,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
   ast::ColumnDefinition definition = action.column;
   co_await prepare_column_default(session_, table_, definition);
   const BindingContext context = session_.create_binding_context({});
-  const uint32_t index = bind_column(definition, table_);
+  const uint32_t index = bind_column(definition, context, table_);
   const DataType type = table_.columns[index].type;
   column_constraints_.push_back(&action.constraints);
   Value missing_value;
@@ -192,10 +192,10 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   const uint32_t index = get_column_index(action.name);
   ColumnDescriptor& column = table_.columns[index];
   const BindingContext context = session_.create_binding_context({});
-  const DataType type = bind_column_type(action.column);
+  const DataType type = bind_column_type(action.column, context);
   const std::optional<ast::Expression>& conversion = action.column.default_value;
   if (conversion) {
-    validate_conversion(*conversion, context, *stored_);
+    validate_conversion(*conversion, type, context, *stored_);
   } else if (!find_cast(column.type.id, type, CastContext::kAssignment)) {
     throw SqlError(SqlState::kDatatypeMismatch,
                    R"(column "{}" cannot be cast automatically to type {})", column.name,
@@ -204,7 +204,8 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
-  const bool keeps_values = !conversion || is_plain_conversion(*conversion, column.name, type);
+  const bool keeps_values =
+      !conversion || is_plain_conversion(*conversion, column.name, type, context);
   // The value of an index expression can depend on the type.
   const bool is_in_index_expression = std::ranges::any_of(table_.indexes, [&](const auto& other) {
     return uses_column(other, table_.columns.size(), column.name);

@@ -1,5 +1,7 @@
 #include "coordinator/catalog/definition_runner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/catalog/create_table.h"
 #include "coordinator/catalog/schema_change_runner.h"
 #include "coordinator/catalog/truncate.h"
@@ -11,6 +13,11 @@ namespace tessera {
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
                                                      const ast::Statement& statement) {
+  const absl::Cleanup cleanup = [&] { session.catalog.clear_definition_types(); };
+  if (std::holds_alternative<ast::CreateTableStatement>(statement.node) ||
+      std::holds_alternative<ast::SchemaChangeStatement>(statement.node)) {
+    co_await session.catalog.lock_definition_types(statement.referenced_tables);
+  }
   if (const auto* create = std::get_if<ast::CreateTableStatement>(&statement.node)) {
     session.transaction.check_writable("CREATE TABLE");
     co_await create_table(session, *create);

@@ -1,6 +1,7 @@
 #include "coordinator/catalog/drop.h"
 
 #include <set>
+#include "coordinator/catalog/enums.h"
 #include "coordinator/catalog/object_lookup.h"
 #include "coordinator/catalog/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
@@ -42,8 +43,10 @@ class DropList {
 
   Task<> delete_entries() {
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
-    // A sequence is last, because only the defaults of tables that remain depend on it.
-    std::ranges::partition(entries_, [](const DescriptorPtr& entry) { return !entry->sequence; });
+    // Sequences and enums are last, because only the tables that remain depend on them.
+    std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
+      return !entry->sequence && entry->kind != RelationKind::kEnum;
+    });
     for (const DescriptorPtr& listed : entries_) {
       // Dropping a foreign key has changed its tables.
       const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
@@ -52,6 +55,8 @@ class DropList {
           continue;
         co_await remove_dependent(session_, source.relation, entry->get_qualified_name());
       }
+      if (entry->kind == RelationKind::kEnum)
+        co_await drop_enum_columns(session_, *entry, cascade_);
       if (entry->sequence) co_await drop_sequence_uses(session_, *entry, cascade_);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);

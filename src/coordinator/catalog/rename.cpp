@@ -1,6 +1,7 @@
 #include "coordinator/catalog/rename.h"
 
 #include "catalog/table_indexes.h"
+#include "coordinator/catalog/enums.h"
 #include "coordinator/catalog/namespaces.h"
 #include "coordinator/catalog/object_lookup.h"
 #include "coordinator/catalog/stored_sql.h"
@@ -38,6 +39,7 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
     co_await remove_dependent(session, used_name, old_name);
     co_await add_dependent(session, used_name, name);
   }
+  if (entry->kind == RelationKind::kEnum) co_await follow_enum_rename(session, moved);
   if (entry->sequence) co_await follow_sequence_rename(session, *entry, *moved);
   if (entry->kind == RelationKind::kTable)
     co_await rename_in_foreign_keys(session, moved, old_name);

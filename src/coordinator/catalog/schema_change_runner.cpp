@@ -5,6 +5,7 @@
 #include "coordinator/catalog/comment.h"
 #include "coordinator/catalog/create_table.h"
 #include "coordinator/catalog/drop.h"
+#include "coordinator/catalog/enums.h"
 #include "coordinator/catalog/namespaces.h"
 #include "coordinator/catalog/object_lookup.h"
 #include "coordinator/catalog/rename.h"
@@ -36,6 +37,12 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::AlterSequenceStatement& statement) {
     return run_command("ALTER SEQUENCE", alter_sequence(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateEnumStatement& statement) {
+    return run_command("CREATE TYPE", create_enum(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
+    return run_command("ALTER TYPE", alter_enum(session_, statement));
   }
   Task<std::string> operator()(const ast::CommentStatement& statement) {
     return run_command("COMMENT", store_comment(session_, statement));

@@ -179,22 +179,37 @@ Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& name, Sourc
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast::TableName> names,
                                                              Source source) {
   std::vector<DescriptorPtr> descriptors;
-  std::set<QualifiedName> visited_names;
+  std::set<std::pair<bool, QualifiedName>> visited_names;
   std::vector<ast::TableName> pending_names(names.rbegin(), names.rend());
   while (!pending_names.empty()) {
     const ast::TableName name = std::move(pending_names.back());
     pending_names.pop_back();
-    if (!visited_names.insert({name.schema, name.name}).second) continue;
-    DescriptorPtr descriptor = co_await find_table(name, source);
+    if (name.is_type && name.schema.empty() && find_type_by_name(name.name)) continue;
+    if (!visited_names.insert({name.is_type, {name.schema, name.name}}).second) continue;
+    DescriptorPtr descriptor =
+        co_await (name.is_type ? find_type(name, source) : find_table(name, source));
     if (!descriptor) continue;
-    if (name.schema.empty() && !visited_names.insert(descriptor->get_qualified_name()).second)
+    if (name.schema.empty() &&
+        !visited_names.insert({name.is_type, descriptor->get_qualified_name()}).second)
       continue;
     for (const ViewSource& view_source : descriptor->view_sources) {
+      // An enum has no columns.
+      if (view_source.column_count == 0)
+        pending_names.push_back({view_source.relation.schema, view_source.relation.name, 0, true});
       pending_names.push_back(make_table_name(view_source.relation));
     }
     descriptors.push_back(std::move(descriptor));
   }
   co_return descriptors;
+}
+
+Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> names) {
+  for (const ast::TableName& name : names) {
+    if (!name.is_type) continue;
+    const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
+    if (!types.empty())
+      definition_types_.push_back(co_await lock_entry(get_catalog_key(*types[0])));
+  }
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& name) {

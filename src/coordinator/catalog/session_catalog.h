@@ -64,9 +64,17 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> find_type(const ast::TableName& name, Source source = Source::kCache);
   // Like find_relation, but throws 42809 for an index, and describes a sequence as a view.
   Task<DescriptorPtr> find_table(const ast::TableName& name, Source source = Source::kCache);
-  // Returns the tables and views among `names`, and those that the views use, without duplicates.
+  // Returns the tables, views and enums among `names`, and those that the views use, without
+  // duplicates.
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
+
+  // Locks the enums among `names` for a DDL statement, which binds its type names with them.
+  Task<> lock_definition_types(std::span<const ast::TableName> names);
+  [[nodiscard]] std::span<const DescriptorPtr> get_definition_types() const {
+    return definition_types_;
+  }
+  void clear_definition_types() { definition_types_.clear(); }
 
   // Like find_relation, but with lock_entry. Throws 42501 for a system catalog.
   Task<DescriptorPtr> lock_relation(const ast::TableName& name);
@@ -86,6 +94,7 @@ class SessionCatalog : public CatalogStore {
   std::string database_name_;
   uint32_t database_oid_ = kInitialDatabaseOid;
   uint64_t unchecked_lookup_count_ = 0;
+  std::vector<DescriptorPtr> definition_types_;
   // The last result of get_search_path, and the scope that it is for.
   mutable std::vector<std::string> search_path_;
   mutable uint64_t search_path_scope_hash_ = 0;

@@ -55,6 +55,7 @@ Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDes
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
+  std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
   try {
     co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),
                              {}, ParameterPolicy::kDeclaredOnly)

@@ -86,7 +86,8 @@ Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table
                               ast::ColumnDefinition& column) {
   using enum ast::ColumnDefinition::Generation;
   if (column.generation != kNone && column.generation != kStored) {
-    co_await create_column_sequence(session, table, bind_type(column.type).id, column);
+    co_await create_column_sequence(
+        session, table, bind_type(column.type, session.create_binding_context({})).id, column);
   } else if (column.default_value) {
     co_await qualify_sequence_names(session, *column.default_value);
   }

@@ -76,6 +76,10 @@ void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
     case RelationKind::kSequence:
       add_relation({entry->oid, entry->name, schema, Kind::kSequence, entry.get()});
       return;
+    case RelationKind::kEnum:
+      enum_entries_.push_back(entry);
+      add_type(entry->enum_type, schema, entry.get());
+      return add_type(get_array_type(entry->enum_type), schema, nullptr);
     case RelationKind::kView:
       add_relation({entry->oid, entry->name, schema, Kind::kView, entry.get()});
       return;

@@ -29,7 +29,7 @@ std::string parse_plain_name(std::string_view text) {
 }
 
 // Returns the types of a comma-separated list.
-std::vector<TypeId> parse_types(const CatalogReader& /*catalog*/, std::string_view text) {
+std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view text) {
   std::vector<TypeId> types;
   if (text.find_first_not_of(' ') == std::string_view::npos) return types;
   try {
@@ -40,7 +40,7 @@ std::vector<TypeId> parse_types(const CatalogReader& /*catalog*/, std::string_vi
     const auto* prepare = std::get_if<ast::PrepareStatement>(&statements[0].node);
     if (prepare == nullptr || statements.size() > 1) return {};
     for (const ast::TypeName& name : prepare->parameter_types) {
-      types.push_back(bind_type(name).id);
+      types.push_back(bind_type(name, catalog.create_binding_context()).id);
     }
   } catch (SqlError& error) {
     // It is an offset in the text above.

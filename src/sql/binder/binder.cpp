@@ -87,6 +87,7 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
   ExpressionList values;
   for (const DataType type : parameter_types) {
     const ast::Expression& argument = statement.arguments[values.size()];
+    state.assigned_type = type.id;
     const ExpressionPtr value = binder.bind_expression(argument);
     values.push_back(state.builder.try_coerce(value, type, CastContext::kAssignment));
     if (values.back() == nullptr) {
@@ -97,14 +98,6 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
   }
   return finish_statement(
       state, make_query_statement(project_source(ValuesNode{.rows = {{}}}, std::move(values))));
-}
-
-DataType bind_type(const ast::TypeName& type_name) {
-  return run_at_position(type_name.position, [&] {
-    DataType type = resolve_type_name(type_name.name, type_name.modifiers);
-    if (type_name.is_array) type.id = get_array_type(type.id);
-    return type;
-  });
 }
 
 }  // namespace tessera

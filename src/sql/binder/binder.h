@@ -5,6 +5,7 @@
 
 #include "sql/binder/binding_context.h"
 #include "sql/binder/bound_statement.h"
+#include "sql/binder/type_binder.h"
 #include "sql/parser/ast.h"
 
 // Resolves names and types. All functions throw SqlError. See sql/planner/planner.h for the
@@ -29,7 +30,5 @@ BoundStatement bind_execute_arguments(const ast::ExecuteStatement& statement,
 
 // Returns table[_column]_label. As in PostgreSQL, the longer name is shortened until it fits.
 std::string join_name(std::string_view table, std::string_view column, std::string_view label);
-
-DataType bind_type(const ast::TypeName& type_name);
 
 }  // namespace tessera

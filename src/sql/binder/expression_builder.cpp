@@ -78,6 +78,7 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
+  if (is_enum_type(scalar_type)) enum_literals_[position] = type.id;
   if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
     datetime_literals_[position] = format_value(value, type.id, function_context_);
   }

@@ -45,7 +45,8 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   std::vector<FunctionScanNode> calls;
   std::vector<RecordField> defined_fields;
   for (const ast::TypeName& type : item.column_types) {
-    defined_fields.push_back({item.column_aliases[defined_fields.size()], bind_type(type)});
+    defined_fields.push_back(
+        {item.column_aliases[defined_fields.size()], bind_query_type(state_, type)});
   }
   const TypeId record_type =
       defined_fields.empty() ? TypeId::kRecord : intern_record_type(std::move(defined_fields));

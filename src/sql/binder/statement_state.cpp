@@ -28,7 +28,8 @@ ResolvedTable resolve_table(const BindingContext& context, const ast::TableName&
   for (const std::string& schema :
        name.schema.empty() ? context.search_path : std::span(&name.schema, 1)) {
     for (const auto& relation : context.tables) {
-      if (relation != nullptr && relation->name == name.name && relation->schema == schema) {
+      if (relation != nullptr && relation->kind != RelationKind::kEnum &&
+          relation->name == name.name && relation->schema == schema) {
         return {relation, false};
       }
     }

@@ -49,6 +49,8 @@ struct StatementState {
   // The WITH queries that are being bound.
   int cte_depth = 0;
   size_t plan_level_count = 0;
+  // The type that the expression being bound is for. See bind_stored_type.
+  TypeId assigned_type = TypeId::kNone;
   // See MissingPresenceMarker.
   bool adds_presence_markers = false;
 

@@ -2,6 +2,7 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
+#include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
@@ -44,8 +45,10 @@ ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column
   ExpressionBinder binder(
       state, scope,
       {.name = "DEFAULT expression", .allows_columns = false, .allows_subqueries = false});
-  return state.builder.coerce_to_column(binder.bind_expression(expression), column,
-                                        "default expression");
+  state.assigned_type = column.type.id;
+  ExpressionPtr value = binder.bind_expression(expression);
+  state.assigned_type = TypeId::kNone;
+  return state.builder.coerce_to_column(std::move(value), column, "default expression");
 }
 
 ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relation,
@@ -81,6 +84,13 @@ ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& r
 }
 
 std::string format_stored_literal(StatementState& state, const ast::Expression& node) {
+  const bool is_cast = node.kind == ast::ExpressionKind::kCast;
+  if (const ast::Expression& operand = is_cast ? node.arguments[0] : node;
+      operand.kind == ast::ExpressionKind::kString) {
+    const auto& types = state.builder.get_enum_literals();
+    if (const auto type = types.find(operand.position); type != types.end())
+      return format_enum_cast(format_expression(operand), type->second);
+  }
   const auto& literals = state.builder.get_datetime_literals();
   const auto literal = literals.find(node.position);
   if (node.kind != ast::ExpressionKind::kString || literal == literals.end()) return {};

@@ -132,8 +132,8 @@ uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
   return relation.columns.size() - 1;
 }
 
-DataType bind_column_type(const ast::ColumnDefinition& definition) {
-  const DataType type = bind_type(definition.type);
+DataType bind_column_type(const ast::ColumnDefinition& definition, const BindingContext& context) {
+  const DataType type = bind_type(definition.type, context);
   check_column_type(definition.name.name, type);
   return type;
 }
@@ -145,10 +145,11 @@ ColumnIdentity convert_identity(ast::ColumnDefinition::Generation generation) {
                                             : ColumnIdentity::kNone;
 }
 
-uint32_t bind_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation) {
+uint32_t bind_column(const ast::ColumnDefinition& definition, const BindingContext& context,
+                     RelationDescriptor& relation) {
   return add_column(
       {.name = definition.name.name,
-       .type = bind_column_type(definition),
+       .type = bind_column_type(definition, context),
        .is_not_null = definition.is_not_null,
        .identity = convert_identity(definition.generation),
        .is_generated = definition.generation == ast::ColumnDefinition::Generation::kStored},
@@ -167,9 +168,10 @@ Volatility bind_column_default(const ast::Expression& value, const BindingContex
   return bound->volatility;
 }
 
-void validate_conversion(const ast::Expression& conversion, const BindingContext& context,
-                         const RelationDescriptor& relation) {
+void validate_conversion(const ast::Expression& conversion, DataType type,
+                         const BindingContext& context, const RelationDescriptor& relation) {
   StatementState state(context);
+  state.assigned_type = type.id;
   bind_row_expression(state, relation, conversion, "transform expression");
 }
 
@@ -210,7 +212,8 @@ void bind_constraints(const ast::TableConstraints& constraints, const BindingCon
 
 void bind_table_elements(const ast::CreateTableStatement& statement, const BindingContext& context,
                          RelationDescriptor& relation) {
-  for (const ast::ColumnDefinition& column : statement.columns) bind_column(column, relation);
+  for (const ast::ColumnDefinition& column : statement.columns)
+    bind_column(column, context, relation);
   for (uint32_t index = 0; index < statement.columns.size(); ++index) {
     const auto& default_value = statement.columns[index].default_value;
     if (default_value) bind_column_default(*default_value, context, index, relation);

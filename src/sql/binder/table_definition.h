@@ -12,15 +12,16 @@ void bind_table_elements(const ast::CreateTableStatement& statement, const Bindi
                          RelationDescriptor& relation);
 // Both append a column and return its index. The second leaves out the default.
 uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation);
-uint32_t bind_column(const ast::ColumnDefinition& definition, RelationDescriptor& relation);
-DataType bind_column_type(const ast::ColumnDefinition& definition);
+uint32_t bind_column(const ast::ColumnDefinition& definition, const BindingContext& context,
+                     RelationDescriptor& relation);
+DataType bind_column_type(const ast::ColumnDefinition& definition, const BindingContext& context);
 ColumnIdentity convert_identity(ast::ColumnDefinition::Generation generation);
 // Sets the default of a column, or the expression of a generated one.
 Volatility bind_column_default(const ast::Expression& value, const BindingContext& context,
                                uint32_t column_index, RelationDescriptor& relation);
 // Validates USING of ALTER COLUMN TYPE.
-void validate_conversion(const ast::Expression& conversion, const BindingContext& context,
-                         const RelationDescriptor& relation);
+void validate_conversion(const ast::Expression& conversion, DataType type,
+                         const BindingContext& context, const RelationDescriptor& relation);
 // Validates the defaults and checks after a change of types.
 void validate_stored_expressions(const BindingContext& context, const RelationDescriptor& relation);
 // Adds the checks and the primary key of `constraints`.

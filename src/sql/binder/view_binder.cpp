@@ -140,6 +140,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   }
   // The positions and literals of the view's text are not those of the statement.
   auto outer_literals = std::exchange(state.builder.get_datetime_literals(), {});
+  auto outer_enum_literals = std::exchange(state.builder.get_enum_literals(), {});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   state.expanding_views.push_back(&view);
   BoundSelect select;
@@ -153,6 +154,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.view_nesting_depth -= nesting_depth;
   state.subquery_indexes = std::move(outer_subqueries);
   state.builder.get_datetime_literals() = std::move(outer_literals);
+  state.builder.get_enum_literals() = std::move(outer_enum_literals);
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }

@@ -1,6 +1,8 @@
 #include <cfloat>
 #include <cmath>
 
+#include <fmt/format.h>
+
 #include "common/sql_error.h"
 #include "sql/functions/format_template.h"
 #include "sql/functions/registry_builder.h"

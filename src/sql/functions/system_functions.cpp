@@ -1,5 +1,6 @@
 #include "sql/functions/registry_builder.h"
 #include "types/byte_order.h"
+#include "types/oid_alias.h"
 
 namespace tessera {
 namespace {
@@ -38,6 +39,15 @@ void register_system_functions(RegistryBuilder& builder) {
       Volatility::kVolatile;
   builder.add_function("gen_random_uuid", {}, kUuid, kFunction<generate_random_uuid>).volatility =
       Volatility::kVolatile;
+  for (const TypeId type : {kAny, kUnknown}) {
+    builder
+        .add_typed_function("pg_typeof", {type}, kRegtype,
+                            [](FunctionContext& context) {
+                              return make_oid_alias(get_type_oid(context.argument_types[0]),
+                                                    format_type_name(context.argument_types[0]));
+                            })
+        .is_strict = false;
+  }
   builder.add_stable_function("version", {}, kText, [] { return "PostgreSQL 15.0 (Tessera)"; });
 }
 

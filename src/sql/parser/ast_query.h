@@ -25,6 +25,8 @@ struct TypeName {
   std::vector<int32_t> modifiers;
   int position = 0;
   bool is_array = false;
+  // Empty for pg_catalog too.
+  std::string schema{};
 };
 
 enum class ExpressionKind : uint8_t {
@@ -124,6 +126,8 @@ struct TableName {
   std::string schema;
   std::string name;
   int position = 0;
+  // In Statement::referenced_tables: it is the name of a type, which may be an enum.
+  bool is_type = false;
 };
 
 struct ColumnName {

@@ -134,10 +134,26 @@ struct CreateTableAsStatement {
   bool has_data = true;
 };
 
+struct CreateEnumStatement {
+  TableName name;
+  std::vector<std::string> labels;
+};
+
+// ADD VALUE, or RENAME VALUE if `old_label` is set.
+struct AlterEnumStatement {
+  ObjectName object;
+  std::string label;
+  std::optional<std::string> old_label;
+  // The label of BEFORE or AFTER.
+  std::optional<std::string> neighbor;
+  bool is_after = false;
+  bool if_not_exists = false;
+};
+
 struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
                CommentStatement, CreateSchemaStatement, CreateDatabaseStatement,
-               CreateViewStatement, CreateTableAsStatement>
+               CreateViewStatement, CreateEnumStatement, AlterEnumStatement, CreateTableAsStatement>
       node;
 };
 

@@ -123,7 +123,7 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
       column.type =
           converter_.convert_column_definition(definition, table_name, action.constraints).type;
       // "serial" is not a type here.
-      column.type.name = convert_type_name(*definition.typeName).name;
+      column.type.name = get_builtin_name(definition.typeName->names, definition.location);
       column.default_value = converter_.convert_optional_expression(definition.raw_default);
       return;
     }

@@ -13,10 +13,10 @@ ast::TableName convert_object_name(const void* object) {
   return convert_qualified_name(get_cells(type != nullptr ? type->names : object));
 }
 
-// DROP INDEX and DROP TYPE have statements of their own.
+// DROP INDEX has a statement of its own.
 Change convert_drop(const DropStmt& node) {
   const std::optional<ObjectKind> kind = convert_object_kind(node.removeType);
-  if (!kind || kind == ObjectKind::kIndex || kind == ObjectKind::kType) return std::nullopt;
+  if (!kind || kind == ObjectKind::kIndex) return std::nullopt;
   ast::DropStatement statement{.is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.objects)) {
     statement.objects.push_back({*kind, convert_object_name(cell.ptr_value), node.missing_ok});
@@ -85,6 +85,17 @@ Change convert_comment(const CommentStmt& node) {
   return {{std::move(statement)}};
 }
 
+ast::AlterEnumStatement convert_alter_enum(const AlterEnumStmt& node) {
+  ast::AlterEnumStatement statement{
+      .object = {ObjectKind::kType, convert_object_name(node.typeName)},
+      .label = node.newVal,
+      .is_after = node.newValIsAfter,
+      .if_not_exists = node.skipIfNewValExists};
+  if (node.oldVal != nullptr) statement.old_label = node.oldVal;
+  if (node.newValNeighbor != nullptr) statement.neighbor = node.newValNeighbor;
+  return statement;
+}
+
 ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
   if (node.schemaElts != nullptr) throw_unsupported("CREATE SCHEMA with elements");
   return {copy_optional_string(node.schemaname),
@@ -141,6 +152,13 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
           {ObjectKind::kSequence, convert_table_name(*alter.sequence), alter.missing_ok},
           convert_options(alter.options)}}};
     }
+    case T_CreateEnumStmt: {
+      const auto& create = cast_node<CreateEnumStmt>(node);
+      return {{ast::CreateEnumStatement{convert_object_name(create.typeName),
+                                        convert_names(create.vals)}}};
+    }
+    case T_AlterEnumStmt:
+      return {{convert_alter_enum(cast_node<AlterEnumStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(node));
     case T_CreateSchemaStmt:

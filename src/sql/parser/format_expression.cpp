@@ -355,6 +355,7 @@ class ExpressionFormatter {
   }
 
   void append_part(const ast::TypeName& type) {
+    if (!type.schema.empty()) append(format_name(type.schema), ".");
     append_quoted(type.name, '"');
     for (size_t index = 0; index < type.modifiers.size(); ++index) {
       append(index == 0 ? "(" : ", ", std::to_string(type.modifiers[index]));

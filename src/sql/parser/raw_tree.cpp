@@ -36,12 +36,19 @@ ast::TableName convert_table_name(const RangeVar& table) {
   return {copy_optional_string(table.schemaname), table.relname, table.location + 1};
 }
 
-ast::TypeName convert_type_name(const TypeName& type) {
+ast::TypeName Converter::convert_type_name(const TypeName& type) {
   if (type.setof) throw_unsupported("SETOF", type.location);
   if (type.pct_type) throw_unsupported("%TYPE", type.location);
-  ast::TypeName name{.name = get_builtin_name(type.names, type.location),
+  const auto parts = get_cells(type.names);
+  if (parts.size() > 2) throw_unsupported("a database-qualified name", type.location);
+  ast::TypeName name{.name = std::string(get_string(parts.back())),
                      .position = type.location + 1,
                      .is_array = type.arrayBounds != nullptr};
+  if (const std::string_view schema = parts.size() == 2 ? get_string(parts[0]) : "";
+      schema != "pg_catalog") {
+    name.schema = schema;
+    referenced_tables_.push_back({name.schema, name.name, name.position, true});
+  }
   for (const ListCell& cell : get_cells(type.typmods)) {
     const auto* constant = get_if_tagged<A_Const>(cell.ptr_value, T_A_Const);
     if (constant == nullptr || constant->isnull || nodeTag(&constant->val) != T_Integer) {

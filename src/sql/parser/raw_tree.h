@@ -57,7 +57,6 @@ ast::TableName convert_qualified_name(std::span<const ListCell> parts);
 ast::TableName convert_table_name(const RangeVar& table);
 // Throws 0A000 unless the collation sorts by bytes.
 void validate_collation(const List* qualified_name, int location);
-ast::TypeName convert_type_name(const TypeName& type);
 
 // convert_foreign_key.cpp. `columns` are those of a column constraint.
 ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,
@@ -77,6 +76,7 @@ class Converter {
 
   ast::Statement convert_statement(const Node* node);
   ast::Expression convert_expression(const void* node);
+  ast::TypeName convert_type_name(const TypeName& type);
 
  private:
   // Adds to the nesting depth while it exists. Throws 54001 past kMaxExpressionDepth.
