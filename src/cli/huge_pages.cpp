@@ -4,8 +4,11 @@
 #include <sys/resource.h>
 
 // jemalloc reads its options from this symbol. It marks all of its memory for huge pages, which has
-// no effect while the process has disabled them.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto";
+// no effect while the process has disabled them. A thread returns freed pages within a second, so
+// that they do not count against a worker's memory budget, and event loops do not wait for that.
+extern "C" const char* const malloc_conf =
+    "thp:always,metadata_thp:auto,dirty_decay_ms:1000,background_thread:true,max_background_"
+    "threads:1";
 
 namespace tessera {
 namespace {

@@ -22,13 +22,13 @@
 #include "runtime/process_runtime.h"
 #include "runtime/socket_address.h"
 #include "storage/rocksdb_store.h"
-#include "worker/worker.h"
+#include "worker/memory_budget.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
-constexpr uint64_t kMinHugePageCacheSizeMib = 512;
+constexpr uint64_t kMinHugePageMemorySizeMib = 2048;
 constexpr const char* kDefaultControllerAddress = "127.0.0.1:7400";
 
 struct NodeArguments {
@@ -46,7 +46,8 @@ struct NodeArguments {
   CoordinatorOptions coordinator{.sql_listen_address = "127.0.0.1:5433"};
   std::string password_path;
   // Workers only.
-  uint64_t cache_size_mib = 0;
+  uint64_t memory_size_mib = 0;
+  uint64_t cache_size_mib = kMaxMemorySizeMib;
   uint64_t copy_rate_mib = ReplicationOptions().copy_bytes_per_second >> 20;
   uint32_t decision_retention_seconds = WorkerOptions().decision_retention / 1s;
 };
@@ -143,18 +144,20 @@ void serve_shards(const NodeArguments& arguments) {
        .thread_name = "worker",
        .data_directory = arguments.data_directory,
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
-  const auto store = open_rocksdb_store(
-      arguments.data_directory + "/rocksdb",
-      {.block_cache_budget = (arguments.cache_size_mib << 20) / 4,
-       .write_buffer_budget = (arguments.cache_size_mib << 20) / 4,
-       .row_cache_budget = (arguments.cache_size_mib << 20) / 2,
-       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
-                                           RocksDbOptions().background_thread_count)});
-  const Worker worker(*runtime, *store,
-                      {.node = arguments.node,
-                       .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
-                       .decision_retention = arguments.decision_retention_seconds * 1s});
-  if (arguments.cache_size_mib >= kMinHugePageCacheSizeMib) {
+  RocksDbOptions store_options{
+      .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
+                                          RocksDbOptions().background_thread_count),
+      .write_failure_handler = [&runtime](std::string_view reason) {
+        runtime->terminate_process(reason);
+      }};
+  WorkerOptions options{.node = arguments.node,
+                        .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
+                        .decision_retention = arguments.decision_retention_seconds * 1s};
+  divide_memory_budget(arguments.memory_size_mib << 20, arguments.cache_size_mib << 20,
+                       arguments.thread_count, store_options, options);
+  const auto store = open_rocksdb_store(arguments.data_directory + "/rocksdb", store_options);
+  const Worker worker(*runtime, *store, options);
+  if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {
     runtime->get_loop(0).spawn_task(enable_huge_pages_after_growth(runtime->get_loop(0)));
   }
   serve_requests(*runtime, arguments);
@@ -271,11 +274,14 @@ void add_worker_command(CLI::App& app) {
   // The log thread, compactions and network interrupts need the other cores.
   arguments.thread_count -= arguments.thread_count / 4;
   command.get_option("--threads")->capture_default_str();
-  arguments.cache_size_mib = get_available_memory_mib() / 4;
+  arguments.memory_size_mib = std::max(get_available_memory_mib() / 2, kMinMemorySizeMib);
+  command.add_option("--memory-mib", arguments.memory_size_mib, "Memory budget of the process")
+      ->check(CLI::Range(kMinMemorySizeMib, kMaxMemorySizeMib));
   command
       .add_option("--cache-mib", arguments.cache_size_mib,
-                  "Memory for the block cache and write buffers")
-      ->check(CLI::Range(uint64_t{1}, kMaxCacheSizeMib));
+                  "Limits the caches and write buffers to less than their share of --memory-mib")
+      ->default_str("")
+      ->check(CLI::Range(uint64_t{1}, kMaxMemorySizeMib));
   command
       .add_option("--copy-mib-per-second", arguments.copy_rate_mib,
                   "Limit of the shard copies that this worker sends and receives")

@@ -13,7 +13,11 @@ class RowBuffer {
  public:
   void append_row(std::string_view key, std::string_view value) {
     offsets_.push_back({data_.size(), key.size(), value.size()});
-    data_.append(key).append(value);
+    if (key.data() + key.size() == value.data()) {
+      data_.append(key.data(), key.size() + value.size());
+    } else {
+      data_.append(key).append(value);
+    }
   }
   void clear_rows() {
     offsets_.clear();

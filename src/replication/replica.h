@@ -92,6 +92,8 @@ struct ReplicationOptions {
   // In addition, each loop keeps about this many bytes for the receivers of copies. A move slows
   // the shard's writers to stay within it.
   size_t catch_up_entry_bytes = size_t{512} << 20;
+  // While its store is overloaded, a loop with this many unapplied bytes asks for no more entries.
+  size_t unapplied_entry_bytes = size_t{64} << 20;
   // Limits the sum of the shard copies that this worker sends and receives.
   uint64_t copy_bytes_per_second = uint64_t{200} << 20;
 };

@@ -21,8 +21,6 @@ constexpr Duration kTransientStateTimeout = 120s;
 // A checkpoint copies the unapplied entries, so it first lets a burst drain, for a bounded time.
 constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
 constexpr Duration kCheckpointBacklogTimeout = 5s;
-// While the store is overloaded, a loop with this many unapplied bytes asks for no more entries.
-constexpr size_t kMaxUnappliedBytes = size_t{64} << 20;
 // Leaves room above every timestamp for the ceilings of later primaries.
 constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
 
@@ -39,6 +37,7 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       shared_log_(shared_log),
       retention_limit_(options.retained_entry_bytes / runtime.get_loop_count()),
       catch_up_limit_(options.catch_up_entry_bytes),
+      unapplied_limit_(options.unapplied_entry_bytes),
       inherited_lease_bound_{get_time() + kLeaseGrantDuration, shared_log.get_recovered_ceiling()},
       log_writer_(shared_log, loop_index, [this] { request_flush(); }),
       copier_(*this, copy_rate_limiter) {
@@ -303,7 +302,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
   auto send_response = [this, &session, caller, response = std::move(response)]() mutable {
     session.add_revocations(response);
-    response.set_is_congested(memory_usage_.unapplied_byte_count > kMaxUnappliedBytes &&
+    response.set_is_congested(memory_usage_.unapplied_byte_count > unapplied_limit_ &&
                               get_store().is_overloaded());
     context_.rpc_node.send_response(caller, response);
   };

@@ -96,6 +96,7 @@ class ReplicationLoop final : public SharedLogListener {
   SharedLog& shared_log_;
   const size_t retention_limit_;
   const size_t catch_up_limit_;
+  const size_t unapplied_limit_;
   const LeaseBound inherited_lease_bound_;
   LogWriter log_writer_;
   ShardCopier copier_;

@@ -18,7 +18,7 @@ struct ProcessRuntimeOptions {
   std::string data_directory;
   // The maximum thread count of each BlockingPool. Threads start on demand.
   size_t log_thread_count = 4;
-  size_t read_thread_count = 8;
+  size_t read_thread_count = 32;
   size_t background_thread_count = 4;
   // Whether SIGTERM and SIGINT call request_stop.
   bool should_handle_signals = true;

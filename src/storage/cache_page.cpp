@@ -7,21 +7,42 @@
 namespace tessera {
 
 size_t CachePage::find_lower_bound(std::string_view key) const {
+  constexpr size_t kPrefetchCount = 8;
   const KeyHead<2> head(key);
-  return std::ranges::partition_point(slots_,
-                                      [&](const Slot& slot) {
-                                        const auto order = slot.head.compare_to(head);
-                                        return std::is_eq(order)
-                                                   ? get_row(&slot - slots_.data()).key < key
-                                                   : std::is_lt(order);
-                                      }) -
-         slots_.begin();
+  size_t first_index = 0;
+  for (size_t count = slots_.size(), step_count = 0; count > 0; ++step_count) {
+    // The slots of the next three steps are loaded in parallel.
+    for (size_t index = 1; step_count % 3 == 0 && index < kPrefetchCount; ++index) {
+      __builtin_prefetch(&slots_[first_index + count * index / kPrefetchCount]);
+    }
+    const size_t index = first_index + count / 2;
+    const std::strong_ordering order = slots_[index].head.compare_to(head);
+    if (std::is_eq(order)) prefetch_row(index);
+    if (std::is_eq(order) ? get_row(index).key < key : std::is_lt(order)) {
+      first_index = index + 1;
+      count -= count / 2 + 1;
+    } else {
+      count /= 2;
+    }
+  }
+  return first_index;
+}
+
+bool CachePage::is_before_end(std::string_view key) const {
+  if (end_key_.empty()) return true;
+  const std::strong_ordering order = KeyHead<2>(key).compare_to(end_head_);
+  return std::is_eq(order) ? key < end_key_ : std::is_lt(order);
+}
+
+void CachePage::set_end_key(std::string_view end_key) {
+  end_key_ = end_key;
+  end_head_ = KeyHead<2>(end_key);
 }
 
 size_t CachePage::get_memory_size() const {
   // The allocator's size classes add an eighth on average.
   constexpr size_t kIndexEntrySize = 48;
-  return (sizeof(*this) + kIndexEntrySize + start_key.size() + end_key.size() +
+  return (sizeof(*this) + kIndexEntrySize + start_key.size() + end_key_.size() +
           slots_.capacity() * sizeof(Slot) + records_.capacity()) *
          9 / 8;
 }
@@ -70,8 +91,8 @@ void CachePage::write_row(const CachedRow& row, Timestamp horizon) {
 }
 
 std::unique_ptr<CachePage> CachePage::split_page(size_t index, Timestamp horizon) {
-  auto page = std::make_unique<CachePage>(table, std::string(get_row(index).key), end_key);
-  end_key = page->start_key;
+  auto page = std::make_unique<CachePage>(table, std::string(get_row(index).key), end_key_);
+  set_end_key(page->start_key);
   const size_t row_count = slots_.size();
   for (size_t moved_index = index; moved_index < row_count; ++moved_index) {
     page->append_row(get_row(moved_index));

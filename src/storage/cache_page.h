@@ -2,7 +2,9 @@
 
 #include <boost/intrusive/list_hook.hpp>
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,8 +37,14 @@ class CachePage : public boost::intrusive::list_base_hook<
  public:
   // An empty `end_key` is unbounded.
   CachePage(TableShard table, std::string start_key, std::string end_key)
-      : table(table), start_key(std::move(start_key)), end_key(std::move(end_key)) {}
+      : table(table),
+        start_key(std::move(start_key)),
+        end_head_(end_key),
+        end_key_(std::move(end_key)) {}
 
+  [[nodiscard]] const std::string& get_end_key() const { return end_key_; }
+  void set_end_key(std::string_view end_key);
+  [[nodiscard]] bool is_before_end(std::string_view key) const;
   [[nodiscard]] size_t get_row_count() const { return slots_.size(); }
   // Returns the index of the first row at or after `key`.
   [[nodiscard]] size_t find_lower_bound(std::string_view key) const;
@@ -50,6 +58,15 @@ class CachePage : public boost::intrusive::list_base_hook<
                   .is_value_omitted = header.value_size == kOmittedValue};
     if (header.value_size < kOmittedValue) row.value = {key + header.key_size, header.value_size};
     return row;
+  }
+  // Starts to load the beginning of a row into the CPU's cache. `index` can be past the last row.
+  void prefetch_row(size_t index) const {
+    constexpr size_t kLineSize = 64;
+    if (index >= slots_.size()) return;
+    const size_t size = std::min<size_t>(slots_[index].size, 4 * kLineSize);
+    for (size_t offset = 0; offset < size; offset += kLineSize) {
+      __builtin_prefetch(records_.data() + slots_[index].offset + offset);
+    }
   }
   [[nodiscard]] size_t get_record_byte_count() const { return records_.size() - garbage_size_; }
   [[nodiscard]] size_t get_memory_size() const;
@@ -65,7 +82,6 @@ class CachePage : public boost::intrusive::list_base_hook<
 
   const TableShard table;
   const std::string start_key;
-  std::string end_key;
   // Set by reads, and cleared by the eviction clock.
   bool is_referenced = false;
 
@@ -89,6 +105,8 @@ class CachePage : public boost::intrusive::list_base_hook<
   void encode_record(const CachedRow& row, size_t offset);
   Slot append_record(const CachedRow& row);
 
+  KeyHead<2> end_head_;
+  std::string end_key_;
   std::vector<Slot> slots_;
   std::string records_;
   size_t garbage_size_ = 0;

@@ -6,6 +6,7 @@
 #include "common/corruption_error.h"
 #include "runtime/runtime.h"
 #include "storage/key_value_store.h"
+#include "storage/transaction_memory.h"
 
 namespace tessera {
 
@@ -37,6 +38,7 @@ struct EngineContext {
   // Reads below it fail. Garbage collection uses only values of it that a batch has recorded, so a
   // read that is at or above it after opening its cursor has seen every version that it needs.
   std::atomic<Timestamp> horizon = 0;
+  SharedMemoryPool memory_pool;
 };
 
 }  // namespace tessera

@@ -81,6 +81,9 @@ class KeyValueStore {
   [[nodiscard]] virtual size_t get_write_buffer_budget() const = 0;
   // The same for the row caches.
   [[nodiscard]] virtual size_t get_row_cache_budget() const = 0;
+  [[nodiscard]] virtual size_t get_block_cache_budget() const { return 0; }
+  // Keeps the store's own cache within `byte_count`, and within its budget.
+  virtual void limit_block_cache(size_t /*byte_count*/) {}
 };
 
 }  // namespace tessera

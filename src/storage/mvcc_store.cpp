@@ -95,6 +95,8 @@ class BufferedMvccStore final : public MvccStore {
     raise_atomic(context_.horizon, horizon);
   }
 
+  TransactionMemory& get_transaction_memory() override { return transaction_memory_; }
+
   std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) override {
     return create_shard_exporter(context_, loop_, shard_id, *pipeline_.get_oldest_buffer());
   }
@@ -179,6 +181,11 @@ class BufferedMvccStore final : public MvccStore {
     return byte_count;
   }
 
+  void resize_caches() {
+    row_reader_.shrink_cache();
+    context_.key_value_store.limit_block_cache(context_.memory_pool.get_unreserved_size());
+  }
+
   void delete_prefix(const std::string& prefix) {
     pipeline_.get_active_buffer().delete_prefix(prefix);
     pipeline_.seal_if_full();
@@ -197,6 +204,7 @@ class BufferedMvccStore final : public MvccStore {
   WritePipeline pipeline_;
   VersionReader version_reader_;
   RowReader row_reader_;
+  TransactionMemory transaction_memory_{context_.memory_pool, [this] { resize_caches(); }};
   std::map<ShardId, ShardImporter> importers_;
   // Avoids an allocation per operation. Its contents do not survive a suspension.
   std::string scratch_key_;
@@ -224,8 +232,12 @@ Timestamp read_engine_records(KeyValueStore& key_value_store) {
 
 class BufferedStorageEngine final : public StorageEngine {
  public:
-  BufferedStorageEngine(Runtime& runtime, KeyValueStore& key_value_store)
-      : context_{runtime, key_value_store, read_engine_records(key_value_store)} {
+  BufferedStorageEngine(Runtime& runtime, KeyValueStore& key_value_store,
+                        size_t transaction_memory_size)
+      : context_{runtime,
+                 key_value_store,
+                 read_engine_records(key_value_store),
+                 {transaction_memory_size}} {
     key_value_store.raise_garbage_collection_horizon(context_.horizon);
     for (size_t loop_index = 0; loop_index < runtime.get_loop_count(); ++loop_index) {
       stores_.push_back(std::make_unique<BufferedMvccStore>(context_, loop_index));
@@ -242,8 +254,9 @@ class BufferedStorageEngine final : public StorageEngine {
 }  // namespace
 
 std::unique_ptr<StorageEngine> create_storage_engine(Runtime& runtime,
-                                                     KeyValueStore& key_value_store) {
-  return std::make_unique<BufferedStorageEngine>(runtime, key_value_store);
+                                                     KeyValueStore& key_value_store,
+                                                     size_t transaction_memory_size) {
+  return std::make_unique<BufferedStorageEngine>(runtime, key_value_store, transaction_memory_size);
 }
 
 }  // namespace tessera

@@ -15,6 +15,7 @@ namespace tessera {
 
 class KeyValueStore;
 class ShardSnapshot;
+class TransactionMemory;
 
 // The rows of one relation on one shard.
 struct TableShard {
@@ -100,6 +101,9 @@ class MvccStore {
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
 
+  // Transactions charge their locks and writes to it. The caches shrink to make space.
+  virtual TransactionMemory& get_transaction_memory() = 0;
+
   // Returns the approximate space that each shard takes, on the disk and in write buffers.
   virtual Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) = 0;
   // The next two methods copy the shard's buffered writes. This one flushes them if they are many.
@@ -127,9 +131,12 @@ class StorageEngine {
   virtual MvccStore& get_store(size_t loop_index) = 0;
 };
 
+inline constexpr size_t kUnlimitedMemorySize = SIZE_MAX / 2;
+
 // Throws std::runtime_error if `key_value_store`, which must outlive the result, has another
-// format version.
-std::unique_ptr<StorageEngine> create_storage_engine(Runtime& runtime,
-                                                     KeyValueStore& key_value_store);
+// format version. The caches get only what transactions leave of `transaction_memory_size`.
+std::unique_ptr<StorageEngine> create_storage_engine(
+    Runtime& runtime, KeyValueStore& key_value_store,
+    size_t transaction_memory_size = kUnlimitedMemorySize);
 
 }  // namespace tessera

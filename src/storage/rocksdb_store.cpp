@@ -11,7 +11,10 @@
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <atomic>
+#include <cstdarg>
+#include <cstdio>
 #include <filesystem>
 #include <mutex>
 #include <stdexcept>
@@ -22,6 +25,7 @@
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
 #include "storage/version_filter.h"
+#include "storage/write_failure_file_system.h"
 #include "storage/writer_tag.h"
 
 namespace tessera {
@@ -29,6 +33,8 @@ namespace {
 
 // A non-blocking cursor becomes incomplete after skipping this many deleted entries in one move.
 constexpr uint64_t kMaxSkippedEntryCount = 256;
+// The part of the block cache from which data blocks cannot evict index and filter blocks.
+constexpr double kIndexCacheRatio = 0.9;
 constexpr int kBacklogLevel0FileCount = 8;
 constexpr int kOverloadLevel0FileCount = 36;
 constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
@@ -43,6 +49,24 @@ void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.IsCorruption()) throw CorruptionError(message);
   throw std::runtime_error(message);
 }
+
+// Writes RocksDB's messages to the node's log. RocksDB's own log file fails an assertion when the
+// disk is full.
+class NodeLogger final : public rocksdb::Logger {
+ public:
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    const bool is_error = level == rocksdb::ERROR_LEVEL || level == rocksdb::FATAL_LEVEL;
+    const spdlog::level::level_enum node_level =
+        is_error ? spdlog::level::err : spdlog::level::debug;
+    if (!spdlog::should_log(node_level)) return;
+    std::array<char, 4096> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::log(node_level, "RocksDB: {}", text.data());
+  }
+  void Logv(const char* format, va_list arguments) override {
+    Logv(rocksdb::INFO_LEVEL, format, arguments);
+  }
+};
 
 // Makes the bloom filters hold rows instead of versions.
 class RowPrefixExtractor final : public rocksdb::SliceTransform {
@@ -155,9 +179,10 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   mutable VersionFilter filter_;
 };
 
-rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
+rocksdb::Options make_database_options(const RocksDbOptions& store_options,
+                                       std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(store_options.block_cache_budget);
+  table_options.block_cache = std::move(block_cache);
   table_options.checksum = rocksdb::kXXH3;
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table_options.whole_key_filtering = false;
@@ -186,8 +211,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options) {
   options.allow_fallocate = false;
   options.max_file_opening_threads = store_options.background_thread_count;
   options.max_manifest_file_size = 64 << 20;
-  options.max_log_file_size = 8 << 20;
-  options.keep_log_file_num = 3;
+  options.info_log = std::make_shared<NodeLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -200,8 +224,12 @@ class RocksDbStore final : public KeyValueStore {
       : staging_directory_(std::filesystem::path(directory) / "staging"),
         write_buffer_budget_(store_options.write_buffer_budget),
         row_cache_budget_(store_options.row_cache_budget),
-        environment_(rocksdb::NewCompositeEnv(create_nonblocking_file_system())),
-        options_(make_database_options(store_options)) {
+        block_cache_budget_(store_options.block_cache_budget),
+        block_cache_(rocksdb::NewLRUCache(block_cache_budget_, /*num_shard_bits=*/-1,
+                                          /*strict_capacity_limit=*/false, kIndexCacheRatio)),
+        environment_(rocksdb::NewCompositeEnv(report_write_failures(
+            create_nonblocking_file_system(), store_options.write_failure_handler))),
+        options_(make_database_options(store_options, block_cache_)) {
     options_.env = environment_.get();
     options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
     options_.listeners.push_back(std::make_shared<Listener>(*this));
@@ -258,6 +286,11 @@ class RocksDbStore final : public KeyValueStore {
   [[nodiscard]] bool has_compaction_backlog() const override { return has_backlog_; }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
+  [[nodiscard]] size_t get_block_cache_budget() const override { return block_cache_budget_; }
+  void limit_block_cache(size_t byte_count) override {
+    const size_t capacity = std::min(byte_count, block_cache_budget_);
+    if (capacity != block_cache_->GetCapacity()) block_cache_->SetCapacity(capacity);
+  }
 
  private:
   class Batch final : public KeyValueBatch {
@@ -388,6 +421,8 @@ class RocksDbStore final : public KeyValueStore {
   const std::filesystem::path staging_directory_;
   const size_t write_buffer_budget_;
   const size_t row_cache_budget_;
+  const size_t block_cache_budget_;
+  const std::shared_ptr<rocksdb::Cache> block_cache_;
   std::string session_id_;
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<uint64_t> batch_count_ = 0;

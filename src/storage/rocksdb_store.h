@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "storage/key_value_store.h"
 
@@ -15,6 +17,8 @@ struct RocksDbOptions {
   size_t row_cache_budget = size_t{512} << 20;
   // The maximum number of concurrent compactions.
   int background_thread_count = 2;
+  // Called on any thread when a write or a sync has failed, as on a full disk.
+  std::function<void(std::string_view)> write_failure_handler = [](std::string_view) {};
 };
 
 // Opens or creates the database in `directory`. Throws std::runtime_error, naming the cause, if

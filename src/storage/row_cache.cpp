@@ -19,10 +19,19 @@ bool is_before_end(std::string_view key, std::string_view end_key) {
 
 }  // namespace
 
-RowCache::RowCache(size_t capacity, const std::atomic<Timestamp>& horizon)
-    : capacity_(capacity),
-      page_size_(std::clamp(capacity / kMinPageCount, kMinPageSize, kMaxPageSize)),
-      horizon_(horizon) {}
+RowCache::RowCache(const EngineContext& context)
+    : memory_pool_(context.memory_pool),
+      loop_count_(context.runtime.get_loop_count()),
+      block_cache_budget_(context.key_value_store.get_block_cache_budget()),
+      max_capacity_(context.key_value_store.get_row_cache_budget() / loop_count_),
+      page_size_(std::clamp(max_capacity_ / kMinPageCount, kMinPageSize, kMaxPageSize)),
+      horizon_(context.horizon) {}
+
+size_t RowCache::get_capacity() const {
+  const size_t free_size = memory_pool_.get_unreserved_size();
+  return std::min(max_capacity_,
+                  (free_size - std::min(free_size, block_cache_budget_)) / loop_count_);
+}
 
 RowCache::PageIndex* RowCache::find_index(TableShard table) {
   if (table.shard_id >= shards_.size() || shards_[table.shard_id].empty()) return nullptr;
@@ -36,7 +45,7 @@ CachePage* RowCache::find_mutable_page(TableShard table, std::string_view key) {
   const auto next = index->upper_bound(SearchKey{KeyHead<2>(key), key});
   if (next == index->begin()) return nullptr;
   CachePage* page = std::prev(next)->page.get();
-  return is_before_end(key, page->end_key) ? page : nullptr;
+  return page->is_before_end(key) ? page : nullptr;
 }
 
 const CachePage* RowCache::find_page(TableShard table, std::string_view key) {
@@ -50,7 +59,7 @@ KeyRange RowCache::find_gap(TableShard table, std::string_view key) {
   const PageIndex* index = find_index(table);
   if (index == nullptr) return gap;
   const auto next = index->upper_bound(SearchKey{KeyHead<2>(key), key});
-  if (next != index->begin()) gap.start = std::prev(next)->page->end_key;
+  if (next != index->begin()) gap.start = std::prev(next)->page->get_end_key();
   if (next != index->end()) gap.end = next->page->start_key;
   return gap;
 }
@@ -73,7 +82,7 @@ void RowCache::insert_range(TableShard table, std::string_view start_key, std::s
     const std::string_view key = result.entries.get_key(index);
     if (!is_before_end(key, end_key)) break;
     if (page->get_record_byte_count() >= page_size_ + page_size_ / 2) {
-      page->end_key = key;
+      page->set_end_key(key);
       page->compact_records(horizon_, 0);
       add_page(std::exchange(
           page, std::make_unique<CachePage>(table, std::string(key), std::string(end_key))));
@@ -109,7 +118,8 @@ void RowCache::add_page(std::unique_ptr<CachePage> page) {
 }
 
 void RowCache::evict_pages() {
-  while (byte_count_ > capacity_) {
+  const size_t capacity = get_capacity();
+  while (byte_count_ > capacity) {
     CachePage& page = clock_.front();
     clock_.pop_front();
     if (std::exchange(page.is_referenced, false)) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/cache_page.h"
+#include "storage/engine_context.h"
 #include "storage/range_scan.h"
 
 namespace tessera {
@@ -21,8 +22,7 @@ namespace tessera {
 // evicted by the CLOCK algorithm. See journal/storage-engine.md.
 class RowCache {
  public:
-  // `horizon` is the garbage collection horizon.
-  RowCache(size_t capacity, const std::atomic<Timestamp>& horizon);
+  explicit RowCache(const EngineContext& context);
 
   // Returns the page whose range contains `key`, or null.
   const CachePage* find_page(TableShard table, std::string_view key);
@@ -36,11 +36,12 @@ class RowCache {
                      std::optional<std::string_view> value);
   void erase_table(TableShard table);
   void erase_shard(ShardId shard_id);
+  // Evicts until the pages fit into the current capacity.
+  void evict_pages();
 
-  [[nodiscard]] bool is_enabled() const { return capacity_ > 0; }
+  [[nodiscard]] bool is_enabled() const { return max_capacity_ > 0; }
   // True if ranges can be added without evicting others soon.
-  [[nodiscard]] bool has_free_space() const { return byte_count_ < capacity_ - capacity_ / 8; }
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] bool has_free_space() const { return byte_count_ < get_capacity() / 8 * 7; }
   // Returns the nominal size of the rows of a page, which is split at twice that.
   [[nodiscard]] size_t get_page_size() const { return page_size_; }
 
@@ -71,9 +72,14 @@ class RowCache {
   [[nodiscard]] CachedRow make_row(std::string_view key, Timestamp commit_timestamp,
                                    std::optional<std::string_view> value) const;
   void add_page(std::unique_ptr<CachePage> page);
-  void evict_pages();
+  // Returns this loop's share of what transactions and the block cache leave, at most
+  // `max_capacity_`.
+  [[nodiscard]] size_t get_capacity() const;
 
-  const size_t capacity_;
+  const SharedMemoryPool& memory_pool_;
+  const size_t loop_count_;
+  const size_t block_cache_budget_;
+  const size_t max_capacity_;
   const size_t page_size_;
   const std::atomic<Timestamp>& horizon_;
   size_t byte_count_ = 0;

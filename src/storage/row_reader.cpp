@@ -14,6 +14,7 @@ constexpr size_t kMaxLoopScanKeyCount = 64;
 constexpr size_t kMaxPoolScanKeyCount = 8192;
 // A scan lets the loop's other work run after this many cached pages.
 constexpr size_t kMaxPageCountPerSlice = 64;
+constexpr size_t kPrefetchDistance = 6;
 constexpr size_t kFillKeyCount = 128;
 // A full cache takes a few rows on one in kAdmissionInterval misses. Frequently read rows enter it
 // soon, and reads that are spread over much more data than it holds pay little for it.
@@ -36,8 +37,13 @@ class RowReader::Scan {
   // Takes the rows of `page`, which contains `start`. Returns false if it has stopped at a row
   // whose visible version is not cached.
   bool take_page(const CachePage& page, Timestamp page_snapshot) {
-    const bool is_last_page = page.end_key.empty() || (!end.empty() && end <= page.end_key);
-    for (size_t index = page.find_lower_bound(start); index < page.get_row_count(); ++index) {
+    const bool is_last_page =
+        page.get_end_key().empty() || (!end.empty() && end <= page.get_end_key());
+    const size_t first_index = start == page.start_key ? 0 : page.find_lower_bound(start);
+    for (size_t index = 0; index < kPrefetchDistance; ++index)
+      page.prefetch_row(first_index + index);
+    for (size_t index = first_index; index < page.get_row_count(); ++index) {
+      page.prefetch_row(index + kPrefetchDistance);
       const CachedRow row = page.get_row(index);
       if (is_last_page && !end.empty() && row.key >= end) break;
       if (!row.can_answer(page_snapshot)) {
@@ -46,7 +52,7 @@ class RowReader::Scan {
       }
       if (row.value && !take_row(row.key, *row.value)) return true;
     }
-    advance_to(is_last_page ? std::nullopt : std::optional(page.end_key));
+    advance_to(is_last_page ? std::nullopt : std::optional(page.get_end_key()));
     return true;
   }
 
@@ -110,8 +116,7 @@ RowReader::RowReader(EngineContext& context, size_t loop_index, VersionReader& v
     : context_(context),
       loop_(context.runtime.get_loop(loop_index)),
       version_reader_(version_reader),
-      cache_(context.key_value_store.get_row_cache_budget() / context.runtime.get_loop_count(),
-             context.horizon) {}
+      cache_(context) {}
 
 Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Timestamp snapshot) {
   const CachePage* page = cache_.find_page(table, key);

@@ -31,6 +31,8 @@ class RowReader {
   }
   void invalidate_table(TableShard table);
   void invalidate_shard(ShardId shard_id);
+  // Frees the memory that transactions have taken from the cache.
+  void shrink_cache() { cache_.evict_pages(); }
 
  private:
   class Scan;

@@ -47,7 +47,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
       create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   parts.cluster_client =
       create_cluster_client(runtime, *parts.rpc_server, NodeRole::kWorker, options.node);
-  parts.storage = create_storage_engine(runtime, key_value_store);
+  parts.storage = create_storage_engine(runtime, key_value_store, options.transaction_memory_size);
 
   std::vector<ReplicationLoopContext> loop_contexts;
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {

@@ -148,8 +148,12 @@ void add_start_flags(CLI::App& start, ClusterArguments& arguments) {
            kMaxThreadCount);
   add_flag("--coordinator-threads", settings.coordinator_thread_count,
            "Overrides --threads for coordinators", kMaxThreadCount);
+  start
+      .add_option("--memory-mib", settings.memory_size_mib,
+                  "Memory budget per worker (default: a share of the memory)")
+      ->check(CLI::Range(kMinMemorySizeMib, kMaxMemorySizeMib));
   add_flag("--cache-mib", settings.cache_size_mib,
-           "Cache size per worker (default: a share of the memory)", kMaxCacheSizeMib);
+           "Limits a worker's caches to less than their share of --memory-mib", kMaxMemorySizeMib);
   add_flag("--replacement-delay", settings.replacement_delay_seconds,
            "Seconds until a silent worker's replicas are recreated on others (default 300)",
            kMaxDurationSeconds);

@@ -13,6 +13,7 @@
 #include "cli/cluster/port_allocator.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
+#include "cli/node_commands.h"
 #include "controller/controller.h"
 #include "worker/worker.h"
 
@@ -21,7 +22,7 @@ namespace tessera {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, internal_port, http_port, sql_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, initial_worker_count,
                                    shard_count, replica_count, worker_thread_count,
-                                   coordinator_thread_count, cache_size_mib,
+                                   coordinator_thread_count, memory_size_mib, cache_size_mib,
                                    replacement_delay_seconds, decision_retention_seconds,
                                    is_initialized, nodes)
 
@@ -35,7 +36,6 @@ constexpr uint32_t kEtcdMemberCount = 3;
 constexpr uint32_t kControllerCount = 2;
 constexpr uint32_t kDefaultCoordinatorCount = 2;
 constexpr uint16_t kDefaultPort = 5433;
-constexpr uint64_t kMinDefaultCacheSizeMib = 16;
 
 std::string generate_random_hex(size_t byte_count) {
   std::string bytes(byte_count, '\0');
@@ -80,6 +80,8 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
   const uint32_t remaining_core_count =
       std::min(worker_core_count,
                core_count - std::min(core_count, worker_core_count + core_count / 16 * 2));
+  const uint64_t memory_size_mib = settings.memory_size_mib.value_or(
+      std::max(get_available_memory_mib() * 3 / 4 / size.worker_count, kMinMemorySizeMib));
   ClusterLayout layout{
       .directory = fs::absolute(directory).lexically_normal(),
       .cluster_name = "local-" + generate_random_hex(4),
@@ -90,8 +92,8 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
       .worker_thread_count = settings.worker_thread_count.value_or(worker_thread_count),
       .coordinator_thread_count = settings.coordinator_thread_count.value_or(
           std::max(remaining_core_count / coordinator_count, 1U)),
-      .cache_size_mib = settings.cache_size_mib.value_or(
-          std::max(get_available_memory_mib() / 4 / size.worker_count, kMinDefaultCacheSizeMib)),
+      .memory_size_mib = memory_size_mib,
+      .cache_size_mib = settings.cache_size_mib.value_or(memory_size_mib),
       .replacement_delay_seconds =
           settings.replacement_delay_seconds.value_or(ControllerOptions().replacement_delay / 1s),
       .decision_retention_seconds =
@@ -160,6 +162,7 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
                 layout.worker_thread_count);
   check_setting(layout, "--threads or --coordinator-threads", settings.coordinator_thread_count,
                 layout.coordinator_thread_count);
+  check_setting(layout, "--memory-mib", settings.memory_size_mib, layout.memory_size_mib);
   check_setting(layout, "--cache-mib", settings.cache_size_mib, layout.cache_size_mib);
   check_setting(layout, "--replacement-delay", settings.replacement_delay_seconds,
                 layout.replacement_delay_seconds);

@@ -35,6 +35,7 @@ struct ClusterSettings {
   std::optional<uint16_t> port;
   std::optional<uint32_t> worker_thread_count;
   std::optional<uint32_t> coordinator_thread_count;
+  std::optional<uint64_t> memory_size_mib;
   std::optional<uint64_t> cache_size_mib;
   std::optional<uint32_t> replacement_delay_seconds;
   std::optional<uint32_t> decision_retention_seconds;
@@ -51,6 +52,7 @@ struct ClusterLayout {
   uint32_t replica_count = 0;
   uint32_t worker_thread_count = 0;
   uint32_t coordinator_thread_count = 0;
+  uint64_t memory_size_mib = 0;
   uint64_t cache_size_mib = 0;
   uint32_t replacement_delay_seconds = 0;
   uint32_t decision_retention_seconds = 0;

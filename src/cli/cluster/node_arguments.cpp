@@ -79,6 +79,7 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
   add_flag("--controllers", join_addresses(layout, kControllerRole, &LocalNode::internal_port));
   if (node.role == kWorkerRole) {
     add_flag("--threads", layout.worker_thread_count);
+    add_flag("--memory-mib", layout.memory_size_mib);
     add_flag("--cache-mib", layout.cache_size_mib);
     add_flag("--decision-retention", layout.decision_retention_seconds);
   } else {

@@ -55,6 +55,7 @@ Task<> Execution::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
 void Execution::check_target(const Target& target) const {
   if (is_canceled_) throw SqlError(SqlState::kQueryCanceled, "canceling statement");
   if (target.transaction) {
+    if (target.transaction->failure) throw SqlError(*target.transaction->failure);
     if (target.primary->is_stopped() ||
         target.transaction->state != ShardTransaction::State::kActive) {
       throw make_unavailable_error(target.primary->get_shard_id());
@@ -328,6 +329,11 @@ Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId rel
                                             bool accepts_provisional_version) {
   TESSERA_CHECK(request_.takes_locks(), "a request without takes_locks locked a row");
   check_target(target);
+  while (target.transaction->memory_charge.should_pause(environment_.loop)) {
+    co_await environment_.loop.sleep_for(kOverloadPollInterval);
+    check_target(target);
+  }
+  target.transaction->charge_memory(environment_.store.get_transaction_memory());
   const auto row = target.primary->get_locks().open_row(relation_id, key);
   const auto record_lock = [&] { target.transaction->rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
@@ -499,6 +505,7 @@ void Execution::count_written_bytes(const Target& target, size_t byte_count) {
                    target.primary->get_shard_id())
         .with_hint("Distribute the table before loading it, or use several transactions.");
   }
+  transaction.charge_memory(environment_.store.get_transaction_memory());
   transaction.has_writes = true;
 }
 

@@ -156,7 +156,7 @@ class Execution final : public ShardAccess {
   void record_increment(const Target& target, RelationId relation_id, std::string_view key);
   Task<> protect_reads(const Target& target, std::vector<RelationRanges> reads);
   Task<bool> is_range_unchanged(const Target& target, RelationId relation_id, KeyRange range);
-  static void count_written_bytes(const Target& target, size_t byte_count);
+  void count_written_bytes(const Target& target, size_t byte_count);
   // The transaction holds the escrow lock of `row`.
   IncrementAction try_increment(const Target& target, RowTable::iterator row,
                                 IncrementCallback decide_increment);

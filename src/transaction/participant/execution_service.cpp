@@ -134,6 +134,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
       // rolls it back or aborts.
       if (is_redirected || (failure && stream.has_started_program && request.savepoint_id() == 0)) {
+        if (!is_redirected) transaction->failure = std::make_unique<SqlError>(*failure);
         primary->finish_transaction(*transaction, 0);
       }
     }

@@ -12,6 +12,7 @@
 
 #include "common/ids.h"
 #include "rpc/rpc_node.h"
+#include "storage/transaction_memory.h"
 #include "transaction/participant/escrow_row.h"
 #include "transaction/participant/key_changes.h"
 #include "transaction/participant/lock.h"
@@ -145,6 +146,13 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   [[nodiscard]] bool has_state_to_prepare() const {
     return !rows.empty() || has_writes || has_explicit_lock || !read_ranges.empty();
   }
+  // Throws SqlError 53200 if the worker lacks the memory. Written bytes count several times: the
+  // worker logs and prepares them, and does the same as a follower of other shards.
+  void charge_memory(TransactionMemory& memory) {
+    constexpr size_t kRowOverhead = 400;
+    constexpr size_t kCopyCount = 5;
+    memory_charge.set_size(memory, rows.size() * kRowOverhead + written_byte_count * kCopyCount);
+  }
   [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
     for (RelationLock& lock : relation_locks) {
       if (lock.relation_id == relation_id) return &lock;
@@ -193,6 +201,9 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // It was read from the log, which records only that there were `key_changes`.
   bool is_restored = false;
   bool has_unknown_key_changes = false;
+  // The error that has ended it. Its concurrent requests report the same one, instead of 40001.
+  std::unique_ptr<SqlError> failure;
+  MemoryCharge memory_charge;
   std::vector<RowTable::iterator> rows;
   PendingKeyChanges key_changes;
   absl::InlinedVector<RelationLock, 1> relation_locks;

@@ -4,13 +4,16 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <fstream>
 
 #include "common/sql_error.h"
 #include "storage/key_format.h"
 #include "storage/range_scan.h"
 #include "storage/storage.pb.h"
+#include "storage/transaction_memory.h"
 #include "storage/write_buffer.h"
+#include "storage/write_failure_file_system.h"
 #include "unit/storage/store_fixture.h"
 
 namespace tessera {
@@ -247,6 +250,35 @@ TEST(RocksDbStore, ReadsRowsAfterPageCacheEviction) {
       EXPECT_EQ(fixture.scan_rows(kTable, range, 1, /*max_row_count=*/50).size(), 500);
     }
   }
+}
+
+TEST(RocksDbStore, ReportsFailedWrite) {
+  const StoreFixture fixture(StoreKind::kRocksDb, 1, kLargeBudget);
+  std::string reason;
+  const auto file_system = report_write_failures(rocksdb::FileSystem::Default(),
+                                                 [&](std::string_view text) { reason = text; });
+  std::unique_ptr<rocksdb::FSWritableFile> file;
+  ASSERT_TRUE(
+      file_system->NewWritableFile(fixture.get_directory() + "/file", {}, &file, nullptr).ok());
+  ASSERT_TRUE(file->Close({}, nullptr).ok());
+  EXPECT_FALSE(file->Append("data", {}, nullptr).ok());
+  EXPECT_THAT(reason, HasSubstr("could not write a RocksDB file"));
+}
+
+TEST(TransactionMemory, RefusesLargeChargeBeforeSmallOne) {
+  SharedMemoryPool pool{size_t{64} << 20};
+  TransactionMemory memory(pool, [] {});
+  {
+    MemoryCharge large_charge;
+    large_charge.set_size(memory, size_t{59} << 20);
+    EXPECT_THAT(
+        [&] { large_charge.set_size(memory, size_t{61} << 20); },
+        testing::Throws<SqlError>(testing::Field(&SqlError::sqlstate, SqlState::kOutOfMemory)));
+    std::array<MemoryCharge, 512> small_charges;
+    for (MemoryCharge& charge : small_charges) charge.set_size(memory, 8192);
+    EXPECT_LE(pool.get_unreserved_size(), size_t{1} << 20);
+  }
+  EXPECT_GT(pool.get_unreserved_size(), size_t{63} << 20);
 }
 
 TEST(RocksDbStore, TerminatesProcessOnCorruptBlock) {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+#include "storage/rocksdb_store.h"
+#include "worker/worker.h"
+
+namespace tessera {
+
+// Divides the `memory_size` bytes of a worker with `loop_count` event loops among the limits in
+// `store_options` and `worker_options`. The caches and write buffers get at most `cache_size`
+// bytes. docs/memory.md lists the shares.
+void divide_memory_budget(size_t memory_size, size_t cache_size, size_t loop_count,
+                          RocksDbOptions& store_options, WorkerOptions& worker_options);
+
+}  // namespace tessera

@@ -1,0 +1,34 @@
+"""A worker stays within --memory-mib, and refuses a transaction that does not fit."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+MEMORY_MIB = 256
+INSERT_STATEMENT = (
+    "INSERT INTO documents SELECT id, repeat(md5(id::text), 32) FROM generate_series({}, {}) id"
+)
+
+
+def get_peak_memory_mib(node):
+    status = Path(f"/proc/{node['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+def test_worker_stays_within_its_memory_budget(create_cluster):
+    cluster = create_cluster(workers=3, threads=1, cache_mib=None, memory_mib=MEMORY_MIB)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+        connection.execute("SELECT create_distributed_table('documents', 'id')")
+        # More than the budget in all, in transactions of three quarters of the limit.
+        for first_id in range(0, 320_000, 40_000):
+            connection.execute(INSERT_STATEMENT.format(first_id, first_id + 39_999))
+        for statement in [INSERT_STATEMENT.format(10**6, 10**7), "UPDATE documents SET id = id"]:
+            with pytest.raises(psycopg.errors.OutOfMemory) as error:
+                connection.execute(statement)
+            assert "--memory-mib" in error.value.diag.message_hint
+        connection.execute(INSERT_STATEMENT.format(320_000, 359_999))
+        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (360_000,)
+    assert max(get_peak_memory_mib(node) for node in cluster.get_nodes("worker")) < MEMORY_MIB
