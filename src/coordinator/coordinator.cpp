@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/catalog/temporary_tables.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
@@ -33,6 +34,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         create_default_settings(options.user)));
     loop.spill_storage = create_spill_storage(runtime, index);
     register_catalog_handlers(loop);
+    if (index == 0) watch_for_abandoned_schemas(loop);
     register_activity_handler(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });

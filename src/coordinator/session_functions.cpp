@@ -78,6 +78,12 @@ Task<Value> create_distributed_table(Call call) {
   co_return make_void();
 }
 
+Task<Value> call_undistribute_table(Call call) {
+  reject_statement_with_tables(call.session, "undistribute_table");
+  co_await undistribute_table(call.session, parse_table_name(call.get_text(0)));
+  co_return make_void();
+}
+
 Task<Value> create_reference_table(Call call) {
   reject_statement_with_tables(call.session, "create_reference_table");
   co_await mark_reference_table(call.session, parse_table_name(call.get_text(0)));
@@ -347,6 +353,7 @@ FunctionTable::FunctionTable() {
                                   kVolatile, create_distributed_table);
   distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
   distribute.default_arguments = {Value::from_string("default")};
+  add_function("undistribute_table", {kText}, kVoid, kVolatile, call_undistribute_table).argument_names = {"table_name"};
   add_function("create_reference_table", {kText}, kVoid, kVolatile, create_reference_table);
   for (const TypeInfo& type : get_all_types()) {
     if (!is_column_type(type.id)) continue;

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "coordinator/buffered_rows.h"
 #include "coordinator/catalog/definition_runner.h"
+#include "coordinator/catalog/temporary_tables.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/system_catalogs/system_table.h"
@@ -213,7 +214,7 @@ std::string_view UtilityRunner::deallocate_statement(const ast::DeallocateStatem
   return "DEALLOCATE";
 }
 
-// There are no temporary tables, and a plan never depends on statistics.
+// A plan never depends on statistics.
 std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& statement) {
   using enum ast::DiscardStatement::Target;
   if (statement.target == kPlans) return "DISCARD PLANS";

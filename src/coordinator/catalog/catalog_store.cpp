@@ -233,11 +233,19 @@ Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorP
       throw make_duplicate_entry_error(*row);
     }
     changes_[key] = row;
+    if (row->persistence == RelationPersistence::kTemporary) record_temporary_name(*row);
   }
   for (const auto& [key, row] : old_rows) {
     co_await transaction_.run_plan(plans.delete_row, make_key_parameters(key));
     changes_[key] = nullptr;
   }
+}
+
+void CatalogStore::record_temporary_name(const RelationDescriptor& entry) {
+  temporary_schema_.used_names.insert(entry.name);
+  auto& actions = temporary_schema_.commit_actions;
+  const auto action = actions.lower_bound({entry.oid, ""});
+  if (action != actions.end() && action->first.first == entry.oid) actions[{entry.oid, entry.name}] = action->second;
 }
 
 Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
@@ -299,9 +307,11 @@ Task<> CatalogStore::publish_changes() {
   std::vector<CatalogKey> keys;
   for (const auto& [key, descriptor] : std::exchange(changes_, {})) {
     loop_.descriptor_cache.invalidate_key(key);
-    keys.push_back(key);
+    // No other loop looks up this session's temporary relations.
+    if ((key.schema.empty() ? key.name : key.schema) != temporary_schema_.name) keys.push_back(key);
   }
-  return broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys));
+  if (keys.empty()) co_return;
+  co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys));
 }
 
 }  // namespace tessera

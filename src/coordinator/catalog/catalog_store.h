@@ -12,6 +12,16 @@ namespace tessera {
 // The database that a cluster starts with. It cannot be dropped or renamed.
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
 
+// The schema of one session's temporary relations.
+struct TemporarySchema {
+  // Empty until the first one is created. The entry can be absent after a rollback.
+  std::string name;
+  // A superset of the names in it, so that other names need no lookup there.
+  std::set<std::string> used_names;
+  // ON COMMIT DROP and DELETE ROWS, by the OID of the table and each name that it has had.
+  std::map<std::pair<uint32_t, std::string>, ast::CreateTableStatement::CommitAction> commit_actions;
+};
+
 // One session's view of the catalog's rows: the committed ones, whatever the transaction's snapshot
 // is, with the transaction's own changes. Those never enter the loop's cache.
 class CatalogStore {
@@ -48,6 +58,9 @@ class CatalogStore {
   // Returns an OID that the cluster has never used. See kOidStride.
   Task<uint32_t> allocate_oid();
 
+  [[nodiscard]] const TemporarySchema& get_temporary_schema() const { return temporary_schema_; }
+  TemporarySchema& get_temporary_schema() { return temporary_schema_; }
+
   [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
     return changes_.contains(get_catalog_key(entry));
@@ -72,12 +85,14 @@ class CatalogStore {
   // Creates the first databases and schema, unless a coordinator has done so.
   Task<> initialize_catalog();
   Task<> assign_oids(RelationDescriptor& entry);
+  void record_temporary_name(const RelationDescriptor& entry);
   // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
   Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
 
   LoopContext& loop_;
   SessionTransaction& transaction_;
   Changes changes_;
+  TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;
 };
 

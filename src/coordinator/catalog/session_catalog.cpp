@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/catalog/temporary_tables.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
@@ -55,6 +56,7 @@ SqlError make_undefined_column_error(const RelationDescriptor& relation, std::st
 }
 
 SessionCatalog::~SessionCatalog() {
+  if (temporary_schema_id_ != 0) start_schema_removal(get_loop(), make_key({"", get_temporary_schema().name}));
   auto& counts = get_loop().catalog_state.session_counts;
   if (database_oid_ != kInitialDatabaseOid && --counts[database_oid_] == 0)
     counts.erase(database_oid_);
@@ -67,8 +69,12 @@ Task<> SessionCatalog::select_database(std::string name) {
   const DescriptorPtr database = co_await find_entry(std::move(key), Source::kCache);
   if (!database)
     throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name);
+  select_database(database->oid, std::move(name));
+}
+
+void SessionCatalog::select_database(uint32_t oid, std::string name) {
   database_name_ = std::move(name);
-  database_oid_ = database->oid;
+  database_oid_ = oid;
   if (database_oid_ != kInitialDatabaseOid)
     ++get_loop().catalog_state.session_counts[database_oid_];
 }
@@ -77,6 +83,10 @@ std::span<const std::string> SessionCatalog::get_search_path() const {
   if (std::exchange(search_path_scope_hash_, get_scope_hash()) != get_scope_hash()) {
     search_path_ = settings_.get_values().search_path;
     std::ranges::replace(search_path_, std::string("$user"), get_loop().options.user);
+    if (const std::string& name = get_temporary_schema().name; !name.empty()) {
+      std::ranges::replace(search_path_, std::string(kTemporarySchemaAlias), name);
+      if (std::ranges::count(search_path_, name) == 0) search_path_.insert(search_path_.begin(), name);
+    }
   }
   return search_path_;
 }
@@ -91,14 +101,14 @@ Task<bool> SessionCatalog::has_schema(std::string name) {
 Task<std::vector<std::string>> SessionCatalog::list_current_schemas() {
   std::vector<std::string> names;
   for (const std::string& name : get_search_path()) {
-    if (std::ranges::count(names, name) > 0) continue;
+    if (std::ranges::count(names, name) > 0 || is_temporary_schema(name)) continue;
     if (co_await has_schema(name)) names.push_back(name);
   }
   co_return names;
 }
 
 Task<> SessionCatalog::check_schema(const ast::TableName& name) {
-  if (name.schema.empty()) co_return;
+  if (name.schema.empty() || name.schema == kTemporarySchemaAlias) co_return;
   if (!co_await has_schema(name.schema)) throw make_undefined_schema_error(name.schema);
 }
 
@@ -106,7 +116,18 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
                                                        RelationKind kind) {
   const std::span<const std::string> schemas =
       name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
+  const std::vector<std::string>& listed_schemas = settings_.get_values().search_path;
+  const bool lists_alias = std::ranges::count(listed_schemas, kTemporarySchemaAlias) > 0;
   for (const std::string& schema : schemas) {
+    if (is_temporary_schema(schema)) {
+      if (name.schema.empty() && !lists_alias) continue;
+      if (schema != kTemporarySchemaAlias && schema != get_temporary_schema().name) {
+        throw SqlError(SqlState::kInvalidTableDefinition, "cannot create relations in temporary schemas of other sessions");
+      }
+      RelationDescriptor entry{.name = name.name, .kind = kind, .database_oid = database_oid_, .persistence = RelationPersistence::kTemporary};
+      entry.schema = co_await open_temporary_schema();
+      co_return entry;
+    }
     if (is_system_schema(schema)) {
       throw SqlError(SqlState::kInsufficientPrivilege, R"(permission denied to create "{}.{}")",
                      schema, name.name);
@@ -118,6 +139,17 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
   }
   if (!name.schema.empty()) throw make_undefined_schema_error(name.schema);
   throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
+}
+
+Task<std::string> SessionCatalog::open_temporary_schema() {
+  std::string& name = get_temporary_schema().name;
+  if (name.empty()) {
+    temporary_schema_id_ = get_loop().id_allocator.allocate_unique_id();
+    name = make_temporary_schema_name(get_loop().cluster_view, temporary_schema_id_);
+  }
+  RelationDescriptor schema{.name = name, .schema = "", .kind = RelationKind::kSchema, .database_oid = database_oid_};
+  if (!co_await find_entry(get_catalog_key(schema), Source::kCatalog)) co_await insert_entry(std::move(schema));
+  co_return name;
 }
 
 Task<std::string> SessionCatalog::choose_relation_name(std::string schema, std::string table,
@@ -143,6 +175,14 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
       if (!co_await find_entry(std::move(schema_key), source)) continue;
     }
     CatalogKey key = make_key({schema, name.name});
+    if (is_temporary_schema(schema)) {
+      const TemporarySchema& own_schema = get_temporary_schema();
+      if (schema != kTemporarySchemaAlias && schema != own_schema.name) {
+        throw SqlError(SqlState::kFeatureNotSupported, "cannot access temporary tables of other sessions");
+      }
+      if (!own_schema.used_names.contains(name.name)) continue;
+      key.schema = own_schema.name;
+    }
     DescriptorPtr entry = co_await find_entry(std::move(key), source);
     if (!entry || entry->kind != RelationKind::kTable || is_type) ++unchecked_lookup_count_;
     if (entry && (entry->kind == RelationKind::kEnum) == is_type) co_return entry;

@@ -22,6 +22,7 @@ class SessionCatalog : public CatalogStore {
 
   // Call it at most once, before the first statement. Throws 3D000.
   Task<> select_database(std::string name);
+  void select_database(uint32_t oid, std::string name);
 
   [[nodiscard]] uint32_t get_database_oid() const { return database_oid_; }
   [[nodiscard]] const std::string& get_database_name() const { return database_name_; }
@@ -29,9 +30,9 @@ class SessionCatalog : public CatalogStore {
     return {database_oid_, std::move(name.schema), std::move(name.name)};
   }
 
-  // Equal for sessions that have the same database and search path.
+  // Equal for sessions that have the same database and search path, and no temporary schema.
   [[nodiscard]] uint64_t get_scope_hash() const {
-    return settings_.get_values().search_path_hash + database_oid_ * kDatabaseHashFactor;
+    return settings_.get_values().search_path_hash + (database_oid_ + temporary_schema_id_) * kDatabaseHashFactor;
   }
   // While the result does not change, names resolve to the same tables. Returns 0 if the
   // transaction has changed the catalog.
@@ -42,14 +43,16 @@ class SessionCatalog : public CatalogStore {
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
   [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }
 
-  // Returns search_path with "$user" replaced. The schemas need not exist.
+  // Returns search_path with "$user" replaced and the temporary schema added. The schemas need not exist.
   [[nodiscard]] std::span<const std::string> get_search_path() const;
-  // Returns those that exist, without duplicates.
+  // Returns those that exist, without duplicates and without the temporary schema.
   Task<std::vector<std::string>> list_current_schemas();
   Task<bool> has_schema(std::string name);
   // Returns an entry of `kind` that has only its key and kind. Throws 3F000 or 42501 if the schema
   // of `name`, or without one the first of search_path, cannot take it.
   Task<RelationDescriptor> prepare_entry(const ast::TableName& name, RelationKind kind);
+  // Creates the temporary schema if necessary, and returns its name.
+  Task<std::string> open_temporary_schema();
   // Returns table[_column]_label, with a number if `schema` or `excluded_names` has that name.
   Task<std::string> choose_relation_name(std::string schema, std::string table, std::string column,
                                          std::string label,
@@ -93,6 +96,8 @@ class SessionCatalog : public CatalogStore {
   const SessionSettings& settings_;
   std::string database_name_;
   uint32_t database_oid_ = kInitialDatabaseOid;
+  // Unique in the cluster, or 0.
+  uint64_t temporary_schema_id_ = 0;
   uint64_t unchecked_lookup_count_ = 0;
   std::vector<DescriptorPtr> definition_types_;
   // The last result of get_search_path, and the scope that it is for.

@@ -25,8 +25,10 @@ ResolvedTable resolve_table(const BindingContext& context, const ast::TableName&
                    std::ranges::count(context.search_path, relation->schema) > 0);
     if (is_visible) return {relation, true};
   }
+  const bool is_temporary = name.schema == kTemporarySchemaAlias;
   for (const std::string& schema :
-       name.schema.empty() ? context.search_path : std::span(&name.schema, 1)) {
+       name.schema.empty() || is_temporary ? context.search_path : std::span(&name.schema, 1)) {
+    if (is_temporary && !is_temporary_schema(schema)) continue;
     for (const auto& relation : context.tables) {
       if (relation != nullptr && relation->kind != RelationKind::kEnum &&
           relation->name == name.name && relation->schema == schema) {

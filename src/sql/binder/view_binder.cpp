@@ -101,7 +101,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
       .change_table =
           [&](ast::FromItem& item) {
             auto& name = std::get<ast::TableName>(item.source);
-            if (!name.schema.empty() || !table_positions.contains(name.position)) return;
+            if (name.schema.empty() && !table_positions.contains(name.position)) return;
             const ResolvedTable table = resolve_table(context, name);
             const bool is_in_pg_catalog =
                 table.is_virtual && table.relation->schema != "information_schema";

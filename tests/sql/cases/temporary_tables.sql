@@ -1,0 +1,46 @@
+-- Temporary tables, views and sequences.
+SET client_min_messages = warning;
+CREATE TABLE shadowed (id int PRIMARY KEY, origin text DEFAULT 'permanent');
+SELECT create_distributed_table('shadowed', 'id') \g /dev/null
+INSERT INTO shadowed VALUES (1);
+PREPARE read_shadowed AS SELECT origin FROM shadowed;
+EXECUTE read_shadowed;
+BEGIN;
+CREATE TEMP TABLE shadowed (id int);
+ROLLBACK;
+EXECUTE read_shadowed;
+SELECT * FROM pg_temp.shadowed;
+CREATE TEMP TABLE shadowed (id serial PRIMARY KEY, origin text DEFAULT 'temporary' UNIQUE);
+INSERT INTO shadowed DEFAULT VALUES;
+EXECUTE read_shadowed;
+SELECT t.origin, p.origin FROM pg_temp.shadowed t JOIN public.shadowed p USING (id);
+SELECT current_schema(), current_schemas(false), relpersistence FROM pg_class WHERE oid = 'shadowed'::regclass;
+CREATE TEMP TABLE public.wrong (id int);
+CREATE TABLE wrong (id int REFERENCES shadowed);
+ALTER TABLE shadowed SET SCHEMA public;
+CREATE VIEW over_shadowed AS SELECT * FROM pg_temp.shadowed;
+SELECT * FROM pg_temp.over_shadowed;
+CREATE TABLE pg_temp.copied AS SELECT * FROM public.shadowed;
+CREATE TEMP SEQUENCE counter;
+SELECT nextval('counter');
+ALTER TABLE shadowed RENAME TO renamed;
+EXECUTE read_shadowed;
+SELECT * FROM over_shadowed;
+BEGIN;
+CREATE TEMP TABLE dropped ON COMMIT DROP AS SELECT 1 AS one;
+CREATE TEMP TABLE emptied (id int) ON COMMIT DELETE ROWS;
+INSERT INTO emptied VALUES (1);
+ALTER TABLE emptied RENAME TO cleared;
+SELECT * FROM dropped, cleared;
+COMMIT;
+SELECT * FROM dropped;
+SELECT * FROM cleared;
+INSERT INTO cleared VALUES (2);
+SELECT * FROM cleared;
+DISCARD TEMP;
+SELECT * FROM copied;
+SELECT nextval('counter');
+-- The schema can be used again.
+CREATE TEMP VIEW leftover AS SELECT * FROM shadowed;
+DROP TABLE shadowed CASCADE;
+CREATE TEMP TABLE leftover (id int);
