@@ -209,7 +209,9 @@ enum class RelationPersistence : char { kPermanent = 'p', kUnlogged = 'u', kTemp
 
 // In SQL, this name stands for the session's temporary schema, whose own name starts with it.
 inline constexpr std::string_view kTemporarySchemaAlias = "pg_temp";
-inline bool is_temporary_schema(std::string_view name) { return name.starts_with(kTemporarySchemaAlias); }
+inline bool is_temporary_schema(std::string_view name) {
+  return name.starts_with(kTemporarySchemaAlias);
+}
 
 // Each allocated OID is a multiple of this. The numbers up to the next one are for the objects that
 // exist with it: an index's constraint has the index's OID plus 1.

@@ -353,7 +353,8 @@ FunctionTable::FunctionTable() {
                                   kVolatile, create_distributed_table);
   distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
   distribute.default_arguments = {Value::from_string("default")};
-  add_function("undistribute_table", {kText}, kVoid, kVolatile, call_undistribute_table).argument_names = {"table_name"};
+  add_function("undistribute_table", {kText}, kVoid, kVolatile, call_undistribute_table)
+      .argument_names = {"table_name"};
   add_function("create_reference_table", {kText}, kVoid, kVolatile, create_reference_table);
   for (const TypeInfo& type : get_all_types()) {
     if (!is_column_type(type.id)) continue;

@@ -128,7 +128,13 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
   throw_if_canceled();
   separate_transaction_ = loop_.transaction_driver->create_transaction();
   const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
-  separate_transaction_->begin_statement({.is_last_statement = true});
+  // No deadlock probe knows that the session's transaction waits for this one.
+  constexpr Duration kMaxLockWait = 30s;
+  const Duration lock_timeout = settings_.get_values().lock_timeout;
+  separate_transaction_->begin_statement({.is_last_statement = true,
+                                          .lock_timeout = lock_timeout > Duration::zero()
+                                                              ? std::min(lock_timeout, kMaxLockWait)
+                                                              : kMaxLockWait});
   std::vector<Row> rows;
   try {
     auto execution = start_statement(std::move(plan), std::move(parameters),

@@ -130,7 +130,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
-  if (!session_.catalog.get_temporary_schema().commit_actions.empty()) co_await run_commit_actions(session_);
+  if (!session_.catalog.get_temporary_schema().commit_actions.empty())
+    co_await run_commit_actions(session_);
   session_.settings.end_transaction(!error, is_chained && !error);
   if (error) std::rethrow_exception(error);
 }

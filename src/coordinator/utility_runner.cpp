@@ -70,8 +70,10 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   }
   if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
     const std::string_view tag = discard_state(*discard);
-    if (discard->target == ast::DiscardStatement::Target::kAll)
-      co_await session_.advisory_locks.release_session_locks();
+    using enum ast::DiscardStatement::Target;
+    if (discard->target == kAll) co_await session_.advisory_locks.release_session_locks();
+    if (discard->target == kAll || discard->target == kTemporary)
+      co_await discard_temporary_relations(session_);
     co_return tag;
   }
   const auto* vacuum = compiled.find_node<ast::VacuumStatement>();

@@ -39,6 +39,9 @@ struct RelationChange {
   uint64_t new_version = 0;
   // Takes kOnlineChangeLock instead of the exclusive lock.
   bool is_online = false;
+  // Only takes the lock, and lets writers through that would otherwise deadlock with this
+  // transaction. Repeat the call without this flag before relying on the lock.
+  bool is_tentative = false;
 };
 
 // The coordinator's side of the successive transactions of one session. A transaction starts with

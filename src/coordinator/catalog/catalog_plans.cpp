@@ -48,7 +48,8 @@ CatalogPlans::CatalogPlans() {
   select_rows = plan_text(query + " WHERE database_oid = $1");
   select_digest = plan_text(
       "SELECT sum(tessera_hash(descriptor)) FROM tessera_catalog WHERE database_oid = $1");
-  select_temporary_schemas = plan_text(query + " WHERE database_oid > 0 AND schema = '' AND name LIKE 'pg\\_temp%'");
+  select_temporary_schemas =
+      plan_text(query + " WHERE database_oid > 0 AND schema = '' AND name LIKE 'pg\\_temp%'");
   insert_initial_rows = plan_text(
       "WITH marker AS (INSERT INTO tessera_catalog VALUES (-1, '', '', '') ON CONFLICT DO NOTHING "
       "RETURNING name) INSERT INTO tessera_catalog SELECT initial.* FROM marker, (VALUES "

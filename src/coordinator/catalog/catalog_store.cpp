@@ -245,7 +245,8 @@ void CatalogStore::record_temporary_name(const RelationDescriptor& entry) {
   temporary_schema_.used_names.insert(entry.name);
   auto& actions = temporary_schema_.commit_actions;
   const auto action = actions.lower_bound({entry.oid, ""});
-  if (action != actions.end() && action->first.first == entry.oid) actions[{entry.oid, entry.name}] = action->second;
+  if (action != actions.end() && action->first.first == entry.oid)
+    actions[{entry.oid, entry.name}] = action->second;
 }
 
 Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
@@ -304,6 +305,7 @@ Task<> CatalogStore::initialize_catalog() {
 
 Task<> CatalogStore::publish_changes() {
   created_ids_.clear();
+  locked_ids_.clear();
   std::vector<CatalogKey> keys;
   for (const auto& [key, descriptor] : std::exchange(changes_, {})) {
     loop_.descriptor_cache.invalidate_key(key);

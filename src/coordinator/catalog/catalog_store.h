@@ -19,7 +19,8 @@ struct TemporarySchema {
   // A superset of the names in it, so that other names need no lookup there.
   std::set<std::string> used_names;
   // ON COMMIT DROP and DELETE ROWS, by the OID of the table and each name that it has had.
-  std::map<std::pair<uint32_t, std::string>, ast::CreateTableStatement::CommitAction> commit_actions;
+  std::map<std::pair<uint32_t, std::string>, ast::CreateTableStatement::CommitAction>
+      commit_actions;
 };
 
 // One session's view of the catalog's rows: the committed ones, whatever the transaction's snapshot
@@ -68,6 +69,8 @@ class CatalogStore {
   // The relations that this transaction has created on their shards.
   void record_created_relation(RelationId id) { created_ids_.insert(id); }
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
+  // Returns false if the transaction has recorded `id` before.
+  bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
   void restore_changes(const Changes& changes) { changes_ = changes; }
@@ -75,6 +78,7 @@ class CatalogStore {
   void discard_changes() {
     changes_.clear();
     created_ids_.clear();
+    locked_ids_.clear();
   }
   Task<> publish_changes();
 
@@ -94,6 +98,7 @@ class CatalogStore {
   Changes changes_;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;
+  std::set<RelationId> locked_ids_;
 };
 
 // Returns the entry of the schema that a new database has.

@@ -34,14 +34,16 @@ Task<std::optional<RelationDescriptor>> prepare_table(SessionContext& session,
   co_return table;
 }
 
-Task<DescriptorPtr> insert_table(SessionContext& session, RelationDescriptor table, CommitAction commit_action) {
+Task<DescriptorPtr> insert_table(SessionContext& session, RelationDescriptor table,
+                                 CommitAction commit_action) {
   assign_relation_id(session, table);
   assign_single_shard(session, table);
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
   co_await add_sequence_dependencies(session, *stored);
   co_await create_on_shards(session, *stored);
   if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
-    session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] = commit_action;
+    session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] =
+        commit_action;
   }
   co_return stored;
 }
@@ -52,11 +54,13 @@ Task<RelationDescriptor> prepare_relation(SessionContext& session, const ast::Ta
                                           RelationKind kind, char persistence) {
   const auto requested = static_cast<RelationPersistence>(persistence);
   ast::TableName qualified_name = name;
-  if (requested == RelationPersistence::kTemporary && name.schema.empty()) qualified_name.schema = kTemporarySchemaAlias;
+  if (requested == RelationPersistence::kTemporary && name.schema.empty())
+    qualified_name.schema = kTemporarySchemaAlias;
   RelationDescriptor relation = co_await session.catalog.prepare_entry(qualified_name, kind);
   if (requested == RelationPersistence::kPermanent) co_return relation;
   if ((requested == RelationPersistence::kTemporary) != is_temporary_schema(relation.schema)) {
-    throw SqlError(SqlState::kInvalidTableDefinition, "temporary schemas have exactly the temporary relations");
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   "temporary schemas have exactly the temporary relations");
   }
   relation.persistence = requested;
   co_return relation;
@@ -83,7 +87,8 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   bind_table_elements(statement, session.create_binding_context({}), *table);
   co_await name_primary_key(session, statement.constraints, *table);
   for (const LikeSource& source : like_sources) co_await copy_like_details(session, source, *table);
-  const DescriptorPtr stored = co_await insert_table(session, std::move(*table), statement.commit_action);
+  const DescriptorPtr stored =
+      co_await insert_table(session, std::move(*table), statement.commit_action);
   // A new table has no rows that could violate a key.
   for (auto& key : statement.constraints.foreign_keys) key.is_not_valid = false;
   co_await add_enforcing_constraints(session, stored, statement.constraints);
@@ -102,7 +107,8 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
   for (const ast::ColumnDefinition& column : statement.definition.columns)
     column_names.push_back(column.name.name);
   add_result_columns(source.plan->result_columns, column_names, *table);
-  const DescriptorPtr stored = co_await insert_table(session, std::move(*table), statement.definition.commit_action);
+  const DescriptorPtr stored =
+      co_await insert_table(session, std::move(*table), statement.definition.commit_action);
   if (!statement.has_data) co_return std::nullopt;
 
   // No identifier is this long, so the new table cannot hide one that the query names.

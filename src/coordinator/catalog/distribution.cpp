@@ -26,7 +26,8 @@ void check_colocation(const RelationDescriptor& table, uint32_t column_index,
 Task<DescriptorPtr> lock_undistributed_table(SessionContext& session, const ast::TableName& name) {
   DescriptorPtr table = co_await lock_existing_table(session, name);
   if (table->persistence == RelationPersistence::kTemporary) {
-    throw SqlError(SqlState::kFeatureNotSupported, R"(distributing the temporary table "{}" is not supported)", table->name);
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(distributing the temporary table "{}" is not supported)", table->name);
   }
   if (table->is_hash_distributed() || table->placement.is_reference) {
     throw SqlError(SqlState::kInvalidTableDefinition, R"(table "{}" is already distributed)",

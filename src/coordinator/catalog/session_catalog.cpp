@@ -56,7 +56,8 @@ SqlError make_undefined_column_error(const RelationDescriptor& relation, std::st
 }
 
 SessionCatalog::~SessionCatalog() {
-  if (temporary_schema_id_ != 0) start_schema_removal(get_loop(), make_key({"", get_temporary_schema().name}));
+  if (temporary_schema_id_ != 0)
+    start_schema_removal(get_loop(), make_key({"", get_temporary_schema().name}));
   auto& counts = get_loop().catalog_state.session_counts;
   if (database_oid_ != kInitialDatabaseOid && --counts[database_oid_] == 0)
     counts.erase(database_oid_);
@@ -85,7 +86,8 @@ std::span<const std::string> SessionCatalog::get_search_path() const {
     std::ranges::replace(search_path_, std::string("$user"), get_loop().options.user);
     if (const std::string& name = get_temporary_schema().name; !name.empty()) {
       std::ranges::replace(search_path_, std::string(kTemporarySchemaAlias), name);
-      if (std::ranges::count(search_path_, name) == 0) search_path_.insert(search_path_.begin(), name);
+      if (std::ranges::count(search_path_, name) == 0)
+        search_path_.insert(search_path_.begin(), name);
     }
   }
   return search_path_;
@@ -122,9 +124,13 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
     if (is_temporary_schema(schema)) {
       if (name.schema.empty() && !lists_alias) continue;
       if (schema != kTemporarySchemaAlias && schema != get_temporary_schema().name) {
-        throw SqlError(SqlState::kInvalidTableDefinition, "cannot create relations in temporary schemas of other sessions");
+        throw SqlError(SqlState::kInvalidTableDefinition,
+                       "cannot create relations in temporary schemas of other sessions");
       }
-      RelationDescriptor entry{.name = name.name, .kind = kind, .database_oid = database_oid_, .persistence = RelationPersistence::kTemporary};
+      RelationDescriptor entry{.name = name.name,
+                               .kind = kind,
+                               .database_oid = database_oid_,
+                               .persistence = RelationPersistence::kTemporary};
       entry.schema = co_await open_temporary_schema();
       co_return entry;
     }
@@ -147,8 +153,10 @@ Task<std::string> SessionCatalog::open_temporary_schema() {
     temporary_schema_id_ = get_loop().id_allocator.allocate_unique_id();
     name = make_temporary_schema_name(get_loop().cluster_view, temporary_schema_id_);
   }
-  RelationDescriptor schema{.name = name, .schema = "", .kind = RelationKind::kSchema, .database_oid = database_oid_};
-  if (!co_await find_entry(get_catalog_key(schema), Source::kCatalog)) co_await insert_entry(std::move(schema));
+  RelationDescriptor schema{
+      .name = name, .schema = "", .kind = RelationKind::kSchema, .database_oid = database_oid_};
+  if (!co_await find_entry(get_catalog_key(schema), Source::kCatalog))
+    co_await insert_entry(std::move(schema));
   co_return name;
 }
 
@@ -178,7 +186,8 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
     if (is_temporary_schema(schema)) {
       const TemporarySchema& own_schema = get_temporary_schema();
       if (schema != kTemporarySchemaAlias && schema != own_schema.name) {
-        throw SqlError(SqlState::kFeatureNotSupported, "cannot access temporary tables of other sessions");
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "cannot access temporary tables of other sessions");
       }
       if (!own_schema.used_names.contains(name.name)) continue;
       key.schema = own_schema.name;

@@ -32,7 +32,8 @@ class SessionCatalog : public CatalogStore {
 
   // Equal for sessions that have the same database and search path, and no temporary schema.
   [[nodiscard]] uint64_t get_scope_hash() const {
-    return settings_.get_values().search_path_hash + (database_oid_ + temporary_schema_id_) * kDatabaseHashFactor;
+    return settings_.get_values().search_path_hash +
+           (database_oid_ + temporary_schema_id_) * kDatabaseHashFactor;
   }
   // While the result does not change, names resolve to the same tables. Returns 0 if the
   // transaction has changed the catalog.
@@ -43,7 +44,8 @@ class SessionCatalog : public CatalogStore {
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
   [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }
 
-  // Returns search_path with "$user" replaced and the temporary schema added. The schemas need not exist.
+  // Returns search_path with "$user" replaced and the temporary schema added. The schemas need not
+  // exist.
   [[nodiscard]] std::span<const std::string> get_search_path() const;
   // Returns those that exist, without duplicates and without the temporary schema.
   Task<std::vector<std::string>> list_current_schemas();

@@ -14,7 +14,14 @@ constexpr uint64_t kFirstVersion = 1;
 
 Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
                       uint64_t old_version, uint64_t new_version) {
-  return change_table_storage(session, relation, {relation.id, old_version, new_version});
+  if (session.catalog.record_locked_relation(relation.id) && old_version != kNoVersion) {
+    co_await change_table_storage(session, relation,
+                                  {.relation_id = relation.id,
+                                   .old_version = old_version,
+                                   .new_version = old_version,
+                                   .is_tentative = true});
+  }
+  co_await change_table_storage(session, relation, {relation.id, old_version, new_version});
 }
 
 Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDescriptor target,

@@ -44,7 +44,8 @@ Task<> run_in_background(LoopContext& loop, uint32_t database_oid,
   // The caller can be a session's destructor, which has yet to release its locks.
   co_await loop.event_loop.yield_thread();
   NullClient client;
-  for (Duration interval = kFirstRetryInterval;; interval = std::min(2 * interval, kMaxRetryInterval)) {
+  for (Duration interval = kFirstRetryInterval;;
+       interval = std::min(2 * interval, kMaxRetryInterval)) {
     {
       SessionContext session(loop, {}, client);
       session.catalog.select_database(database_oid, "");
@@ -60,7 +61,8 @@ bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
   const std::vector<std::string> parts = absl::StrSplit(schema_name, '_');
   NodeId node_id = 0;
   uint64_t incarnation = 0;
-  if (parts.size() != 5 || !absl::SimpleAtoi(parts[2], &node_id) || !absl::SimpleAtoi(parts[3], &incarnation)) {
+  if (parts.size() != 5 || !absl::SimpleAtoi(parts[2], &node_id) ||
+      !absl::SimpleAtoi(parts[3], &incarnation)) {
     return false;
   }
   const auto node = map.nodes.find(node_id);
@@ -84,14 +86,16 @@ Task<> apply_commit_actions(SessionContext& session) {
   TemporarySchema& schema = session.catalog.get_temporary_schema();
   for (const auto& [table_key, action] : std::map(schema.commit_actions)) {
     CatalogKey key = session.catalog.make_key({schema.name, table_key.second});
-    const DescriptorPtr table = co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
+    const DescriptorPtr table =
+        co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
     if (!table || table->oid != table_key.first) {
       schema.commit_actions.erase(table_key);
     } else if (action == ast::CreateTableStatement::CommitAction::kDrop) {
       co_await drop_with_dependents(session, std::move(key));
     } else {
       std::vector<DescriptorPtr> tables{table};
-      std::string text = fmt::format("DELETE FROM {}.{}", format_name(schema.name), format_name(table->name));
+      std::string text =
+          fmt::format("DELETE FROM {}.{}", format_name(schema.name), format_name(table->name));
       const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
       co_await session.transaction.run_plan(plan);
     }
@@ -113,15 +117,17 @@ Task<> discard_temporary_relations(SessionContext& session) {
 Task<> run_commit_actions(SessionContext& session) {
   if (const auto failure = co_await run_transaction(session, apply_commit_actions(session))) {
     session.send_notice(NoticeSeverity::kWarning,
-                        {failure->sqlstate, "could not apply ON COMMIT to a temporary table: {}", failure->message});
+                        {failure->sqlstate, "could not apply ON COMMIT to a temporary table: {}",
+                         failure->message});
   }
 }
 
 void start_schema_removal(LoopContext& loop, CatalogKey schema) {
   const uint32_t database_oid = schema.database_oid;
-  loop.event_loop.spawn_task(run_in_background(
-      loop, database_oid,
-      [key = std::move(schema)](SessionContext& session) { return drop_with_dependents(session, key); }));
+  loop.event_loop.spawn_task(
+      run_in_background(loop, database_oid, [key = std::move(schema)](SessionContext& session) {
+        return drop_with_dependents(session, key);
+      }));
 }
 
 void watch_for_abandoned_schemas(LoopContext& loop) {
@@ -131,7 +137,8 @@ void watch_for_abandoned_schemas(LoopContext& loop) {
         loop.cluster_view.get_map().nodes,
         [](const auto& node) { return node.second.role == NodeRole::kCoordinator; }));
     if (count >= std::exchange(known_count, count)) return;
-    loop.event_loop.spawn_task(run_in_background(loop, kInitialDatabaseOid, remove_abandoned_schemas));
+    loop.event_loop.spawn_task(
+        run_in_background(loop, kInitialDatabaseOid, remove_abandoned_schemas));
   });
 }
 

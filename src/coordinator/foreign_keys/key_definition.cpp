@@ -116,7 +116,8 @@ ForeignKey bind_foreign_key(const ast::ForeignKeyConstraint& syntax,
                             const RelationDescriptor& table,
                             const RelationDescriptor& referenced_table) {
   if (is_temporary_schema(table.schema) != is_temporary_schema(referenced_table.schema)) {
-    throw SqlError(SqlState::kInvalidTableDefinition, "a foreign key cannot link a temporary table and a permanent one");
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   "a foreign key cannot link a temporary table and a permanent one");
   }
   ForeignKey key{.name = choose_key_name(syntax, table),
                  .columns = resolve_columns(table, syntax.columns),

@@ -27,8 +27,9 @@ std::string_view CatalogReader::get_database_name() const {
 }
 
 std::vector<std::string_view> CatalogReader::list_schemas(bool includes_implicit) const {
-  std::vector<std::string_view> names(search_path_.begin() + (has_implicit_schema_ && !includes_implicit ? 1 : 0),
-          search_path_.end());
+  std::vector<std::string_view> names(
+      search_path_.begin() + (has_implicit_schema_ && !includes_implicit ? 1 : 0),
+      search_path_.end());
   if (!includes_implicit) std::erase_if(names, is_temporary_schema);
   return names;
 }
@@ -53,7 +54,8 @@ std::shared_ptr<const SystemRows> CatalogReader::get_rows(const SystemTable& tab
 
 const RelationObject* CatalogReader::find_relation(std::string_view schema,
                                                    std::string_view name) const {
-  if (schema == kTemporarySchemaAlias) return snapshot_->find_relation(session_.catalog.get_temporary_schema().name, name);
+  if (schema == kTemporarySchemaAlias)
+    return snapshot_->find_relation(session_.catalog.get_temporary_schema().name, name);
   if (!schema.empty()) return snapshot_->find_relation(schema, name);
   for (const std::string_view candidate : search_path_) {
     if (const auto* relation = snapshot_->find_relation(candidate, name)) return relation;

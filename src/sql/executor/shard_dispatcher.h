@@ -41,6 +41,8 @@ struct ShardRequest {
   bool is_whole_statement = false;
   // With `takes_locks`: how `relation` is locked on each shard.
   LockPolicy relation_lock{LockMode::kRowExclusive};
+  // As in RelationChange.
+  bool is_tentative = false;
   ShardOperation operation = ShardOperation::kNone;
   // If not 0, the request has no program, and waits for the transactions that are writing this
   // table.

@@ -156,6 +156,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
     request.set_relation_lock_mode(static_cast<uint32_t>(mode));
   }
+  request.set_is_tentative(request_.is_tentative);
   request.set_is_nowait(request_.relation_lock.wait_policy == LockWaitPolicy::kNoWait);
   if (new_relation_version_) request.set_new_relation_version(*new_relation_version_);
 }

@@ -6,6 +6,9 @@ namespace tessera {
 
 using Member = proto::DeadlockProbe::Member;
 
+// A member that can overtake its blocker is preferred to every victim.
+constexpr uint64_t kOvertakingRank = UINT64_MAX;
+
 DeadlockDetector::DeadlockDetector(RpcNode& rpc_node) : rpc_node_(rpc_node) {
   rpc_node.register_handler<proto::DeadlockProbe>(
       [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) { handle_probe(probe); });
@@ -49,7 +52,7 @@ void DeadlockDetector::extend_path(proto::DeadlockProbe probe, LockWaiter& waite
   Member& member = *probe.add_path();
   member.set_transaction_id(waiter.transaction.id);
   member.set_wait_id(waiter.wait_id);
-  member.set_victim_rank(waiter.victim_rank);
+  member.set_victim_rank(waiter.lock.can_overtake(waiter) ? kOvertakingRank : waiter.victim_rank);
   for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter)) {
     forward_probe(probe, *blocker);
   }
@@ -72,8 +75,12 @@ void DeadlockDetector::confirm_cycle(proto::DeadlockProbe probe, LockWaiter& wai
   });
   if (static_cast<int>(probe.confirmed_count()) >= probe.path_size() &&
       victim.wait_id() == waiter.wait_id) {
-    waiter.is_deadlock_victim = true;
-    waiter.wakeup.notify_all();
+    if (victim.victim_rank() != kOvertakingRank) {
+      waiter.is_deadlock_victim = true;
+      waiter.wakeup.notify_all();
+    } else if (waiter.lock.can_overtake(waiter)) {
+      waiter.lock.overtake_blockers(waiter);
+    }
   } else {
     forward_probe(probe, **blocker);
   }

@@ -13,7 +13,8 @@ namespace tessera {
 // A probe follows wait-for edges, and has found a cycle when it returns to the wait that started
 // it. It then goes around again: if every wait is still the same one, all of them existed at once,
 // so the deadlock is real. The member with the highest victim rank is aborted. All probes of one
-// cycle choose the same member and name its wait, so exactly one transaction is aborted.
+// cycle choose the same member and name its wait, so exactly one transaction is aborted, or none if
+// a member can overtake its blocker.
 class DeadlockDetector {
  public:
   explicit DeadlockDetector(RpcNode& rpc_node);

@@ -244,6 +244,12 @@ Task<> Execution::lock_relation(const Target& target) {
   const auto record_lock = [&] {
     target.transaction->relation_locks.push_back({.relation_id = relation_id, .lock = &lock});
   };
+  target.transaction->tentative_lock = {};
+  if (request_.is_tentative()) {
+    const auto new_modes =
+        static_cast<LockModes>(get_mode_bit(policy.mode) & ~lock.get_modes(*target.transaction));
+    target.transaction->tentative_lock = {&lock, new_modes};
+  }
   co_await acquire_lock(target, lock, policy, record_lock);
   target.transaction->has_explicit_lock |= policy.mode > LockMode::kRowExclusive;
 }
@@ -252,7 +258,10 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockPolicy 
                                    absl::FunctionRef<void()> on_grant, bool ignores_queue) {
   ShardTransaction& transaction = *target.transaction;
   const LockModes held_modes = lock.get_modes(transaction);
-  if ((held_modes & get_mode_bit(policy.mode)) != 0) co_return true;
+  // Writers can have overtaken a tentative exclusive lock.
+  const bool is_overtaken =
+      policy.mode == LockMode::kAccessExclusive && lock.get_holders().size() > 1;
+  if ((held_modes & get_mode_bit(policy.mode)) != 0 && !is_overtaken) co_return true;
   if (held_modes != 0 && transaction.undo_log) {
     transaction.undo_log->upgrades.emplace_back(&lock, held_modes);
   }

@@ -5,6 +5,8 @@
 
 #include "transaction/participant/shard_transaction.h"
 
+#include "transaction/participant/shard_transaction.h"
+
 namespace tessera {
 namespace {
 
@@ -111,6 +113,34 @@ void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) 
   grant_waiters();
 }
 
+bool Lock::can_overtake(const LockWaiter& waiter) const {
+  if (waiter.mode != LockMode::kRowExclusive) return false;
+  bool has_tentative_blocker = false;
+  for (const auto& [holder, modes] : holders_) {
+    const ShardTransaction::TentativeLock& tentative = holder->tentative_lock;
+    const LockModes conflicts =
+        holder == &waiter.transaction ? 0 : modes & get_conflicting_modes(waiter.mode);
+    if ((conflicts & ~(tentative.lock == this ? tentative.modes : 0)) != 0) return false;
+    has_tentative_blocker |= conflicts != 0;
+  }
+  const LockWaiter* earlier = find_conflicting_waiter(waiter.mode);
+  return has_tentative_blocker ||
+         (earlier != nullptr && earlier->transaction.tentative_lock.lock == this);
+}
+
+void Lock::overtake_blockers(LockWaiter& waiter) {
+  grant_waiter(waiter);
+  grant_waiters();
+}
+
+void Lock::grant_waiter(LockWaiter& waiter) {
+  waiter.unlink();
+  if (!is_held_by(waiter.transaction)) waiter.on_grant();
+  grant_lock(waiter.transaction, waiter.mode);
+  waiter.is_granted = true;
+  waiter.wakeup.notify_all();
+}
+
 void Lock::grant_waiters() {
   LockModes blocked_modes = 0;
   LockModes remaining_modes = 0;
@@ -124,11 +154,7 @@ void Lock::grant_waiters() {
       if ((queued_modes_ & ~blocked_modes) == 0 && !is_upgrade(waiter.transaction)) return;
       continue;
     }
-    waiter.unlink();
-    if (!is_held_by(waiter.transaction)) waiter.on_grant();
-    grant_lock(waiter.transaction, waiter.mode);
-    waiter.is_granted = true;
-    waiter.wakeup.notify_all();
+    grant_waiter(waiter);
   }
   queued_modes_ = remaining_modes;
 }

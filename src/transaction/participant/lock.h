@@ -67,6 +67,13 @@ class Lock {
   // Returns a holder to the modes that it had before an upgrade.
   void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
 
+  // Whether `waiter` writes rows and is blocked only by a tentative holder or by the queue behind a
+  // tentative request. DDL locks a table's shards one by one, so a writer that it waits for on one
+  // shard can wait for it on another. Overtaking resolves that cycle without a victim.
+  [[nodiscard]] bool can_overtake(const LockWaiter& waiter) const;
+  // Grants such a request. The tentative holder waits for it in its next request.
+  void overtake_blockers(LockWaiter& waiter);
+
   // Returns 0 unless `transaction` is a holder.
   [[nodiscard]] LockModes get_modes(const ShardTransaction& transaction) const;
   [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const {
@@ -91,6 +98,7 @@ class Lock {
   [[nodiscard]] const LockWaiter* find_conflicting_waiter(LockMode mode) const;
   Waiters::iterator find_queue_position(const LockWaiter& waiter);
   void grant_lock(ShardTransaction& transaction, LockMode mode);
+  void grant_waiter(LockWaiter& waiter);
   void grant_waiters();
 
   Holders holders_;

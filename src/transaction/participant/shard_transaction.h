@@ -95,6 +95,12 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
     kEnded,
   };
 
+  // A relation lock that the last request has asked for tentatively. It is only compared.
+  struct TentativeLock {
+    const Lock* lock = nullptr;
+    LockModes modes = 0;
+  };
+
   struct RelationLock {
     RelationId relation_id = 0;
     const Lock* lock = nullptr;
@@ -207,6 +213,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   std::vector<RowTable::iterator> rows;
   PendingKeyChanges key_changes;
   absl::InlinedVector<RelationLock, 1> relation_locks;
+  TentativeLock tentative_lock;
   absl::InlinedVector<LockWaiter*, 1> waiters;
   // Null until a locking request follows a savepoint.
   std::unique_ptr<UndoLog> undo_log;

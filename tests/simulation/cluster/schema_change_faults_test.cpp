@@ -76,15 +76,18 @@ class SchemaChangeWorkload final : public FaultedWorkload {
 
   Task<> read_views(SqlClient& client) {
     const std::string code = std::to_string(draw_below(kAccountCount));
-    const TextRows rows = co_await client.execute_query("SELECT id FROM bank.codes WHERE code = " + code);
-    if (rows != TextRows{{code}}) violations_.push_back("the view has no account with code " + code);
+    const TextRows rows =
+        co_await client.execute_query("SELECT id FROM bank.codes WHERE code = " + code);
+    if (rows != TextRows{{code}})
+      violations_.push_back("the view has no account with code " + code);
     int min_revision = 0;
     for (const auto& [revision, time] : revision_times_) {
       if (get_time() - time > kMaxViewStaleness) min_revision = revision;
     }
     const int revision = std::stoi(co_await client.query_value("TABLE bank.revision"));
     if (revision < min_revision) {
-      violations_.push_back(fmt::format("the view has revision {}, not {}", revision, min_revision));
+      violations_.push_back(
+          fmt::format("the view has revision {}, not {}", revision, min_revision));
     }
   }
 
@@ -92,8 +95,8 @@ class SchemaChangeWorkload final : public FaultedWorkload {
     co_await client.execute_query("BEGIN");
     const std::string revision = co_await client.query_value(
         "UPDATE bank.counter SET revision = revision + 1 RETURNING revision");
-    co_await client.execute_query(
-        fmt::format("CREATE OR REPLACE VIEW bank.revision AS SELECT {} AS revision; COMMIT", revision));
+    co_await client.execute_query(fmt::format(
+        "CREATE OR REPLACE VIEW bank.revision AS SELECT {} AS revision; COMMIT", revision));
     revision_times_[std::stoi(revision)] = get_time();
     ++path_counts_["replaced view"];
   }
