@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
+#include "sql/binder/deparser.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_list.h"
@@ -76,7 +77,8 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   if (value->kind == ExpressionKind::kColumn) {
     key.column = value->index;
   } else {
-    key.expression = format_stored_expression(state, *element.expression);
+    // Workers print it in unique violations.
+    key.expression = remove_unneeded_quotes(format_stored_expression(state, *element.expression));
   }
   return key;
 }

@@ -17,9 +17,19 @@ bool is_arbiter(const ConflictAction& action, const BoundIndex& index) {
   return std::ranges::count(action.arbiters, index.position) > 0;
 }
 
-bool has_global_arbiter(const RoutedInsertNode& insert) {
-  return insert.on_conflict && std::ranges::any_of(insert.indexes, [&](const BoundIndex& index) {
-           return index.is_global && is_arbiter(*insert.on_conflict, index);
+bool spans_shards(const std::optional<ConflictAction>& action, const RelationDescriptor& table,
+                  const IndexList& indexes) {
+  if (!action || !table.is_hash_distributed()) return false;
+  // With local arbiters, the existing and the proposed row have the same distribution value.
+  const uint32_t column = table.placement.distribution_column;
+  return std::ranges::any_of(indexes,
+                             [&](const BoundIndex& index) {
+                               return index.is_global && is_arbiter(*action, index);
+                             }) ||
+         std::ranges::any_of(action->assignments, [&](const Assignment& target) {
+           return target.column_index == column &&
+                  (target.value->kind != ExpressionKind::kColumn ||
+                   target.value->index % table.columns.size() != column);
          });
 }
 

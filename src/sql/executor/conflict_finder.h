@@ -13,7 +13,9 @@ namespace tessera {
 
 // Whether `index` is one of those whose violation triggers `action`.
 bool is_arbiter(const ConflictAction& action, const BoundIndex& index);
-bool has_global_arbiter(const RoutedInsertNode& insert);
+// Whether `action` has a global index among its arbiters, or can move a row to another shard.
+bool spans_shards(const std::optional<ConflictAction>& action, const RelationDescriptor& table,
+                  const IndexList& indexes);
 
 // Finds the row on one shard that a proposed row of INSERT ... ON CONFLICT collides with. All
 // arguments of the constructor outlive it.

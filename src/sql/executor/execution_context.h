@@ -52,8 +52,8 @@ struct ExecutionContext : EvaluationContext {
   std::vector<const RowBatch*> work_tables;
   // Encoded GlobalEntryOperations of the kind kVerify.
   std::string deferrable_keys;
-  // From GlobalEntryOperation::Kind::kRetryRow.
-  std::vector<int64_t> retried_ordinals;
+  // The same for kRetryRow and kRelocateRow.
+  std::string upsert_operations;
   // Cleared by the first request.
   bool allows_whole_statement = false;
 

@@ -87,8 +87,8 @@ Task<> write_global_entries(ExecutionContext& context) {
   absl::btree_map<RelationId, std::vector<GlobalEntryOperation>> operations_by_index;
   for (std::string_view input = changes; !input.empty();) {
     auto operation = GlobalEntryOperation::decode_operation(input);
-    if (operation.kind == Kind::kRetryRow) {
-      context.retried_ordinals.push_back(operation.ordinal);
+    if (operation.kind >= Kind::kRetryRow) {
+      operation.encode_operation(context.upsert_operations);
     } else if (operation.kind == Kind::kVerify) {
       operation.encode_operation(context.deferrable_keys);
     } else {

@@ -1,4 +1,4 @@
-// The RoutedInsert of an ON CONFLICT that has a global index among its arbiters.
+// The RoutedInsert of an ON CONFLICT for which spans_shards holds.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -80,15 +80,31 @@ class GlobalUpsertOperator final : public Operator {
   Task<> write_group() {
     do {
       for (size_t number = 0; number < arbiters_.size(); ++number) co_await probe_keys(number);
-      co_await send_rows();
-      co_await write_global_entries(context_);
+      co_await send_rows(encode_rows());
       for (ProposedRow& row : group_) row.is_pending = false;
-      for (const int64_t ordinal : std::exchange(context_.retried_ordinals, {})) {
-        ProposedRow& row = group_.at(ordinal - first_ordinal_);
+      std::vector<ShardInput> relocated_rows = take_worker_operations();
+      if (!relocated_rows.empty()) co_await send_rows(std::move(relocated_rows));
+    } while (std::ranges::any_of(group_, &ProposedRow::is_pending));
+  }
+
+  // Marks the rows to try again, and returns the inputs that insert the relocated ones.
+  std::vector<ShardInput> take_worker_operations() {
+    absl::btree_map<ShardId, std::string> data_by_shard;
+    const std::string operations = std::exchange(context_.upsert_operations, {});
+    for (std::string_view input = operations; !input.empty();) {
+      const auto operation = GlobalEntryOperation::decode_operation(input);
+      if (operation.kind == Kind::kRetryRow) {
+        ProposedRow& row = group_.at(operation.ordinal - first_ordinal_);
         row.is_pending = true;
         row.conflict_shard.reset();
+        continue;
       }
-    } while (std::ranges::any_of(group_, &ProposedRow::is_pending));
+      std::string& data =
+          data_by_shard[get_row_shard(*insert_.relation, operation.values, context_.shard_count)];
+      encode_value(Value(), data);
+      encode_row(operation.values, data);
+    }
+    return list_shard_inputs(std::move(data_by_shard));
   }
 
   [[nodiscard]] GlobalEntryOperation make_operation(Kind kind, size_t row_index,
@@ -121,7 +137,6 @@ class GlobalUpsertOperator final : public Operator {
     }
   }
 
-  // An ordinal is complemented for a row that must not be inserted (see InsertNode).
   std::vector<ShardInput> encode_rows() {
     absl::btree_map<ShardId, std::string> data_by_shard;
     for (size_t index = 0; index < group_.size(); ++index) {
@@ -139,9 +154,9 @@ class GlobalUpsertOperator final : public Operator {
     return list_shard_inputs(std::move(data_by_shard));
   }
 
-  Task<> send_rows() {
-    const std::unique_ptr<ShardStream> stream =
-        send_fragment(node_, insert_.fragment, encode_rows(), /*is_last_request=*/false, context_);
+  Task<> send_rows(std::vector<ShardInput> inputs) {
+    const std::unique_ptr<ShardStream> stream = send_fragment(
+        node_, insert_.fragment, std::move(inputs), /*is_last_request=*/false, context_);
     RowBatch rows;
     while (co_await stream->read_batch(decoder_.get_buffer())) {
       rows.reset_rows(insert_.returning.size() + 1);
@@ -153,6 +168,7 @@ class GlobalUpsertOperator final : public Operator {
       }
     }
     context_.global_entry_changes += std::exchange(releases_, {});
+    co_await write_global_entries(context_);
   }
 
   const PlanNode& node_;

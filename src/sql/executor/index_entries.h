@@ -84,6 +84,9 @@ struct GlobalEntryOperation {
     kVerify,
     // Only to the coordinator: the row that a probe found for the input row `ordinal` is gone.
     kRetryRow,
+    // Only to the coordinator: ON CONFLICT has deleted the row `values`, which belongs to another
+    // shard.
+    kRelocateRow,
   };
 
   // Appends this operation to `output`.

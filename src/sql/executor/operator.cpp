@@ -90,7 +90,7 @@ class OperatorFactory {
     return create_global_entries_operator(entries, context_);
   }
   OperatorPtr operator()(const RoutedInsertNode& insert) {
-    if (has_global_arbiter(insert))
+    if (spans_shards(insert.on_conflict, *insert.relation, insert.indexes))
       return create_global_upsert_operator(node_, create_input(), context_);
     return create_routed_insert_operator(node_, create_input(), context_);
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "sql/executor/conflict_finder.h"
 #include "sql/executor/reference_changes.h"
 
 namespace tessera {
@@ -176,6 +177,9 @@ const IndexList* find_maintained_indexes(const PlanOperation& operation) {
 }
 
 bool changes_global_indexes(const PlanOperation& operation) {
+  const auto* insert = std::get_if<InsertNode>(&operation);
+  if (insert != nullptr && spans_shards(insert->on_conflict, *insert->relation, insert->indexes))
+    return true;
   const IndexList* indexes = find_maintained_indexes(operation);
   return indexes != nullptr && std::ranges::any_of(*indexes, &BoundIndex::needs_coordinator);
 }

@@ -22,6 +22,7 @@ JoinDefinition* find_join(PlanOperation& operation);
 
 // Returns the indexes whose entries `operation` writes on a worker, or nullptr.
 const IndexList* find_maintained_indexes(const PlanOperation& operation);
+// Whether the worker that runs `operation` can send GlobalEntryOperations to the coordinator.
 bool changes_global_indexes(const PlanOperation& operation);
 
 // Returns the Scan at the end of the chain of first inputs that starts at `node`, or nullptr.

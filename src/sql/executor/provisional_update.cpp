@@ -18,7 +18,7 @@ void add_used_columns(const Expression& root, std::vector<uint32_t>& columns) {
 std::optional<ProvisionalUpdate> analyze_provisional_update(const PlanNode& root) {
   const auto* update = std::get_if<UpdateNode>(&root.operation);
   // Index entries and unique violations would reveal provisional values.
-if (update == nullptr || update->escrow || !update->indexes.empty()) return std::nullopt;
+  if (update == nullptr || update->escrow || !update->indexes.empty()) return std::nullopt;
   const auto* scan = std::get_if<ScanNode>(&root.inputs[0]->operation);
   if (scan == nullptr || scan->reads_input_keys || can_change_references(root)) return std::nullopt;
   const RelationDescriptor& relation = *scan->relation;

@@ -12,8 +12,7 @@
 namespace tessera {
 
 RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
-                       const ExpressionList& check_constraints, ExecutionContext& context,
-                       bool is_relocating)
+                       const ExpressionList& check_constraints, ExecutionContext& context)
     : relation_(relation),
       assignments_(assignments),
       check_constraints_(check_constraints),
@@ -23,13 +22,10 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
                                                  return std::ranges::count(relation.primary_key,
                                                                            target.column_index) > 0;
                                                })),
-      compares_rows_(
-          std::ranges::any_of(assignments,
-                              [&](const Assignment& target) {
-                                return is_locked_key_column(relation, target.column_index) ||
-                                       is_reference_column(relation, target.column_index);
-                              })),
-      is_relocating_(is_relocating) {}
+      compares_rows_(std::ranges::any_of(assignments, [&](const Assignment& target) {
+        return is_locked_key_column(relation, target.column_index) ||
+               is_reference_column(relation, target.column_index);
+      })) {}
 
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
   if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
@@ -46,12 +42,6 @@ bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Va
 bool RowUpdater::write_row(ShardId shard_id, std::string_view key, std::span<const Value> row) {
   if (relation_.is_hash_distributed() &&
       get_row_shard(relation_, row, context_.shard_count) != shard_id) {
-    if (!is_relocating_) {
-      throw SqlError(
-          SqlState::kFeatureNotSupported,
-          R"(moving a row of relation "{}" to another shard in ON CONFLICT is not supported)",
-          relation_.name);
-    }
     context_.access->delete_relocated_row(shard_id, relation_.id, key);
     return true;
   }

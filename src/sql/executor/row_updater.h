@@ -9,12 +9,12 @@
 namespace tessera {
 
 // Applies assignments to locked rows and writes them. All arguments of the constructor outlive it.
+// A row whose new values belong to another shard is only deleted, and the caller must insert it
+// there.
 class RowUpdater {
  public:
-  // `is_relocating` is as in UpdateNode.
   RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
-             const ExpressionList& check_constraints, ExecutionContext& context,
-             bool is_relocating);
+             const ExpressionList& check_constraints, ExecutionContext& context);
 
   // `row` starts with the relation's columns, which get the assigned values. Returns false if that
   // changes a key of the row, in which case nothing is written until change_key.
@@ -34,7 +34,6 @@ class RowUpdater {
   bool assigns_primary_key_;
   // An assigned column is part of a key or of a foreign key.
   bool compares_rows_;
-  bool is_relocating_;
   Row old_row_;
   std::string new_key_;
   std::string stored_row_;

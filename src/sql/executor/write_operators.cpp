@@ -7,6 +7,7 @@
 #include "sql/executor/constraints.h"
 #include "sql/executor/index_writer.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/restrictions.h"
 #include "sql/executor/row_updater.h"
 #include "types/row_codec.h"
 
@@ -27,9 +28,14 @@ class InsertOperator final : public Operator {
     ShardAccess& access = *context_.access;
     batch.reset_rows(relation_.columns.size() + 1);
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
-      const int64_t sent_ordinal = decode_value(input_).get_integer();
-      can_insert_ = sent_ordinal >= 0;
-      ordinal_ = can_insert_ ? sent_ordinal : ~sent_ordinal;
+      // The ordinal is complemented for a row that must have a conflict, and NULL for the second
+      // half of
+      // a DO UPDATE that moves a row, which has been counted and returned.
+      const Value sent_ordinal = decode_value(input_);
+      const bool is_relocated = sent_ordinal.is_null();
+      ordinal_ = is_relocated ? 0 : sent_ordinal.get_integer();
+      can_insert_ = ordinal_ >= 0;
+      if (!can_insert_) ordinal_ = ~ordinal_;
       const std::string_view row_start = input_;
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
@@ -42,7 +48,7 @@ class InsertOperator final : public Operator {
           encode_primary_key(relation_, row_, key_);
         }
         check_row_size(key_.size() + stored_row.size());
-        if (node_.on_conflict) {
+        if (node_.on_conflict && !is_relocated) {
           if (!co_await insert_or_resolve_row(*node_.on_conflict, std::move(stored_row))) continue;
         } else if (!co_await access.insert_row(shard_id_, relation_.id, key_,
                                                std::move(stored_row))) {
@@ -56,6 +62,7 @@ class InsertOperator final : public Operator {
         attach_input_row_index(error, ordinal_);
         throw;
       }
+      if (is_relocated) continue;
       ++context_.affected_row_count;
       if (!node_.returning.empty()) {
         *std::ranges::move(row_, batch.append_row().begin()).out = Value::from_integer(ordinal_);
@@ -97,14 +104,17 @@ class InsertOperator final : public Operator {
     Row row = decode_stored_row(relation_, conflict->row.value);
     std::ranges::move(row_, std::back_inserter(row));
     if (!evaluate_condition(action.condition, row, context_)) co_return false;
-    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_,
-                       /*is_relocating=*/false);
+    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
     index_writer_.record_old_row(conflict->key, row);
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
     if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
+    if (get_row_shard(relation_, row_, context_.shard_count) != shard_id_) {
+      GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRelocateRow, .values = row_}
+          .encode_operation(context_.global_entry_changes);
+    }
     co_return true;
   }
 
@@ -137,7 +147,7 @@ class UpdateOperator final : public Operator {
       : node_(node),
         input_(std::move(input)),
         context_(context),
-        updater_(relation, node.assignments, node.check_constraints, context, node.is_relocating),
+        updater_(relation, node.assignments, node.check_constraints, context),
         index_writer_(relation, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {

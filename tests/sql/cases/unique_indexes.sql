@@ -55,6 +55,10 @@ INSERT INTO tickets AS t VALUES (500, 95, 1, 'c17') ON CONFLICT (code) DO UPDATE
 INSERT INTO tickets AS t VALUES (501, 4, 18, 'w') ON CONFLICT ON CONSTRAINT slot DO UPDATE SET code = excluded.code RETURNING id, code;
 INSERT INTO tickets AS t VALUES (502, 96, 1, 'v', 'h19') ON CONFLICT (lower(holder)) WHERE is_active DO UPDATE SET is_active = false WHERE t.id = 19 RETURNING id;
 INSERT INTO tickets VALUES (503, 96, 1, 'c20') ON CONFLICT (code) DO UPDATE SET uses = 1 WHERE false;
+INSERT INTO tickets VALUES (23, 80, 1), (24, 81, 1), (25, 4, 25), (510, 82, 1) ON CONFLICT (id) DO UPDATE SET venue = excluded.venue RETURNING id, venue, code;
+INSERT INTO tickets VALUES (511, 5, 26), (512, 6, 27) ON CONFLICT (venue, seat) DO UPDATE SET venue = tickets.venue + 100 RETURNING id, venue;
+INSERT INTO tickets VALUES (28, 83, 1), (28, 84, 1) ON CONFLICT (id) DO UPDATE SET venue = excluded.venue;
+INSERT INTO tickets VALUES (28, 1, 1) ON CONFLICT (id) DO UPDATE SET venue = 1, seat = 29;
 INSERT INTO tickets SELECT * FROM tickets WHERE false ON CONFLICT (code) DO NOTHING;
 INSERT INTO tickets VALUES (504, 96, 1, 'c21') ON CONFLICT (id) DO NOTHING;
 INSERT INTO tickets VALUES (21, 96, 1, 'u') ON CONFLICT (code) DO NOTHING;

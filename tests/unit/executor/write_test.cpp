@@ -114,9 +114,6 @@ TEST_F(WriteTest, UpdatesPrimaryKeysWithinAShard) {
   EXPECT_EQ(run_sql("SELECT * FROM pairs WHERE a = 1"), "1,5,1 1,6,2");
   EXPECT_EQ(run_sql("SELECT c FROM pairs WHERE a = 1 AND b = 6"), "2");
   EXPECT_EQ(get_sqlstate("UPDATE pairs SET b = 6 WHERE b = 5"), "23505");
-  EXPECT_EQ(get_sqlstate("INSERT INTO items SELECT * FROM items ON CONFLICT (id) DO UPDATE SET id "
-                         "= items.id + 100"),
-            "0A000");
 }
 
 TEST_F(WriteTest, EvaluatesConcurrentlyUpdatedRowsAgain) {
