@@ -106,7 +106,9 @@ SystemValue describe_function(const CatalogCall& call) {
 // A `catalog_oid` of 0 matches any.
 SystemValue find_description(const CatalogCall& call, uint32_t catalog_oid, int64_t column_number) {
   const RelationObject& table = *call.catalog.find_relation(kSystemSchemaName, "pg_description");
-  const auto rows = call.catalog.get_rows(get_system_table(*table.descriptor));
+  const SystemTable& definition = get_system_table(*table.descriptor);
+  std::shared_ptr<const SystemRows>& rows = call.catalog.get_cached_rows(definition).rows;
+  if (!rows) rows = compute_rows(call.catalog, definition);
   const ColumnLookup lookups[] = {{0, {call.arguments[0]}}};
   for (const uint32_t index : rows->find_rows(lookups)) {
     const std::span<const Value> row = rows->get_row(index);

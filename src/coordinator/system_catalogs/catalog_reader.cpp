@@ -35,21 +35,19 @@ std::vector<std::string_view> CatalogReader::list_schemas(bool includes_implicit
 }
 
 BindingContext CatalogReader::create_binding_context() const {
-  return session_.create_binding_context(snapshot_->get_enum_entries());
+  BindingContext context = session_.create_binding_context(snapshot_->get_enum_entries());
+  // The cache belongs to the loop's thread.
+  context.stored_expression_cache = nullptr;
+  return context;
 }
 
-std::shared_ptr<const SystemRows> CatalogReader::get_rows(const SystemTable& table) const {
+CachedRows& CatalogReader::get_cached_rows(const SystemTable& table) const {
   // Sessions choose their search paths, so the number of those is not bounded.
   constexpr size_t kMaxCachedTableCount = 256;
   auto& cache = snapshot_->cached_rows;
+  if (cache.size() > kMaxCachedTableCount) cache.clear();
   // Only views show qualified names, and the name of the database.
-  const std::pair key(table.descriptor->id,
-                      table.is_view ? session_.catalog.get_scope_hash() : uint64_t{0});
-  if (const auto entry = cache.find(key); entry != cache.end()) return entry->second;
-  const auto rows = std::make_shared<SystemRows>(table);
-  table.write_catalog_rows(*this, *rows);
-  if (cache.size() == kMaxCachedTableCount) cache.clear();
-  return cache[key] = rows;
+  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_hash() : 0}];
 }
 
 const RelationObject* CatalogReader::find_relation(std::string_view schema,

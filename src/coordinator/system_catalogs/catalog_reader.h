@@ -25,8 +25,8 @@ class CatalogReader {
   [[nodiscard]] std::vector<std::string_view> list_schemas(bool includes_implicit) const;
   // For stored expressions. The result refers to this object.
   [[nodiscard]] BindingContext create_binding_context() const;
-  // Returns the rows of a table with a CatalogRowWriter.
-  [[nodiscard]] std::shared_ptr<const SystemRows> get_rows(const SystemTable& table) const;
+  // Call it only on the loop's thread. The result is valid until the next call.
+  [[nodiscard]] CachedRows& get_cached_rows(const SystemTable& table) const;
 
   // An empty `schema` stands for the search path.
   [[nodiscard]] const RelationObject* find_relation(std::string_view schema,

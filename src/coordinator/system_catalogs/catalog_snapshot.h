@@ -108,6 +108,13 @@ struct TypeObject {
   const RelationDescriptor* descriptor = nullptr;
 };
 
+struct CachedRows {
+  // Null until a statement has needed all rows.
+  std::shared_ptr<const SystemRows> rows;
+  // How often the rows of only a few relations have been written instead.
+  int partial_write_count = 0;
+};
+
 // Objects with stable addresses, in the order of their OIDs.
 template <typename Object>
 using ObjectMap = std::map<uint32_t, Object>;
@@ -119,7 +126,7 @@ const Object* find_object(const ObjectMap<Object>& objects, int64_t oid) {
 }
 
 // The objects of one database at one time, built-in ones included, as PostgreSQL's catalogs divide
-// them. Lookups return null if there is no such object. Not thread-safe.
+// them. Lookups return null if there is no such object. Only `cached_rows` changes.
 class CatalogSnapshot {
  public:
   // `entries` are all entries of the database.
@@ -143,8 +150,7 @@ class CatalogSnapshot {
   ObjectMap<TypeObject> types;
   std::vector<DefaultObject> defaults;
   // By table and SessionCatalog::get_scope_hash.
-  mutable absl::flat_hash_map<std::pair<RelationId, uint64_t>, std::shared_ptr<const SystemRows>>
-      cached_rows;
+  mutable absl::flat_hash_map<std::pair<RelationId, uint64_t>, CachedRows> cached_rows;
 
  private:
   using NameKey = std::pair<std::string_view, std::string_view>;

@@ -58,12 +58,13 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
 
 void write_indexes(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    if (relation.index != nullptr) write_index(catalog, relation, rows);
+    if (relation.index != nullptr && rows.needs_relation(relation.descriptor->oid, relation.descriptor->name)) write_index(catalog, relation, rows);
   }
 }
 
 void write_constraints(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
+    if (!rows.needs_relation(constraint.table->oid, constraint.table->name)) continue;
     rows.add_row({{"oid", oid},
                   {"conname", constraint.name},
                   {"connamespace", constraint.table->schema->oid},
@@ -103,6 +104,7 @@ void add_constraint_catalogs(SystemTableList& list) {
       "indislive bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, "
       "indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree",
       write_indexes);
+  list.set_relation_column("indrelid");
   list.add_catalog(
       2606, "pg_constraint",
       "oid oid, conname name, connamespace oid, contype char, condeferrable bool, "
@@ -112,6 +114,7 @@ void add_constraint_catalogs(SystemTableList& list) {
       "conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, "
       "conbin pg_node_tree",
       write_constraints);
+  list.set_relation_column("conrelid");
 }
 
 }  // namespace tessera

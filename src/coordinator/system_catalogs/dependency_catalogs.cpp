@@ -112,7 +112,6 @@ class DependencyWriter {
     *std::ranges::find(entries, &table, &DescriptorPtr::get) = keyless_table;
     BindingContext context = catalog_.create_binding_context();
     context.tables = entries;
-    context.stored_expression_cache = nullptr;
     try {
       bind_statement(parse_statements(query).at(0), context, {}, false);
     } catch (const SqlError& error) {

@@ -149,7 +149,7 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
 
 void write_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (!table.has_rows()) continue;
+    if (!table.has_rows() || !rows.needs_relation(oid, table.name)) continue;
     const auto updatable_columns = list_updatable_columns(catalog, table);
     for (uint32_t index = 0; index < table.count_columns(); ++index) {
       const ColumnDescriptor& column = table.descriptor->columns[index];
@@ -319,6 +319,7 @@ void add_information_schema(SystemTableList& list) {
       "identity_minimum varchar, identity_cycle varchar=NO, is_generated varchar=NEVER, "
       "generation_expression varchar, is_updatable varchar",
       write_columns);
+  list.set_relation_column("table_name");
   add_view("sequences",
            "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, "
            "numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, "

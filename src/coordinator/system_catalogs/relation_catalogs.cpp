@@ -98,6 +98,7 @@ void write_attribute(uint32_t relation_oid, int number, const ColumnDescriptor& 
 
 void write_attributes(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
+    if (!rows.needs_relation(oid, relation.name)) continue;
     int number = 0;
     for (const ColumnDescriptor& column : list_attributes(catalog, relation)) {
       write_attribute(oid, ++number, column, rows);
@@ -158,6 +159,7 @@ void add_relation_catalogs(SystemTableList& list) {
       "attislocal bool=t, attinhcount int4, attcollation oid, attacl _aclitem, "
       "attoptions _text, attfdwoptions _text, attmissingval text",
       write_attributes);
+  list.set_relation_column("attrelid");
   list.add_catalog(2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
                    write_defaults);
   list.add_catalog(

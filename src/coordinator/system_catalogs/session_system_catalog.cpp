@@ -6,6 +6,27 @@ namespace tessera {
 namespace {
 
 constexpr size_t kMaxCachedDatabaseCount = 16;
+// Building a snapshot or a large table takes about a millisecond for this many entries.
+constexpr size_t kMaxInlineEntryCount = 100;
+// A migration alternates DDL with a few queries about single tables. Beyond these limits, computing
+// and keeping all rows is faster.
+constexpr size_t kMaxRelationKeyCount = 16;
+constexpr int kMaxPartialWriteCount = 32;
+
+// Runs `work` on another thread if it would stall the loop's other sessions.
+Task<> run_catalog_work(EventLoop& loop, size_t entry_count, absl::FunctionRef<void()> work) {
+  if (entry_count <= kMaxInlineEntryCount) {
+    work();
+  } else {
+    co_await loop.run_blocking(BlockingPool::kBackground, work);
+  }
+}
+
+Task<std::shared_ptr<const CatalogSnapshot>> build_snapshot(EventLoop& loop, std::vector<DescriptorPtr> entries) {
+  std::shared_ptr<const CatalogSnapshot> snapshot;
+  co_await run_catalog_work(loop, entries.size(), [&] { snapshot = std::make_shared<CatalogSnapshot>(std::move(entries)); });
+  co_return snapshot;
+}
 
 class SystemTableSource final : public RowSource {
  public:
@@ -26,12 +47,25 @@ class SystemTableSource final : public RowSource {
 
  private:
   Task<std::shared_ptr<const SystemRows>> load_rows() {
-    if (table_.write_catalog_rows != nullptr) {
-      co_return (co_await session_.system_catalog.load_reader())->get_rows(table_);
-    }
+    if (table_.write_catalog_rows != nullptr) co_return co_await load_catalog_rows();
     const auto rows = std::make_shared<SystemRows>(table_);
     if (table_.write_session_rows != nullptr) co_await table_.write_session_rows(session_, *rows);
     co_return rows;
+  }
+
+  Task<std::shared_ptr<const SystemRows>> load_catalog_rows() {
+    const auto catalog = co_await session_.system_catalog.load_reader();
+    CachedRows& cached = catalog->get_cached_rows(table_);
+    if (cached.rows) co_return cached.rows;
+    Row relation_keys;
+    for (const ColumnLookup& lookup : lookups_) {
+      const bool is_partial = lookup.column_index == table_.relation_column && lookup.values.size() <= kMaxRelationKeyCount;
+      if (is_partial && ++cached.partial_write_count <= kMaxPartialWriteCount) relation_keys = lookup.values;
+    }
+    if (!relation_keys.empty()) co_return compute_rows(*catalog, table_, std::move(relation_keys));
+    std::shared_ptr<const SystemRows> rows;
+    co_await run_catalog_work(session_.loop.event_loop, catalog->get_objects().get_entries().size(), [&] { rows = compute_rows(*catalog, table_); });
+    co_return catalog->get_cached_rows(table_).rows = rows;
   }
 
   SessionContext& session_;
@@ -68,7 +102,7 @@ Task<> SessionSystemCatalog::load_snapshot() {
     // The descriptors of unchanged entries keep their addresses.
     std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
     if (!snapshot_ || snapshot_->get_entries() != entries) {
-      snapshot_ = std::make_shared<CatalogSnapshot>(std::move(entries));
+      snapshot_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
     }
     co_return;
   }
@@ -80,7 +114,8 @@ Task<> SessionSystemCatalog::load_snapshot() {
     snapshot_ = cached->second.second;
     co_return;
   }
-  snapshot_ = std::make_shared<CatalogSnapshot>(co_await catalog.list_entries());
+  std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+  snapshot_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
   // Otherwise DDL has committed in between, and may be undone later.
   const bool matches_digest = co_await catalog.fetch_digest(database_oid) == digest;
   if (cache.size() == kMaxCachedDatabaseCount) cache.clear();

@@ -37,6 +37,8 @@ struct SystemTable {
   absl::flat_hash_map<std::string_view, uint32_t> column_indexes;
   CatalogRowWriter write_catalog_rows = nullptr;
   SessionRowWriter write_session_rows = nullptr;
+  // A column with the OID or name of a relation, if the writer calls SystemRows::needs_relation.
+  std::optional<uint32_t> relation_column;
 };
 
 // `columns` has the form "name type, name type=default". The default of a column without one is
@@ -49,6 +51,11 @@ class SystemTableList {
   void add_view(std::string_view schema, std::string_view name, std::string_view columns,
                 CatalogRowWriter writer = nullptr);
   void add_session_view(std::string_view name, std::string_view columns, SessionRowWriter writer);
+
+  // Sets SystemTable::relation_column of the last table.
+  void set_relation_column(std::string_view name) {
+    tables.back().relation_column = tables.back().column_indexes.at(name);
+  }
 
   // An index in both is the descriptor's id minus kFirstId.
   static constexpr RelationId kFirstId = 1000;
@@ -109,8 +116,10 @@ class SystemRows {
     SystemValue value;
   };
 
-  explicit SystemRows(const SystemTable& table) : table_(table) {}
+  // If `relation_keys` is not empty, only the rows with one of them in SystemTable::relation_column are needed.
+  explicit SystemRows(const SystemTable& table, Row relation_keys = {}) : table_(table), relation_keys_(std::move(relation_keys)) {}
 
+  [[nodiscard]] bool needs_relation(uint32_t oid, std::string_view name) const;
   // Adds a row in which the other columns have their defaults.
   void add_row(std::initializer_list<Field> fields);
   // Changes the last row.
@@ -132,9 +141,13 @@ class SystemRows {
       const ColumnLookup& lookup) const;
 
   const SystemTable& table_;
+  const Row relation_keys_;
   Row values_;
   // By column: the row indexes in the order of its values.
   mutable absl::flat_hash_map<uint32_t, std::vector<uint32_t>> sorted_indexes_;
 };
+
+// Runs the CatalogRowWriter of `table`. Any thread can call it while the session waits.
+std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog, const SystemTable& table, Row relation_keys = {});
 
 }  // namespace tessera

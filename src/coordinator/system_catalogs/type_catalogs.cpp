@@ -50,9 +50,14 @@ void write_enum_labels(const CatalogReader& catalog, SystemRows& rows) {
   absl::flat_hash_set<uint32_t> used_oids;
   for (const auto& [oid, type] : catalog.get_objects().types) {
     if (type.descriptor == nullptr) continue;
-    double sort_order = 0;
-    for (const EnumLabel& label : get_enum_definition(type.id).labels) {
-      rows.add_values({derive_oid(oid, label.position, used_oids), oid, ++sort_order, label.name});
+    const std::vector<EnumLabel>& labels = get_enum_definition(type.id).labels;
+    std::vector<uint32_t> label_oids;
+    label_oids.reserve(labels.size());
+    for (const EnumLabel& label : labels) label_oids.push_back(derive_oid(oid, label.position, used_oids));
+    // Clients written for old versions of PostgreSQL order the labels by OID.
+    std::ranges::sort(label_oids);
+    for (size_t index = 0; index < labels.size(); ++index) {
+      rows.add_values({label_oids[index], oid, static_cast<double>(index + 1), labels[index].name});
     }
   }
 }
