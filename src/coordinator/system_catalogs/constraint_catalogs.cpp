@@ -58,7 +58,9 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
 
 void write_indexes(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    if (relation.index != nullptr && rows.needs_relation(relation.descriptor->oid, relation.descriptor->name)) write_index(catalog, relation, rows);
+    if (relation.index != nullptr &&
+        rows.needs_relation(relation.descriptor->oid, relation.descriptor->name))
+      write_index(catalog, relation, rows);
   }
 }
 

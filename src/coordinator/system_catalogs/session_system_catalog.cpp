@@ -22,9 +22,12 @@ Task<> run_catalog_work(EventLoop& loop, size_t entry_count, absl::FunctionRef<v
   }
 }
 
-Task<std::shared_ptr<const CatalogSnapshot>> build_snapshot(EventLoop& loop, std::vector<DescriptorPtr> entries) {
+Task<std::shared_ptr<const CatalogSnapshot>> build_snapshot(EventLoop& loop,
+                                                            std::vector<DescriptorPtr> entries) {
   std::shared_ptr<const CatalogSnapshot> snapshot;
-  co_await run_catalog_work(loop, entries.size(), [&] { snapshot = std::make_shared<CatalogSnapshot>(std::move(entries)); });
+  co_await run_catalog_work(loop, entries.size(), [&] {
+    snapshot = std::make_shared<CatalogSnapshot>(std::move(entries));
+  });
   co_return snapshot;
 }
 
@@ -59,12 +62,15 @@ class SystemTableSource final : public RowSource {
     if (cached.rows) co_return cached.rows;
     Row relation_keys;
     for (const ColumnLookup& lookup : lookups_) {
-      const bool is_partial = lookup.column_index == table_.relation_column && lookup.values.size() <= kMaxRelationKeyCount;
-      if (is_partial && ++cached.partial_write_count <= kMaxPartialWriteCount) relation_keys = lookup.values;
+      const bool is_partial = lookup.column_index == table_.relation_column &&
+                              lookup.values.size() <= kMaxRelationKeyCount;
+      if (is_partial && ++cached.partial_write_count <= kMaxPartialWriteCount)
+        relation_keys = lookup.values;
     }
     if (!relation_keys.empty()) co_return compute_rows(*catalog, table_, std::move(relation_keys));
     std::shared_ptr<const SystemRows> rows;
-    co_await run_catalog_work(session_.loop.event_loop, catalog->get_objects().get_entries().size(), [&] { rows = compute_rows(*catalog, table_); });
+    co_await run_catalog_work(session_.loop.event_loop, catalog->get_objects().get_entries().size(),
+                              [&] { rows = compute_rows(*catalog, table_); });
     co_return catalog->get_cached_rows(table_).rows = rows;
   }
 

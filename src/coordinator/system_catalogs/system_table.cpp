@@ -85,7 +85,8 @@ bool is_system_table(const ast::TableName& name) {
   });
 }
 
-std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog, const SystemTable& table, Row relation_keys) {
+std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog,
+                                               const SystemTable& table, Row relation_keys) {
   const auto rows = std::make_shared<SystemRows>(table, std::move(relation_keys));
   table.write_catalog_rows(catalog, *rows);
   return rows;
@@ -93,9 +94,10 @@ std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog, con
 
 bool SystemRows::needs_relation(uint32_t oid, std::string_view name) const {
   return relation_keys_.empty() || std::ranges::any_of(relation_keys_, [&](const Value& key) {
-    if (key.is_null()) return false;
-    return key.get_kind() == ValueKind::kInteger ? key.get_integer() == oid : key.get_string() == name;
-  });
+           if (key.is_null()) return false;
+           return key.get_kind() == ValueKind::kInteger ? key.get_integer() == oid
+                                                        : key.get_string() == name;
+         });
 }
 
 void SystemRows::add_row(std::initializer_list<Field> fields) {

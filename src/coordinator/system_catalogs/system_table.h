@@ -116,8 +116,10 @@ class SystemRows {
     SystemValue value;
   };
 
-  // If `relation_keys` is not empty, only the rows with one of them in SystemTable::relation_column are needed.
-  explicit SystemRows(const SystemTable& table, Row relation_keys = {}) : table_(table), relation_keys_(std::move(relation_keys)) {}
+  // If `relation_keys` is not empty, only the rows with one of them in SystemTable::relation_column
+  // are needed.
+  explicit SystemRows(const SystemTable& table, Row relation_keys = {})
+      : table_(table), relation_keys_(std::move(relation_keys)) {}
 
   [[nodiscard]] bool needs_relation(uint32_t oid, std::string_view name) const;
   // Adds a row in which the other columns have their defaults.
@@ -148,6 +150,7 @@ class SystemRows {
 };
 
 // Runs the CatalogRowWriter of `table`. Any thread can call it while the session waits.
-std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog, const SystemTable& table, Row relation_keys = {});
+std::shared_ptr<const SystemRows> compute_rows(const CatalogReader& catalog,
+                                               const SystemTable& table, Row relation_keys = {});
 
 }  // namespace tessera

@@ -53,7 +53,8 @@ void write_enum_labels(const CatalogReader& catalog, SystemRows& rows) {
     const std::vector<EnumLabel>& labels = get_enum_definition(type.id).labels;
     std::vector<uint32_t> label_oids;
     label_oids.reserve(labels.size());
-    for (const EnumLabel& label : labels) label_oids.push_back(derive_oid(oid, label.position, used_oids));
+    for (const EnumLabel& label : labels)
+      label_oids.push_back(derive_oid(oid, label.position, used_oids));
     // Clients written for old versions of PostgreSQL order the labels by OID.
     std::ranges::sort(label_oids);
     for (size_t index = 0; index < labels.size(); ++index) {

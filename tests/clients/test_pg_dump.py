@@ -1,0 +1,81 @@
+"""Dumps and restores between a cluster and PostgreSQL."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from client_database import ClientDatabase, assert_equal_output
+from shop_schema import load_shop_schema
+
+CONTENT_QUERIES = """
+SELECT * FROM customers ORDER BY id;
+SELECT * FROM orders ORDER BY id;
+SELECT * FROM "Order Lines" ORDER BY order_id;
+SELECT * FROM archive.events ORDER BY 1;
+SELECT * FROM customer_totals ORDER BY id;
+INSERT INTO customers (email) VALUES ('new@example.com') RETURNING id > 20, name, country;
+INSERT INTO orders (customer_id) VALUES (1) RETURNING id > 60, invoice_number > 395, status;
+"""
+
+
+def dump_schema(database: ClientDatabase) -> str:
+    """Omits comments, psql's commands, and the queries of views, whose layout differs."""
+    script = database.run_program("pg_dump", "--schema-only")
+    script = re.sub(r"(CREATE VIEW \S+ AS)[^;]*", r"\1", script)
+    return "\n".join(line for line in script.splitlines() if line and line[0] not in "-\\")
+
+
+def copy_database(
+    source: ClientDatabase, target: ClientDatabase, dump_format: str, path: Path
+) -> None:
+    options = ["--jobs=3"] if dump_format == "directory" else []
+    source.run_program("pg_dump", f"--format={dump_format}", f"--file={path}", *options)
+    if dump_format == "plain":
+        target.run_psql(path.read_text())
+    else:
+        name = target.get_parameters()["dbname"]
+        target.run_program("pg_restore", "--exit-on-error", f"--dbname={name}", *options, path)
+
+
+@pytest.mark.parametrize("dump_format", ["plain", "custom"])
+@pytest.mark.parametrize("is_export", [True, False], ids=["to_postgres", "from_postgres"])
+def test_restored_database_equals_source(
+    database: ClientDatabase,
+    postgres_database: ClientDatabase,
+    dump_format: str,
+    is_export: bool,
+    tmp_path: Path,
+) -> None:
+    source, target = (database, postgres_database) if is_export else (postgres_database, database)
+    load_shop_schema(source)
+    copy_database(source, target, dump_format, tmp_path / "dump")
+    target.distribute_tables(customers="id", orders="customer_id")
+    assert_equal_output(dump_schema(postgres_database), dump_schema(database))
+    assert_equal_output(
+        postgres_database.run_psql(CONTENT_QUERIES), database.run_psql(CONTENT_QUERIES)
+    )
+
+
+def test_restores_own_dump_with_distribution(database: ClientDatabase, tmp_path: Path) -> None:
+    """Follows the recipe in docs/clients.md."""
+    load_shop_schema(database)
+    distribution_query = "SELECT command FROM tessera_tables WHERE command IS NOT NULL ORDER BY 1"
+    commands = database.fetch_rows(distribution_query)
+    assert len(commands) == (3 if database.is_distributed else 0)
+    expected_schema = dump_schema(database)
+    expected_rows = database.fetch_rows("SELECT * FROM customer_totals ORDER BY id")
+    path = tmp_path / "dump"
+    database.run_program("pg_dump", "--format=custom", f"--file={path}")
+    restore = ["pg_restore", "--exit-on-error", "--dbname", database.get_parameters()["dbname"]]
+
+    database.recreate_database()
+    database.run_program(*restore, "--section=pre-data", path)
+    database.run_psql("".join(f"{command};\n" for (command,) in commands))
+    database.run_program(*restore, "--section=data", "--section=post-data", path)
+    assert database.fetch_rows(distribution_query) == commands
+    assert dump_schema(database) == expected_schema
+    assert database.fetch_rows("SELECT * FROM customer_totals ORDER BY id") == expected_rows
+
+    database.run_program(*restore, "--clean", "--if-exists", "--single-transaction", path)
+    assert dump_schema(database) == expected_schema

@@ -1,0 +1,75 @@
+"""Compares the output of psql's backslash commands with their output for PostgreSQL."""
+
+from pathlib import Path
+
+from client_database import ClientDatabase, assert_equal_output
+from shop_schema import load_shop_schema
+
+DESCRIBE_COMMANDS = r"""
+\d
+\dt
+\dt archive.*
+\di
+\ds
+\dv
+\dn
+\dT
+\df
+\dx no_such_extension
+\dp
+\d customers
+\d+ customers
+\d orders
+\d+ orders
+\d "Order Lines"
+\d archive.events
+\d orders_open
+\d customers_pkey
+\d customers_lower_name
+\d customers_id_seq
+\d orders_id_seq
+\d invoice_numbers
+\d customer_totals
+\dT+ order_status
+SET search_path = archive;
+\dt
+\d events
+\d public.orders
+"""
+
+
+def test_describes_objects_as_postgres_does(
+    database: ClientDatabase, postgres_database: ClientDatabase
+) -> None:
+    load_shop_schema(database, postgres_database)
+    assert_equal_output(
+        postgres_database.run_psql(DESCRIBE_COMMANDS), database.run_psql(DESCRIBE_COMMANDS)
+    )
+
+
+def test_lists_databases_roles_sizes_and_functions(database: ClientDatabase) -> None:
+    load_shop_schema(database)
+    parameters = database.get_parameters()
+
+    def run_command(command: str) -> str:
+        return database.run_psql(f"\\pset format unaligned\n{command}\n")
+
+    assert f"{parameters['dbname']}|{parameters['user']}|UTF8|C|C|" in run_command(r"\l")
+    assert f"{parameters['user']}|Superuser" in run_command(r"\du")
+    assert "pg_catalog|lower|text|text|func" in run_command(r"\df lower")
+    assert "sum(o.total)" in run_command(r"\d+ customer_totals")
+
+
+def test_copies_files_and_fetches_in_chunks(database: ClientDatabase, tmp_path: Path) -> None:
+    load_shop_schema(database)
+    path = tmp_path / "orders.csv"
+    query = "SELECT * FROM orders ORDER BY id"
+    expected_rows = database.fetch_rows(query)
+    database.run_psql(
+        f"\\copy orders TO '{path}' csv header\n"
+        "TRUNCATE orders CASCADE;\n"
+        f"\\copy orders FROM '{path}' csv header\n"
+    )
+    assert database.fetch_rows(query) == expected_rows
+    output = database.run_psql("\\set FETCH_COUNT 7\n\\t\nSELECT id FROM orders ORDER BY id;")
+    assert output.split() == [str(number) for number in range(1, 61)]
