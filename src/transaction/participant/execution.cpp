@@ -350,8 +350,9 @@ Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId rel
   if (accepts_provisional_version) LockTable::release_row_early(row->second);
   const bool is_locked =
       co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
-  if (is_locked && !row->second.provisional_versions.empty() && !accepts_provisional_version &&
-      policy.mode != kKeyShareLock) {
+  const auto& versions = row->second.provisional_versions;
+  if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
+      (!accepts_provisional_version || versions.back().writer->is_restored)) {
     co_await wait_for_provisional_versions(target, row->second);
   }
   co_return is_locked ? &row->second : nullptr;

@@ -79,8 +79,7 @@ Task<RowVersion> Execution::read_provisional_version(const Target& target, Relat
   }
   has_provisional_reads_ = true;
 
-  RowVersion stored = co_await read_newest_version(target, relation_id, key);
-  if (stored.commit_timestamp > provisional.commit_timestamp) co_return stored;
+  const RowVersion stored = co_await read_newest_version(target, relation_id, key);
   const auto has_same_output = [&](std::string_view other) {
     return are_columns_equal(provisional_update_->revealed_columns, *provisional.value, other);
   };

@@ -59,11 +59,14 @@ void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterat
 
 void LockTable::release_row_early(RowEntry& row) {
   ShardTransaction* writer = row.lock.find_holder(RowEntry::kWriteModes);
-  if (writer == nullptr || !writer->can_release_early || !row.is_overwritten_by(*writer)) return;
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
-  row.provisional_versions.push_back({writer, std::move(*row.writes.back().value)});
+  if (writer != nullptr && writer->can_release_early && row.is_overwritten_by(*writer))
+    make_write_provisional(row, *writer);
+}
+
+void LockTable::make_write_provisional(RowEntry& row, ShardTransaction& writer) {
+  row.provisional_versions.push_back({&writer, std::move(row.writes.back().value).value_or("")});
   row.writes.clear();
-  row.lock.downgrade_lock(*writer, get_mode_bit(kKeyShareLock));
+  row.lock.downgrade_lock(writer, get_mode_bit(kKeyShareLock));
 }
 
 void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {

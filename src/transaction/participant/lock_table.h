@@ -35,6 +35,7 @@ class LockTable {
   // If the row's writer allows it, turns its write into a provisional version and lets others lock
   // the row.
   static void release_row_early(RowEntry& row);
+  static void make_write_provisional(RowEntry& row, ShardTransaction& writer);
   // Releases the relation locks after the first `kept_count`.
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 

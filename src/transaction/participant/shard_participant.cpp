@@ -59,11 +59,6 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
   transaction.has_increments = true;
 }
 
-SqlError make_lost_entry_error(ShardId shard_id) {
-  return {SqlState::kTransactionResolutionUnknown, "shard {} lost its primary during the commit",
-          shard_id};
-}
-
 }  // namespace
 
 SqlError make_unavailable_error(ShardId shard_id) {
@@ -71,6 +66,11 @@ SqlError make_unavailable_error(ShardId shard_id) {
                   "could not complete the transaction: shard {} lost its primary or its locks",
                   shard_id)
       .with_hint("The transaction did not commit and can be retried.");
+}
+
+SqlError make_lost_entry_error(ShardId shard_id) {
+  return {SqlState::kTransactionResolutionUnknown, "shard {} lost its primary during the commit",
+          shard_id};
 }
 
 ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& state,
@@ -82,8 +82,12 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
       shard_id_(state.get_shard_id()),
       epoch_(epoch) {
   key_changes_.mark_incomplete(state.get_key_change_timestamp());
-  for (const auto& [id, prepared] : state.get_prepared_transactions()) {
-    restore_prepared(id, prepared);
+  // In log order, so that each transaction follows its predecessors.
+  absl::btree_multimap<Timestamp, TransactionId> ids;
+  for (const auto& [id, prepared] : state.get_prepared_transactions())
+    ids.emplace(prepared.prepare_timestamp, id);
+  for (const auto& [timestamp, id] : ids) {
+    restore_prepared(id, state.get_prepared_transactions().at(id));
   }
 }
 
@@ -103,6 +107,9 @@ void ShardParticipant::restore_prepared(TransactionId id,
     transaction.has_unknown_key_changes |= write_set.has_key_changes();
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
+      if (!prepared.predecessor_ids.empty() && (write.lock_modes() & RowEntry::kWriteModes) != 0) {
+        restore_provisional_version(row->second);
+      }
       TESSERA_CHECK(row->second.lock.restore_holder(transaction, write.lock_modes()),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
       transaction.rows.push_back(row);
@@ -174,10 +181,18 @@ ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id)
   return transaction;
 }
 
+bool ShardParticipant::fits_in_one_entry(const ShardTransaction& transaction) {
+  size_t row_index = 0;
+  encode_chunk(transaction, row_index, environment_.write_set_buffer);
+  return row_index == transaction.rows.size();
+}
+
 Task<ShardTransactionPointer> ShardParticipant::wait_until_loggable(TransactionId id) {
   const ShardTransactionPointer transaction = get_idle_transaction(id);
   if (transaction->predecessors.empty()) co_return transaction;
-  co_await wait_for_predecessors(*transaction);
+  // A predecessor whose COMMIT entry is in this log needs no wait: if that entry is lost, so is
+  // every later one.
+  if (!co_await wait_for_predecessors(*transaction)) throw make_predecessor_error(shard_id_);
   co_return get_idle_transaction(id);
 }
 
@@ -189,14 +204,6 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
     co_return 0;
   }
   co_return co_await log_prepare(*transaction);
-}
-
-Task<Timestamp> ShardParticipant::vote_for_transaction(
-    TransactionId id, const proto::Vote& vote, absl::Span<const TransactionId> predecessor_ids) {
-  const auto self = shared_from_this();
-  const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
-  inherit_preparing_ids(*transaction, predecessor_ids);
-  co_return co_await log_prepare(*transaction, &vote);
 }
 
 void ShardParticipant::abort_if_fenced(ShardTransaction& transaction) {
@@ -291,7 +298,7 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
       append_entry(proto::ShardEntry::ABORT_PREPARED, transaction.id, 0);
     }
     end_transaction(transaction);
-  } else if (transaction.state != State::kPrepared) {
+  } else if (transaction.state != State::kPrepared || has_restored_predecessor(transaction)) {
     return;
   } else if (transaction.chunk_count > 1) {
     environment_.loop.spawn_task(apply_chunks(transaction.shared_from_this(), commit_timestamp));
@@ -362,7 +369,7 @@ void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
                                                  Timestamp commit_timestamp) {
   if (transaction.has_unknown_key_changes) key_changes_.mark_incomplete(commit_timestamp);
   key_changes_.add_changes(transaction.key_changes, commit_timestamp);
-  transaction.is_committed = true;
+  transaction.commit_timestamp = commit_timestamp;
   end_transaction(transaction);
 }
 

@@ -18,6 +18,9 @@ inline constexpr Duration kOverloadPollInterval = 5ms;
 // Returns the 40001 error for a shard that cannot serve a transaction now.
 SqlError make_unavailable_error(ShardId shard_id);
 
+// Returns the 08007 error for a logged decision or vote whose fate this primary cannot tell.
+SqlError make_lost_entry_error(ShardId shard_id);
+
 // Returns the 40001 error for a transaction that has started from an aborted provisional version.
 SqlError make_predecessor_error(ShardId shard_id);
 
@@ -35,9 +38,9 @@ SqlError make_draining_error(ShardId shard_id);
 // 2. A prepare or commit timestamp comes from the clock when the writes become undecided, and a
 //    reader advances the clock first. So once a reader has waited for the undecided writes at or
 //    below its snapshot, no version at or below that snapshot can still appear.
-// 3. A transaction is logged only after the entries that end the earlier holders of its locks have
-//    been appended, so a log never holds two prepared transactions that conflict. A lock that is
-//    released early makes its holder a predecessor, for which the next holder waits before that.
+// 3. A transaction is logged after the entries that end the earlier holders of its locks, or with a
+//    vote that names them as predecessors. Such a vote counts only once they have committed. So the
+//    writes of a row are applied in lock order, with increasing timestamps.
 // 4. A transaction with logged increments ends only once its outcome has been applied, so every
 //    prepared increment of the IncrementMerger belongs to an undecided transaction. After the wait
 //    of invariant 2, the merger has therefore written all versions at or below the snapshot.
@@ -86,7 +89,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<Timestamp> prepare_transaction(TransactionId id);
   // Like prepare_transaction, for any shard of a parallel commit: it logs `vote` even without
   // writes. Throws 08007 if the primary stopped after appending it.
-  Task<Timestamp> vote_for_transaction(TransactionId id, const proto::Vote& vote,
+  Task<Timestamp> vote_for_transaction(TransactionId id, proto::Vote vote,
                                        absl::Span<const TransactionId> predecessor_ids);
   // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
   // and 08007 if the primary stopped after appending the decision.
@@ -110,10 +113,14 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   ShardTransactionPointer get_idle_transaction(TransactionId id);
   // Like get_idle_transaction, once the transaction can be logged.
   Task<ShardTransactionPointer> wait_until_loggable(TransactionId id);
-  // Throws 40001 if one aborts or stays in doubt.
-  Task<> wait_for_predecessors(ShardTransaction& transaction);
-  static void inherit_preparing_ids(ShardTransaction& transaction,
-                                    absl::Span<const TransactionId> predecessor_ids);
+  // Waits for the end of each predecessor that has voted. Returns false if any has aborted, or
+  // after a timeout.
+  Task<bool> wait_for_predecessors(const ShardTransaction& transaction);
+  bool fits_in_one_entry(const ShardTransaction& transaction);
+  // Makes the write of a restored transaction to `row`, if there is one, provisional.
+  static void restore_provisional_version(RowEntry& row);
+  // Its writes must follow those of the predecessor, whose outcome recovery has yet to find.
+  [[nodiscard]] bool has_restored_predecessor(const ShardTransaction& transaction) const;
   // Call it once the transaction's only entry before its outcome has been encoded.
   static void release_rows_early(ShardTransaction& transaction);
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,

@@ -24,6 +24,7 @@ Task<proto::Verdict> ShardParticipant::resolve_transaction(TransactionId id, boo
   // The second pass runs once the fence is applied, and with it any earlier COMMIT or vote.
   while (!is_stopped_) {
     if (const auto* vote = state_.find_vote(id)) {
+      if (!vote->predecessor_ids.empty()) break;
       co_return make_verdict(proto::Verdict::VOTED, compute_commit_timestamp(vote->vote_timestamp));
     }
     const bool was_fenced = state_.get_decisions().is_fenced(id);

@@ -32,7 +32,7 @@ void ShardState::apply_entry(std::string_view payload) {
       break;
     case proto::ShardEntry::ABORT_PREPARED:
       if (entry.has_increments()) abort_increments(id);
-      prepared_transactions_.erase(id);
+      remove_prepared(id, 0);
       break;
     case proto::ShardEntry::FENCE:
       decisions_.record_fence(id);
@@ -55,6 +55,12 @@ void ShardState::apply_prepare(const proto::ShardEntry& entry) {
     const auto& shard_ids = entry.vote().participant_shard_ids();
     prepared.vote_timestamp = entry.timestamp();
     prepared.participant_shard_ids.assign(shard_ids.begin(), shard_ids.end());
+    for (const TransactionId predecessor_id : entry.vote().predecessor_ids()) {
+      TESSERA_CHECK(prepared_transactions_.contains(predecessor_id),
+                    "predecessor {} is not prepared on shard {}", predecessor_id, shard_id_);
+      prepared.predecessor_ids.push_back(predecessor_id);
+      successor_ids_.emplace(predecessor_id, entry.transaction_id());
+    }
   }
   if (!entry.has_increments()) return;
   for (const proto::RowWrite& row : parse_write_set(entry.write_set()).rows()) {
@@ -84,7 +90,24 @@ void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timest
   if (!prepared.write_sets.empty()) return;
   // The home shard of a parallel commit can still ask for this shard's vote.
   if (prepared.vote_timestamp != 0) decisions_.record_commit({id, commit_timestamp});
-  prepared_transactions_.erase(found);
+  remove_prepared(id, commit_timestamp);
+}
+
+void ShardState::remove_prepared(TransactionId id, Timestamp commit_timestamp) {
+  prepared_transactions_.erase(id);
+  const auto [first, last] = successor_ids_.equal_range(id);
+  for (auto link = first; link != last; ++link) {
+    const auto found = prepared_transactions_.find(link->second);
+    if (found == prepared_transactions_.end() || found->second.vote_timestamp == 0) continue;
+    PreparedTransaction& successor = found->second;
+    if (commit_timestamp == 0) {
+      successor.vote_timestamp = 0;
+    } else {
+      successor.vote_timestamp = std::max(successor.vote_timestamp, commit_timestamp);
+      std::erase(successor.predecessor_ids, id);
+    }
+  }
+  successor_ids_.erase(first, last);
 }
 
 const ShardState::PreparedTransaction* ShardState::find_vote(TransactionId id) const {
@@ -165,6 +188,8 @@ std::string ShardState::save_state() const {
     saved.set_prepare_timestamp(prepared.prepare_timestamp);
     saved.mutable_write_sets()->Assign(prepared.write_sets.begin(), prepared.write_sets.end());
     saved.set_vote_timestamp(prepared.vote_timestamp);
+    saved.mutable_predecessor_ids()->Assign(prepared.predecessor_ids.begin(),
+                                            prepared.predecessor_ids.end());
     saved.mutable_participant_shard_ids()->Assign(prepared.participant_shard_ids.begin(),
                                                   prepared.participant_shard_ids.end());
   }
@@ -188,13 +213,18 @@ void ShardState::restore_state(std::string_view bytes) {
     relations_[saved.relation_id()] = {saved.version(), saved.creation_timestamp()};
   }
   prepared_transactions_.clear();
+  successor_ids_.clear();
   for (const auto& saved : state.prepared_transactions()) {
     prepared_transactions_[saved.transaction_id()] = {
         .prepare_timestamp = saved.prepare_timestamp(),
         .write_sets = {saved.write_sets().begin(), saved.write_sets().end()},
         .vote_timestamp = saved.vote_timestamp(),
         .participant_shard_ids = {saved.participant_shard_ids().begin(),
-                                  saved.participant_shard_ids().end()}};
+                                  saved.participant_shard_ids().end()},
+        .predecessor_ids = {saved.predecessor_ids().begin(), saved.predecessor_ids().end()}};
+    if (saved.vote_timestamp() == 0) continue;
+    for (const TransactionId predecessor_id : saved.predecessor_ids())
+      successor_ids_.emplace(predecessor_id, saved.transaction_id());
   }
   decisions_.restore_state(state);
   increments_.restore_state(state);

@@ -49,9 +49,12 @@ class ShardState {
     Timestamp prepare_timestamp = 0;
     // Serialized WriteSets that have not been applied.
     std::list<std::string> write_sets;
-    // The timestamp of the PREPARE entry that has a Vote, or 0.
+    // The timestamp of the PREPARE entry that has a Vote, or of a later commit of a predecessor. 0
+    // without a vote, or with a void one.
     Timestamp vote_timestamp = 0;
     std::vector<ShardId> participant_shard_ids;
+    // Those of the vote that have not committed.
+    std::vector<TransactionId> predecessor_ids;
     // apply_commit_early has written the only remaining WriteSet. Not replicated.
     bool is_applied_early = false;
   };
@@ -93,6 +96,8 @@ class ShardState {
   const proto::WriteSet& parse_write_set(const std::string& bytes);
   void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
   void apply_prepare(const proto::ShardEntry& entry);
+  // `commit_timestamp` is 0 for an abort.
+  void remove_prepared(TransactionId id, Timestamp commit_timestamp);
   void abort_increments(TransactionId id);
   void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
 
@@ -103,6 +108,8 @@ class ShardState {
   uint64_t max_id_block_ = 0;
   Relations relations_;
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
+  // The inverse of `predecessor_ids`, for prepared predecessors.
+  absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
   DecisionLog decisions_;
   IncrementMerger increments_;
 };

@@ -140,7 +140,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // True if it has started from a provisional version that will never commit.
   [[nodiscard]] bool has_aborted_predecessor() const {
     return std::ranges::any_of(predecessors, [](const auto& predecessor) {
-      return predecessor->state == State::kEnded && !predecessor->is_committed;
+      return predecessor->state == State::kEnded && predecessor->commit_timestamp == 0;
     });
   }
   // True if its only request is running and has changed nothing, so that it could start again on
@@ -192,8 +192,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   bool has_voted = false;
   // It has appended its last entry before the outcome, and others may follow it in its row locks.
   bool can_release_early = false;
-  // It has ended with its writes in the store.
-  bool is_committed = false;
+  // Set when it ends with its writes in the store.
+  Timestamp commit_timestamp = 0;
   // The writers of the provisional versions that it has read.
   std::vector<std::shared_ptr<ShardTransaction>> predecessors;
   // What its successors must send as ExecuteRequest.predecessor_ids.

@@ -229,6 +229,52 @@ TEST_P(EarlyRelease, UpdateFindsARowThatThePredecessorHasInserted) {
       is_committed() ? "7" : "");
 }
 
+TEST_P(EarlyRelease, ConditionalVoteCommitsAboveItsPredecessor) {
+  follow_in_home_row();
+  participant.primary->shift_wall_clock(60s);
+  const Account& third = find_third_account();
+  EXPECT_EQ(run_held_query(successor, make_deposit(third) + "COMMIT"),
+            is_committed() ? "" : "error 40001");
+  cluster.simulator.run_for(5s);
+  for (auto& worker : cluster.workers) worker.process.restart_process();
+  EXPECT_EQ(read_balance(home), is_committed() ? "2" : "0");
+  EXPECT_EQ(read_balance(third), is_committed() ? "1" : "0");
+}
+
+TEST_P(EarlyRelease, RecoverySettlesAConditionalVoteAfterItsPredecessor) {
+  follow_in_home_row();
+  participant.primary->shift_wall_clock(60s);
+  const Account& third = find_third_account();
+  start_and_settle(successor, make_deposit(third) + "COMMIT");
+  if (is_committed()) {
+    // The predecessor gets all votes, and no shard hears the outcome.
+    cluster.simulator.block_link(*participant.primary, coordinator);
+    cluster.simulator.unblock_link(coordinator, *participant.primary);
+    cluster.simulator.run_for(kSettleDuration);
+  }
+  cluster.simulator.crash_all_processes();
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(home) + make_balance_query(home)),
+            is_committed() ? "3" : "1");
+  EXPECT_EQ(read_balance(third), is_committed() ? "1" : "0");
+}
+
+// The home shard's primary has applied both commits and replicated neither.
+TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
+  start_commit();
+  start_and_settle(successor, "BEGIN;" + make_deposit(home) + make_deposit(find_third_account()));
+  const Reply second_commit = start_and_settle(successor, "COMMIT");
+  cluster.intercept_request<proto::FinishRequest>([&] {
+    for (SimulatedProcess* follower : home.followers)
+      cluster.simulator.block_link(*home.primary, *follower);
+  });
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  ASSERT_EQ(cluster.wait_for_reply(second_commit), "");
+  cluster.simulator.run_for(kSettleDuration);
+  home.primary->crash_process({.is_silent = true});
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(home) + make_balance_query(home)), "3");
+}
+
 INSTANTIATE_TEST_SUITE_P(Predecessor, EarlyRelease, testing::Bool(),
                          [](const auto& info) { return info.param ? "Commits" : "Aborts"; });
 

@@ -166,11 +166,11 @@ void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths
 }
 
 TEST(RandomFaults, KeepEveryPromise) {
-  run_seeds(/*has_moves=*/false,
-            {"error 08007", "error 40P01", "fence", "restored and committed",
-             "restored and aborted", "chunked commit", "shard copy", "expired decisions",
-             "crash after checkpoint", "crash after garbage collection",
-             "home shard asks for a vote", "commit after an early release"});
+  run_seeds(
+      /*has_moves=*/false,
+      {"error 08007", "error 40P01", "fence", "restored and committed", "restored and aborted",
+       "chunked commit", "shard copy", "expired decisions", "crash after checkpoint",
+       "crash after garbage collection", "home shard asks for a vote", "conditional vote"});
 }
 
 TEST(RandomFaults, KeepEveryPromiseWhileShardsMove) {

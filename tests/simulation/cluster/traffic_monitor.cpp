@@ -29,8 +29,6 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
   } else if (frame.is_request<proto::ResolveRequest>() &&
              frame.source.get_name().starts_with("worker")) {
     ++path_counts_["participant asks home shard"];
-  } else if (const auto prepare = frame.parse_request<proto::PrepareRequest>()) {
-    if (!prepare->predecessor_ids().empty()) ++path_counts_["commit after an early release"];
   } else if (frame.is_request<proto::VoteRequest>()) {
     ++path_counts_["home shard asks for a vote"];
   }
@@ -48,6 +46,7 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_
       ++path_counts_["expired decisions"];
       break;
     case proto::ShardEntry::PREPARE:
+      if (!entry.vote().predecessor_ids().empty()) ++path_counts_["conditional vote"];
       if (!prepare_epochs_.emplace(key, log_entry.epoch()).second) ++path_counts_["chunked commit"];
       break;
     case proto::ShardEntry::COMMIT_PREPARED:
