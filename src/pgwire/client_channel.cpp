@@ -82,6 +82,8 @@ Task<FrontendMessage> ClientChannel::read_message(size_t max_size) {
   }
 }
 
+AdmissionQueue& ClientChannel::get_admission_queue() const { return group_.admission_queue; }
+
 bool ClientChannel::is_output_full() const {
   return output_.get_size() >= kOutputFullSize || is_broken_;
 }

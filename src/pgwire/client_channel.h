@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "runtime/admission_queue.h"
 #include "runtime/byte_queue.h"
 #include "runtime/network.h"
 #include "runtime/wait_queue.h"
@@ -43,6 +44,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // Throws SqlError 08006 if the input ends first.
   Task<FrontendMessage> read_message(size_t max_size);
 
+  [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   ByteQueue& get_output() { return output_; }
   [[nodiscard]] bool is_output_full() const;
   // Starts writing the output at the end of this loop iteration.
@@ -87,9 +89,11 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
 
 // What the channels of one event loop share.
 struct ChannelGroup {
-  explicit ChannelGroup(EventLoop& loop) : loop(loop), read_buffer(size_t{64} << 10) {}
+  explicit ChannelGroup(EventLoop& loop)
+      : loop(loop), admission_queue(loop, "coordinator"), read_buffer(size_t{64} << 10) {}
 
   EventLoop& loop;
+  AdmissionQueue admission_queue;
   std::vector<char> read_buffer;
   boost::intrusive::list<ClientChannel, boost::intrusive::constant_time_size<false>> flush_queue;
 };

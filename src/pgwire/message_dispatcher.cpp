@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "pgwire/message_writer.h"
@@ -31,6 +32,8 @@ enum FrontendType : char {
 constexpr std::string_view kSyncMessage("S\0\0\0\4", 5);
 
 using FormatList = absl::InlinedVector<WireFormat, 16>;
+
+bool can_start_transaction(char type) { return type == kQuery || type == kParse || type == kBind; }
 
 std::string_view read_name(MessageReader& reader) {
   const std::string_view name = reader.read_string();
@@ -72,6 +75,7 @@ NamedObject read_named_object(MessageReader reader, std::string_view message_nam
 Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   send_ready_for_query(status);
   bool is_skipping_until_sync = false;
+  bool needs_admission = true;
   while (true) {
     if (channel_.is_output_full() && !co_await channel_.flush_output()) co_return;
     const std::optional<FrontendMessage> message = take_message();
@@ -85,6 +89,10 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
         message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
     is_skipping_until_sync = false;
     try {
+      if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
+          !channel_.get_admission_queue().try_admit()) {
+        co_await channel_.get_admission_queue().wait_for_admission();
+      }
       co_await handle_message(*message);
     } catch (const SqlError& error) {
       session_.fail_transaction();
@@ -93,7 +101,10 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       channel_.request_flush();
       is_skipping_until_sync = !ends_cycle;
     }
-    if (ends_cycle) send_ready_for_query(session_.enter_idle_state());
+    if (!ends_cycle) continue;
+    status = session_.enter_idle_state();
+    needs_admission = status == BlockStatus::kIdle;
+    send_ready_for_query(status);
   }
 }
 

@@ -19,7 +19,8 @@ ExecutionService::ExecutionService(RpcNode& rpc_node, ShardSet& shards,
     : rpc_node_(rpc_node),
       shards_(shards),
       program_runner_(program_runner),
-      deadlock_detector_(rpc_node) {
+      deadlock_detector_(rpc_node),
+      admission_queue_(rpc_node.get_loop(), "worker") {
   rpc_node.register_handler<proto::ExecuteRequest>(
       [this](proto::ExecuteRequest request, RpcCaller caller) {
         rpc_node_.get_loop().spawn_task(serve_request(std::move(request), caller));
@@ -169,6 +170,9 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     stream.execution.mark_savepoint();
     if (request.rolls_back()) co_return co_await stream.execution.roll_back_to_savepoint();
   }
+  const bool is_new =
+      request.takes_locks() ? !request.holds_other_locks() : request.transaction_id() == 0;
+  if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
   co_await stream.execution.open_relation();
   switch (static_cast<ShardOperation>(request.operation())) {
     case ShardOperation::kValidateReads:

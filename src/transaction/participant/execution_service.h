@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "runtime/admission_queue.h"
 #include "transaction/participant/execution.h"
 #include "transaction/participant/shard_set.h"
 
@@ -43,6 +44,7 @@ class ExecutionService {
   ShardSet& shards_;
   ProgramRunner& program_runner_;
   DeadlockDetector deadlock_detector_;
+  AdmissionQueue admission_queue_;
   absl::btree_map<StreamId, Stream*> streams_;
 };
 
