@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <memory>
 
 #include "cli/bench/benchmark_run.h"
@@ -121,6 +122,17 @@ void add_run_command(CLI::App& parent) {
           "Transaction mix")
       ->check(CLI::IsMember({"marketplace", "transfer", "checkout"}))
       ->default_str("marketplace");
+  const std::map<std::string, IdRequest> id_requests{{"routed", IdRequest::kRouted},
+                                                     {"unrouted", IdRequest::kUnrouted},
+                                                     {"placeholder", IdRequest::kPlaceholder}};
+  command
+      .add_option_function<std::string>(
+          "--request-ids",
+          [options, id_requests](const std::string& name) {
+            options->id_request = id_requests.at(name);
+          },
+          "Ask for the transaction id before each write")
+      ->check(CLI::IsMember(id_requests));
   command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
   command.add_flag("--json", options->should_print_json, "Print the result as JSON");
   command.callback([options] {

@@ -76,7 +76,7 @@ std::vector<ProgressSample> sample_progress(std::deque<ClientGroup>& groups,
 
 void run_clients(RunReport& report) {
   const RunOptions& options = report.options;
-  const Scripts scripts = read_scripts();
+  const Scripts scripts = read_scripts(options.id_request);
   std::deque<ClientGroup> groups;
   for (size_t index = 0; index < options.thread_count; ++index) {
     groups.emplace_back(options, scripts, index);

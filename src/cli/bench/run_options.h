@@ -24,6 +24,7 @@ struct RunOptions {
   MixOptions mix;
   // "simple", "extended" or "prepared".
   std::string protocol = "prepared";
+  IdRequest id_request = IdRequest::kNone;
   size_t client_count = 64;
   size_t thread_count = 4;
   // Transactions per second. 0 selects a closed loop.

@@ -38,6 +38,20 @@ Statement make_statement(std::string text) {
   return statement;
 }
 
+void add_id_request(IdRequest request, const TransactionTraits& traits,
+                    std::vector<Statement>& script) {
+  auto position = script.begin();
+  std::string call = "1";
+  if (request == IdRequest::kRouted) {
+    call = fmt::format("tessera_next_xact_id({}::bigint)", traits.home_arguments);
+  } else if (request == IdRequest::kUnrouted) {
+    const bool is_block = script.size() > 1;
+    call = is_block ? "pg_current_xact_id()" : "tessera_next_xact_id()";
+    position += is_block ? 1 : 0;
+  }
+  script.insert(position, make_statement("SELECT " + call));
+}
+
 }  // namespace
 
 Variables make_variables(const DataSize& size) {
@@ -80,10 +94,13 @@ std::vector<Statement> read_statements(std::string_view file_name) {
   return statements;
 }
 
-Scripts read_scripts() {
+Scripts read_scripts(IdRequest id_request) {
   Scripts scripts;
   for (size_t type = 0; type < kTransactionTypeCount; ++type) {
     scripts[type] = read_statements(fmt::format("{}.pgbench", kTransactionTraits[type].name));
+    if (id_request != IdRequest::kNone && !kTransactionTraits[type].is_read_only) {
+      add_id_request(id_request, kTransactionTraits[type], scripts[type]);
+    }
   }
   return scripts;
 }

@@ -76,22 +76,36 @@ struct TransactionTraits {
   bool is_read_only;
   // The status of the order that it inserts, or empty.
   std::string_view inserted_status;
+  // The table and key of its first write.
+  std::string_view home_arguments;
 };
 
 inline constexpr std::array<TransactionTraits, kTransactionTypeCount> kTransactionTraits{{
-    {"checkout", 18, false, "paid"},
-    {"transfer", 2, false, ""},
-    {"get_order", 25, true, ""},
-    {"list_orders", 15, true, ""},
-    {"create_order", 20, false, "cart"},
-    {"update_order", 20, false, ""},
+    {"checkout", 18, false, "paid", "'inventory', :listing_id"},
+    {"transfer", 2, false, "", "'seller_balances', :source_id"},
+    {"get_order", 25, true, "", ""},
+    {"list_orders", 15, true, "", ""},
+    {"create_order", 20, false, "cart", "'orders', :buyer_id"},
+    {"update_order", 20, false, "", "'orders', :buyer_id"},
 }};
 // Loaded orders have smaller ids.
 inline constexpr int64_t kMinInsertedOrderId = 100;
 
 // The statements of each transaction type.
 using Scripts = std::array<std::vector<Statement>, kTransactionTypeCount>;
-Scripts read_scripts();
+
+// How a write learns its transaction id before it starts.
+enum class IdRequest : uint8_t {
+  kNone,
+  // tessera_next_xact_id with the table and key of the first write.
+  kRouted,
+  // Without a home shard: pg_current_xact_id after BEGIN, and otherwise tessera_next_xact_id.
+  kUnrouted,
+  // SELECT 1 instead, which measures the round trip alone.
+  kPlaceholder,
+};
+
+Scripts read_scripts(IdRequest id_request = IdRequest::kNone);
 
 struct Transaction {
   TransactionType type = kCheckout;
