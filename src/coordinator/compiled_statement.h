@@ -30,6 +30,10 @@ struct CompiledStatement {
   // Whether the client gets RowDescription, with `result_columns`.
   bool returns_rows = false;
   std::vector<ResultColumn> result_columns;
+  // Other sessions and transactions would compile the same text alike.
+  bool is_cacheable = false;
+  // For a LiteralStatement: the expressions whose errors planning with the literals would raise.
+  ExpressionList foldable_expressions{};
 
   template <typename Node>
   [[nodiscard]] const Node* find_node() const {

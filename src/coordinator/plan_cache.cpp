@@ -7,7 +7,7 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kOfferedHashCount = 4096;
+constexpr size_t kMissedHashCount = 4096;
 // One entry can have at most this fraction of the capacity.
 constexpr size_t kMinEntryCount = 16;
 
@@ -23,7 +23,7 @@ size_t get_weight(const CompiledStatement& statement) {
 
 }  // namespace
 
-PlanCache::PlanCache(size_t capacity) : capacity_(capacity), offered_hashes_(kOfferedHashCount) {}
+PlanCache::PlanCache(size_t capacity) : capacity_(capacity), missed_hashes_(kMissedHashCount) {}
 
 std::shared_ptr<const CompiledStatement> PlanCache::find_statement(const Key& key,
                                                                    uint64_t catalog_generation) {
@@ -39,13 +39,17 @@ std::shared_ptr<const CompiledStatement> PlanCache::find_statement(const Key& ke
   return entry.statement;
 }
 
-void PlanCache::offer_statement(const Key& key, uint64_t catalog_generation,
-                                std::shared_ptr<const CompiledStatement> statement) {
+bool PlanCache::record_miss(const Key& key) {
+  const uint64_t hash = hash_key(key);
+  return std::exchange(missed_hashes_[hash % kMissedHashCount], hash) == hash;
+}
+
+void PlanCache::insert_statement(const Key& key, uint64_t catalog_generation,
+                                 std::shared_ptr<const CompiledStatement> statement) {
   select_generation(catalog_generation);
   const uint64_t hash = hash_key(key);
   const size_t weight = get_weight(*statement);
-  if (std::exchange(offered_hashes_[hash % kOfferedHashCount], hash) != hash ||
-      weight > capacity_ / kMinEntryCount || entries_by_hash_.contains(hash)) {
+  if (weight > capacity_ / kMinEntryCount || entries_by_hash_.contains(hash)) {
     return;
   }
   entries_.push_front({hash,

@@ -15,7 +15,7 @@
 namespace tessera {
 
 // One event loop's compiled statements, with least-recently-used eviction. A statement is admitted
-// only when it is offered a second time, so a stream of statements with distinct literals evicts
+// only when it is missed a second time, so a stream of statements with distinct literals evicts
 // nothing and costs no insertions.
 class PlanCache {
  public:
@@ -37,9 +37,11 @@ class PlanCache {
   // Returns null if `key` is not cached. All entries are dropped when `catalog_generation` changes.
   std::shared_ptr<const CompiledStatement> find_statement(const Key& key,
                                                           uint64_t catalog_generation);
+  // Returns whether `key` has been missed recently too, and is therefore worth inserting.
+  bool record_miss(const Key& key);
   // `statement` was compiled from `key` with the descriptors of `catalog_generation`.
-  void offer_statement(const Key& key, uint64_t catalog_generation,
-                       std::shared_ptr<const CompiledStatement> statement);
+  void insert_statement(const Key& key, uint64_t catalog_generation,
+                        std::shared_ptr<const CompiledStatement> statement);
 
  private:
   struct Entry {
@@ -56,8 +58,8 @@ class PlanCache {
   // The most recently used entry is first.
   std::list<Entry> entries_;
   absl::flat_hash_map<uint64_t, std::list<Entry>::iterator> entries_by_hash_;
-  // A direct-mapped table of the hashes of recently offered keys.
-  std::vector<uint64_t> offered_hashes_;
+  // A direct-mapped table of the hashes of recently missed keys.
+  std::vector<uint64_t> missed_hashes_;
 };
 
 }  // namespace tessera

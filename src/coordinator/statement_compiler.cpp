@@ -91,6 +91,19 @@ PreparedStatementPtr StatementCompiler::find_cached_statement(const PlanCache::K
   return compiled ? std::make_shared<PreparedStatement>(std::move(compiled), generation) : nullptr;
 }
 
+void StatementCompiler::cache_statement(const PlanCache::Key& key, uint64_t generation,
+                                        std::shared_ptr<const CompiledStatement> compiled) {
+  if (generation == 0 || generation != session_.catalog.get_generation()) return;
+  session_.loop.plan_cache.insert_statement(
+      add_scope(key), session_.loop.descriptor_cache.get_generation(), std::move(compiled));
+}
+
+Task<PreparedStatementPtr> StatementCompiler::compile_text(std::string_view text) {
+  const std::shared_ptr<const ParsedText> source = co_await parse_text(text);
+  co_return co_await compile_statement(source, source->statements.data(), {},
+                                       ParameterPolicy::kDeclaredOnly);
+}
+
 Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
     std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key) {
@@ -100,9 +113,8 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     throw SqlError(rejected->error);
   }
   // The description of EXECUTE and FETCH depends on the session.
-  bool is_cacheable = cache_key != nullptr &&
-                      compiled->find_node<ast::ExecuteStatement>() == nullptr &&
-                      compiled->find_node<ast::FetchStatement>() == nullptr;
+  compiled->is_cacheable = compiled->find_node<ast::ExecuteStatement>() == nullptr &&
+                           compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
     PlannedStatement planned =
@@ -110,16 +122,15 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
-    is_cacheable = is_cacheable && planned.is_cacheable;
+    compiled->is_cacheable &= planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else {
     compiled->parameter_types = std::move(declared_types);
   }
   describe_result(*compiled);
-  if (is_cacheable && generation != 0 && generation == session_.catalog.get_generation()) {
-    session_.loop.plan_cache.offer_statement(
-        add_scope(*cache_key), session_.loop.descriptor_cache.get_generation(), compiled);
+  if (cache_key != nullptr && compiled->is_cacheable && record_cache_miss(*cache_key)) {
+    cache_statement(*cache_key, generation, compiled);
   }
   co_return std::make_shared<PreparedStatement>(std::move(compiled), generation);
 }
@@ -188,8 +199,8 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
       co_await refresh_enum_types(session_.catalog, old->parameter_types);
   if (!std::ranges::equal(tables, old->relations, is_same_version) ||
       parameter_types != old->parameter_types) {
-    const PreparedStatementPtr replanned = co_await compile_statement(
-        old->source, old->syntax, parameter_types, ParameterPolicy::kDeclaredOnly);
+    const PreparedStatementPtr replanned = co_await (statement.literal_text.empty() ? compile_statement(
+        old->source, old->syntax, parameter_types, ParameterPolicy::kDeclaredOnly) : compile_text(statement.literal_text));
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&

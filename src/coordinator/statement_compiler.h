@@ -19,6 +19,8 @@ struct PreparedStatement {
   uint64_t catalog_generation = 0;
   // The client may have a description of the result, so a new plan must not change it.
   bool has_fixed_result = true;
+  // For a LiteralStatement: the text that `compiled` stands for, and that a new plan is made from.
+  std::string_view literal_text{};
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
@@ -36,6 +38,15 @@ class StatementCompiler {
   Task<std::shared_ptr<const ParsedText>> parse_text(std::string_view text);
   // Returns null unless the loop's plan cache has `key`.
   PreparedStatementPtr find_cached_statement(const PlanCache::Key& key);
+  // As in PlanCache.
+  bool record_cache_miss(const PlanCache::Key& key) {
+    return session_.loop.plan_cache.record_miss(add_scope(key));
+  }
+  // Does nothing if the catalog has changed since SessionCatalog::get_generation was `generation`.
+  void cache_statement(const PlanCache::Key& key, uint64_t generation,
+                       std::shared_ptr<const CompiledStatement> compiled);
+  // Compiles `text`, which is one statement without parameters.
+  Task<PreparedStatementPtr> compile_text(std::string_view text);
   // Compiles `syntax`, which is in `source` or null. With a `cache_key`, the result is offered to
   // the plan cache.
   Task<PreparedStatementPtr> compile_statement(std::shared_ptr<const ParsedText> source,
@@ -66,7 +77,7 @@ class StatementCompiler {
                                     std::span<const DataType> declared_types,
                                     ParameterPolicy policy, std::vector<DescriptorPtr>& tables);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
-    key.scope_hash = session_.catalog.get_scope_hash();
+    key.scope_hash ^= session_.catalog.get_scope_hash();
     return key;
   }
   void describe_result(CompiledStatement& compiled) const;

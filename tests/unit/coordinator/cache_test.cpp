@@ -12,8 +12,9 @@ constexpr uint64_t kGeneration = 1;
 bool run_statement(PlanCache& cache, const std::string& text, std::span<const uint32_t> oids = {},
                    uint64_t generation = kGeneration) {
   if (cache.find_statement({text, oids}, generation)) return true;
-  cache.offer_statement({text, oids}, generation,
-                        std::make_shared<CompiledStatement>(std::make_shared<ParsedText>(text)));
+  if (!cache.record_miss({text, oids})) return false;
+  cache.insert_statement({text, oids}, generation,
+                         std::make_shared<CompiledStatement>(std::make_shared<ParsedText>(text)));
   return false;
 }
 

@@ -1,0 +1,136 @@
+#include "coordinator/literals/literal_statement.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/executor/evaluator.h"
+#include "sql/executor/plan_traversal.h"
+#include "types/utf8.h"
+
+namespace tessera {
+namespace {
+
+// A longer text rarely recurs, and is compiled on another thread.
+constexpr size_t kMaxTextSize = size_t{16} << 10;
+// Keeps templates apart from statements that clients have prepared with the same text.
+constexpr uint64_t kTemplateScope = 0x9E3779B97F4A7C15;
+
+// Whether the binder would have evaluated `expression` if its parameters were literals.
+bool is_foldable(const ExpressionPtr& expression) {
+  using enum ExpressionKind;
+  uint32_t other_kinds = expression->kind_mask;
+  for (const ExpressionKind kind : {kConstant, kParameter, kCall, kCast}) {
+    other_kinds &= ~(1U << static_cast<int>(kind));
+  }
+  const auto replace_parameter = [](const ExpressionPtr& node) {
+    return node->kind == kParameter ? make_constant({}, node->type) : nullptr;
+  };
+  return other_kinds == 0 &&
+         rewrite_expression(expression, replace_parameter)->volatility == Volatility::kImmutable;
+}
+
+void append_foldable_expressions(const PlanNodePtr& node, ExpressionList& expressions) {
+  if (!node) return;
+  PlanOperation operation = node->operation;
+  for_each_expression(operation, [&](const ExpressionPtr& root) {
+    rewrite_expression(root, [&](const ExpressionPtr& part) -> ExpressionPtr {
+      if (part->children.empty() || !part->contains_kind(ExpressionKind::kParameter)) return part;
+      if (!is_foldable(part)) return nullptr;
+      if (!absl::c_linear_search(expressions, part)) expressions.push_back(part);
+      return part;
+    });
+  });
+  for (const PlanNodePtr& input : node->inputs) append_foldable_expressions(input, expressions);
+}
+
+ExpressionList list_foldable_expressions(const StatementPlan& plan) {
+  ExpressionList expressions;
+  append_foldable_expressions(plan.root, expressions);
+  for (const Subquery& query : plan.subqueries)
+    append_foldable_expressions(query.root, expressions);
+  for (const CtePlan& query : plan.ctes) append_foldable_expressions(query.root, expressions);
+  return expressions;
+}
+
+// Only a constant can match the definition of a partial or expression index.
+bool needs_constants(const DescriptorPtr& relation) {
+  return absl::c_any_of(relation->indexes, [](const IndexDescriptor& index) {
+    return !index.predicate.empty() ||
+           absl::c_any_of(index.keys, [](const IndexKey& key) { return !key.expression.empty(); });
+  });
+}
+
+// The modifier of an interval selects the unit of a literal, but not that of a parameter.
+bool is_equivalent(const CompiledStatement& generic, const CompiledStatement& specific) {
+  return generic.is_cacheable && generic.result_columns == specific.result_columns &&
+         generic.plan->scans.size() == specific.plan->scans.size() &&
+         !absl::c_linear_search(generic.parameter_types, DataType(TypeId::kInterval)) &&
+         (generic.plan->scans.empty() || absl::c_none_of(generic.plan->relations, needs_constants));
+}
+
+// Whether `error` is about the text, as opposed to the session or the cluster.
+bool is_compilation_error(const SqlError& error) {
+  const std::string code = format_sqlstate(error.sqlstate);
+  return code.starts_with("42") || code.starts_with("0A") || code.starts_with("22") ||
+         code.starts_with("54");
+}
+
+}  // namespace
+
+PlanCache::Key LiteralStatement::get_key() const {
+  return {shape_.text, shape_.type_oids, kTemplateScope};
+}
+
+PreparedStatementPtr LiteralStatement::find_template(std::string_view text) {
+  if (text.size() > kMaxTextSize || !extract_literals(text, shape_)) return nullptr;
+  PreparedStatementPtr statement = compiler_.find_cached_statement(get_key());
+  is_template_missing_ = statement == nullptr;
+  if (!statement || !statement->compiled->plan) return nullptr;
+  statement->literal_text = text;
+  return statement;
+}
+
+bool LiteralStatement::bind_literals(Portal& portal) {
+  const CompiledStatement& compiled = *portal.statement->compiled;
+  EvaluationContext context{.functions = {session_.transaction.get_format_context()}};
+  context.parameters.reserve(shape_.literals.size());
+  try {
+    for (const std::string& literal : shape_.literals) {
+      const DataType type = compiled.parameter_types[context.parameters.size()];
+      validate_utf8(literal);
+      context.parameters.push_back(parse_text_value(literal, type, context.functions));
+    }
+    for (const ExpressionPtr& expression : compiled.foldable_expressions) {
+      evaluate_expression(*expression, {}, context);
+    }
+  } catch (const SqlError&) {
+    return false;
+  }
+  portal.parameters = std::move(context.parameters);
+  return true;
+}
+
+Task<> LiteralStatement::offer_template(const CompiledStatement& compiled) {
+  if (!is_template_missing_ || !compiled.plan || !compiler_.record_cache_miss(get_key())) co_return;
+  const uint64_t generation = session_.catalog.get_generation();
+  // An entry without a plan records that the shape has no template.
+  CompiledStatement entry{.source = std::make_shared<ParsedText>(shape_.text)};
+  try {
+    const std::shared_ptr<const ParsedText> source = co_await compiler_.parse_text(shape_.text);
+    std::vector<DataType> types;
+    for (const uint32_t oid : shape_.type_oids) {
+      types.emplace_back(find_type_by_oid(oid).value_or(TypeId::kUnknown));
+    }
+    const PreparedStatementPtr generic = co_await compiler_.compile_statement(
+        source, source->statements.data(), std::move(types), ParameterPolicy::kDeclaredOnly);
+    if (is_equivalent(*generic->compiled, compiled)) {
+      entry = *generic->compiled;
+      entry.foldable_expressions = list_foldable_expressions(*entry.plan);
+    }
+  } catch (const SqlError& error) {
+    if (!is_compilation_error(error)) throw;
+  }
+  compiler_.cache_statement(get_key(), generation,
+                            std::make_shared<const CompiledStatement>(std::move(entry)));
+}
+
+}  // namespace tessera
