@@ -2,28 +2,61 @@
 
 #include <algorithm>
 
-#include "sql/executor/execution_context.h"
-#include "sql/executor/statement_execution.h"
-
 namespace tessera {
+namespace {
 
-void Cursor::set_columns(std::vector<ResultColumn> columns) {
-  columns_ = std::move(columns);
-  rows_.clear();
-  byte_count_ = 0;
-}
+// Consecutive rows of a cursor, in either direction.
+class FetchedRows final : public StatementExecution {
+ public:
+  FetchedRows(std::shared_ptr<SpoolReader> reader, size_t first_index, int64_t step,
+              uint64_t row_count)
+      : reader_(std::move(reader)),
+        next_index_(first_index),
+        step_(step),
+        row_count_(row_count),
+        remaining_count_(row_count) {}
+
+  Task<bool> read_rows(RowBatch& batch, size_t max_row_count) override {
+    batch.reset_rows(reader_->get_spool().get_column_count());
+    if (remaining_count_ > 0 && !reader_->has_row(next_index_)) {
+      co_await reader_->load_row(next_index_);
+    }
+    for (; remaining_count_ > 0 && reader_->has_row(next_index_) &&
+           batch.get_row_count() < max_row_count;
+         --remaining_count_, next_index_ += step_) {
+      std::ranges::copy(reader_->get_row(next_index_), batch.append_row().begin());
+    }
+    co_return remaining_count_ > 0;
+  }
+  [[nodiscard]] uint64_t get_affected_row_count() const override { return row_count_; }
+
+ private:
+  std::shared_ptr<SpoolReader> reader_;
+  size_t next_index_;
+  int64_t step_;
+  uint64_t row_count_;
+  uint64_t remaining_count_;
+};
+
+}  // namespace
 
 void Cursor::append_rows(const RowBatch& batch) {
   for (size_t index = 0; index < batch.get_row_count(); ++index) {
-    const std::span<const Value> row = batch.get_row(index);
-    rows_.emplace_back(row.begin(), row.end());
-    byte_count_ += sizeof(Row) + get_row_memory_size(row);
+    rows_->append_row(batch.get_row(index));
   }
+  rows_->close_block();
 }
 
-uint64_t Cursor::move_position(const ast::FetchStatement& fetch, std::vector<Row>* rows) {
+size_t Cursor::count_missing_rows(const ast::FetchStatement& fetch) const {
+  const bool is_absolute = fetch.kind == ast::FetchStatement::Kind::kAbsolute;
+  if (fetch.count < 0) return is_absolute ? kNoRowLimit : 0;
+  const size_t target = static_cast<size_t>(fetch.count) + (is_absolute ? 0 : position_);
+  return target - std::min(target, rows_->get_row_count());
+}
+
+std::unique_ptr<StatementExecution> Cursor::move_position(const ast::FetchStatement& fetch) {
   using enum ast::FetchStatement::Kind;
-  const int64_t end = std::ssize(rows_) + 1;
+  const int64_t end = static_cast<int64_t>(rows_->get_row_count()) + 1;
   const int64_t count = std::clamp(fetch.count, -end, end);
   const int64_t origin = fetch.kind != kAbsolute ? position_ : count < 0 ? end : 0;
   const int64_t target = std::clamp<int64_t>(origin + count, 0, end);
@@ -38,10 +71,8 @@ uint64_t Cursor::move_position(const ast::FetchStatement& fetch, std::vector<Row
   const int64_t first = std::max<int64_t>(step > 0 ? start : target, 1);
   const int64_t last = std::min(step > 0 ? target : start, end - 1);
   position_ = target;
-  for (int64_t offset = 0; rows != nullptr && offset <= last - first; ++offset) {
-    rows->push_back(rows_[(step > 0 ? first + offset : last - offset) - 1]);
-  }
-  return std::max<int64_t>(last - first + 1, 0);
+  return std::make_unique<FetchedRows>(reader_, (step > 0 ? first : last) - 1, step,
+                                       std::max<int64_t>(last - first + 1, 0));
 }
 
 void CursorTable::check_name_is_unused(std::string_view name) const {
@@ -64,14 +95,12 @@ Cursor& CursorTable::get_cursor(std::string_view name) const {
   throw SqlError(SqlState::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
 }
 
-void CursorTable::check_memory_limit(const Cursor& cursor) const {
-  size_t byte_count = cursor.get_byte_count();
-  for (const auto& [name, entry] : entries_) byte_count += entry.cursor->get_byte_count();
-  if (byte_count <= kDefaultStatementMemoryLimit) return;
-  throw SqlError(SqlState::kOutOfMemory, "out of memory")
-      .with_detail(fmt::format("The session's cursors hold more than {} bytes of rows.",
-                               kDefaultStatementMemoryLimit))
-      .with_hint("Use COPY TO, or the row limit of the protocol's Execute message.");
+Task<> CursorTable::enforce_budget(const Cursor& cursor, size_t work_memory) const {
+  size_t byte_count = cursor.get_rows().get_memory_size();
+  for (const auto& [name, entry] : entries_) {
+    if (entry.cursor.get() != &cursor) byte_count += entry.cursor->get_rows().get_memory_size();
+  }
+  if (byte_count > work_memory) co_await cursor.get_rows().write_blocks();
 }
 
 void CursorTable::remove_cursors_since(uint64_t savepoint_number) {

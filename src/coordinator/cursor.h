@@ -7,34 +7,41 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/plan.h"
-#include "sql/executor/row_batch.h"
+#include "sql/executor/row_spool.h"
+#include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
 
 namespace tessera {
 
-// The result of DECLARE. It is read completely by that statement, so it has one snapshot and holds
-// nothing on the workers.
+struct Portal;
+
+// The rows of DECLARE that have been read from its query so far, and a position in them.
 class Cursor {
  public:
-  explicit Cursor(const ast::DeclareCursorStatement& declaration)
-      : can_scroll_(declaration.can_scroll) {}
+  Cursor(const ast::DeclareCursorStatement& declaration, RowSpoolPtr rows)
+      : can_scroll_(declaration.can_scroll), rows_(std::move(rows)) {}
 
-  // Removes all rows.
-  void set_columns(std::vector<ResultColumn> columns);
+  void set_columns(std::vector<ResultColumn> columns) { columns_ = std::move(columns); }
   void append_rows(const RowBatch& batch);
   [[nodiscard]] const std::vector<ResultColumn>& get_columns() const { return columns_; }
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] RowSpool& get_rows() const { return *rows_; }
 
-  // Moves the position, and returns the number of rows that FETCH gives. They are appended to
-  // `rows` unless it is null. Throws 55000 for moving backward with NO SCROLL.
-  uint64_t move_position(const ast::FetchStatement& fetch, std::vector<Row>* rows);
+  // Returns how many more rows must be appended before move_position, unless the query has ended.
+  // The result can be kNoRowLimit.
+  [[nodiscard]] size_t count_missing_rows(const ast::FetchStatement& fetch) const;
+  // Moves the position, and returns the rows that FETCH gives, whose count is known at once. Throws
+  // 55000 for moving backward with NO SCROLL.
+  std::unique_ptr<StatementExecution> move_position(const ast::FetchStatement& fetch);
+
+  // The suspended query, or null once it has ended.
+  std::shared_ptr<Portal> source;
+  bool has_failed = false;
 
  private:
   bool can_scroll_;
   std::vector<ResultColumn> columns_;
-  std::vector<Row> rows_;
-  size_t byte_count_ = 0;
+  RowSpoolPtr rows_;
+  std::shared_ptr<SpoolReader> reader_ = std::make_shared<SpoolReader>(rows_);
   // The one-based number of the current row: 0 before the first, and the count plus 1 after the
   // last.
   int64_t position_ = 0;
@@ -51,8 +58,8 @@ class CursorTable {
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;
-  // Throws 53200 if `cursor` and the open ones together hold more than a statement can.
-  void check_memory_limit(const Cursor& cursor) const;
+  // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory`.
+  Task<> enforce_budget(const Cursor& cursor, size_t work_memory) const;
 
   void remove_cursor(std::string_view name) { entries_.erase(std::string(name)); }
   void remove_all_cursors() { entries_.clear(); }

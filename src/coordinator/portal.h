@@ -33,7 +33,9 @@ struct Portal {
   // Not null while rows remain to be read.
   std::unique_ptr<StatementExecution> execution;
   // For DECLARE: receives the rows instead of the client.
-  std::shared_ptr<Cursor> cursor;
+  Cursor* cursor = nullptr;
+  // For EXPLAIN ANALYZE, whose rows are discarded.
+  PlanStatistics* statistics = nullptr;
 };
 
 // The open portals of one session. A running portal is also owned by its caller, so it survives

@@ -18,7 +18,8 @@ class ResultWriter {
         compiled_(*portal.statement->compiled),
         columns_(compiled_.result_columns),
         formats_(portal.result_formats),
-        cursor_(portal.cursor.get()),
+        cursor_(portal.cursor),
+        discards_rows_(portal.statistics != nullptr),
         sends_description_(portal.sends_description && compiled_.returns_rows) {
     if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
     if (cursor_ != nullptr) cursor_->set_columns(compiled_.plan->result_columns);
@@ -27,9 +28,10 @@ class ResultWriter {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
   void send_rows(const RowBatch& batch) {
-    if (cursor_ != nullptr) {
-      cursor_->append_rows(batch);
-      return session_.cursors.check_memory_limit(*cursor_);
+    if (cursor_ != nullptr) cursor_->append_rows(batch);
+    if (cursor_ != nullptr || discards_rows_) {
+      row_count_ += batch.get_row_count();
+      return;
     }
     const FormatContext context = session_.transaction.get_format_context();
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
@@ -90,6 +92,7 @@ class ResultWriter {
   std::span<const ResultColumn> columns_;
   std::span<const WireFormat> formats_;
   Cursor* cursor_;
+  const bool discards_rows_;
   const bool sends_description_;
   std::unique_ptr<CopyOptions> copy_options_;
   std::string copy_data_;
@@ -108,6 +111,7 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
         decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index], {});
   }
   portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+  if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 
 }  // namespace
@@ -147,6 +151,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         writer.send_rows(batch);
+        if (portal.cursor != nullptr) {
+          co_await session.cursors.enforce_budget(*portal.cursor,
+                                                  session.settings.get_values().work_memory);
+        }
       }
       QueryProgress progress{.is_suspended = writer.get_row_count() == max_row_count,
                              .row_count = writer.get_row_count()};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/copy/copy_from.h"
+#include "coordinator/literals/literal_statement.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
 #include "sql/executor/constraints.h"
@@ -159,6 +160,9 @@ Task<> SqlSession::execute_query(std::string_view text) {
   PreparedStatementPtr cached = compiler_.find_cached_statement(key);
   // Parse has cached this text with inferred parameters, which are an error here.
   if (cached && !cached->compiled->parameter_types.empty()) cached.reset();
+  LiteralStatement literals(context_, compiler_);
+  if (!cached) cached = literals.find_template(text);
+  const bool is_template = cached && !cached->literal_text.empty();
   std::shared_ptr<const ParsedText> source;
   try {
     if (cached) {
@@ -177,17 +181,20 @@ Task<> SqlSession::execute_query(std::string_view text) {
         if (context_.client.is_output_full()) co_await context_.client.flush_output();
       }
       Portal portal{.statement = std::exchange(cached, nullptr), .sends_description = true};
-      if (!portal.statement) {
+      if (is_template && !literals.bind_literals(portal)) {
+        portal.statement = co_await compiler_.compile_text(text);
+      } else if (!portal.statement) {
         portal.statement =
             co_await compiler_.compile_statement(source, syntax, {}, ParameterPolicy::kDeclaredOnly,
                                                  statements.size() > 1 ? nullptr : &key);
+        co_await literals.offer_template(*portal.statement->compiled);
       }
       portal.statement->has_fixed_result = false;
       co_await run_portal(portal, kNoRowLimit, index + 1 >= statements.size());
     }
   } catch (SqlError& error) {
     // COPY FROM may have invalidated `text`.
-    translate_error(error, source ? source->text : text);
+    translate_error(error, source && !is_template ? source->text : text);
     throw;
   }
 }
@@ -322,7 +329,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     tag.command = "DECLARE CURSOR";
   } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>();
              fetch && fetch->is_move) {
-    tag = {"MOVE", context_.cursors.get_cursor(fetch->name).move_position(*fetch, nullptr)};
+    tag = {"MOVE", (co_await utilities_.move_cursor(*fetch))->get_affected_row_count()};
   } else if (compiled->plan || compiled->returns_rows ||
              compiled->find_node<ast::ExecuteStatement>() != nullptr) {
     if (!portal.has_started && !compiled->syntax->is_plannable()) {

@@ -8,38 +8,13 @@
 #include "coordinator/buffered_rows.h"
 #include "coordinator/catalog/definition_runner.h"
 #include "coordinator/catalog/temporary_tables.h"
+#include "coordinator/explain_runner.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/type_binder.h"
-#include "sql/executor/explain.h"
 
 namespace tessera {
-namespace {
-
-// Plans have no costs and no further detail, so only options that ask for less are accepted.
-void check_explain_option(const ast::Option& option) {
-  constexpr std::string_view kFlags[] = {"analyze", "verbose", "costs",  "settings",
-                                         "buffers", "wal",     "timing", "summary"};
-  bool is_supported = option.value == "text";
-  if (option.name != "format") {
-    if (std::ranges::count(kFlags, option.name) == 0) {
-      throw SqlError(SqlState::kSyntaxError, R"(unrecognized EXPLAIN option "{}")", option.name);
-    }
-    const std::optional<bool> is_enabled = parse_boolean_word(option.value.value_or("true"));
-    if (!is_enabled)
-      throw SqlError(SqlState::kSyntaxError, "{} requires a Boolean value", option.name);
-    is_supported = !*is_enabled;
-  }
-  if (!is_supported) {
-    throw SqlError(
-        SqlState::kFeatureNotSupported, "EXPLAIN option {} is not supported",
-        absl::AsciiStrToUpper(option.name == "format" ? "format " + option.value.value_or("")
-                                                      : option.name));
-  }
-}
-
-}  // namespace
 
 Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled) {
   if (const auto* set = compiled.find_node<ast::SetStatement>()) co_return change_settings(*set);
@@ -88,18 +63,16 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
   if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
     co_await bind_execute_statement(portal, *execute);
   } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>()) {
-    Cursor& cursor = session_.cursors.get_cursor(fetch->name);
+    const Cursor& cursor = session_.cursors.get_cursor(fetch->name);
     check_result_unchanged(*compiled,
                            {.returns_rows = true, .result_columns = cursor.get_columns()});
-    std::vector<Row> rows;
-    cursor.move_position(*fetch, &rows);
-    portal.execution = std::make_unique<BufferedRows>(std::move(rows));
+    portal.execution = co_await move_cursor(*fetch);
     portal.has_started = true;
   } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {
     portal.execution = std::make_unique<BufferedRows>(show_settings(*show));
     portal.has_started = true;
   } else if (compiled->find_node<ast::ExplainStatement>() != nullptr) {
-    portal.execution = std::make_unique<BufferedRows>(co_await explain_statement(portal.statement));
+    portal.execution = std::make_unique<BufferedRows>(co_await explain_statement(portal));
     portal.has_started = true;
   }
 }
@@ -114,10 +87,37 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
                    "UPDATE together with WITH HOLD");
   }
   session_.cursors.check_name_is_unused(statement.name);
-  portal.cursor = std::make_shared<Cursor>(statement);
-  co_await run_query(session_, compiler_, portal, kNoRowLimit, /*is_last_statement=*/false);
+  auto cursor = std::make_shared<Cursor>(
+      statement, std::make_shared<RowSpool>(session_.loop.spill_storage->create_file(),
+                                            session_.settings.get_values().work_memory));
+  cursor->source = std::make_shared<Portal>(
+      Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
+             .parameters = portal.parameters,
+             .cursor = cursor.get()});
+  // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
+  const bool reads_all = statement.is_holdable || plan.takes_locks || plan.has_several_cursors;
+  co_await fill_cursor(*cursor, reads_all ? kNoRowLimit : 1);
   portals_.attach_to_savepoint(portal);
-  session_.cursors.add_cursor(statement, std::move(portal.cursor), portal.savepoint_number);
+  session_.cursors.add_cursor(statement, std::move(cursor), portal.savepoint_number);
+}
+
+Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
+  if (cursor.has_failed) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState, "cursor cannot be run after its error");
+  }
+  if (!cursor.source || row_count == 0) co_return;
+  cursor.has_failed = true;
+  const std::shared_ptr<Portal> source = std::move(cursor.source);
+  co_await run_query(session_, compiler_, *source, row_count, /*is_last_statement=*/false);
+  if (source->execution) cursor.source = source;
+  cursor.has_failed = false;
+}
+
+Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
+    const ast::FetchStatement& fetch) {
+  Cursor& cursor = session_.cursors.get_cursor(fetch.name);
+  co_await fill_cursor(cursor, cursor.count_missing_rows(fetch));
+  co_return cursor.move_position(fetch);
 }
 
 std::string_view UtilityRunner::close_cursor(const ast::CloseStatement& statement) {
@@ -150,23 +150,15 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   portal.statement = std::move(target);
 }
 
-Task<std::vector<Row>> UtilityRunner::explain_statement(PreparedStatementPtr prepared) {
-  const auto& statement = *prepared->compiled->find_node<ast::ExplainStatement>();
-  for (const ast::Option& option : statement.options) check_explain_option(option);
+Task<std::vector<Row>> UtilityRunner::explain_statement(const Portal& portal) {
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  const auto& statement = *compiled->find_node<ast::ExplainStatement>();
+  Portal target{.statement = portal.statement, .parameters = portal.parameters};
   if (const auto* execute = std::get_if<ast::ExecuteStatement>(&statement.statement->node)) {
-    prepared = compiler_.get_statement(execute->name);
+    target.statement = compiler_.get_statement(execute->name);
+    co_await bind_execute_statement(target, *execute);
   }
-  if (!prepared->compiled->plan) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "EXPLAIN of a utility statement is not supported");
-  }
-  co_await compiler_.refresh_statement(*prepared);
-  std::vector<Row> rows;
-  for (const std::string& line :
-       explain_plan(*prepared->compiled->plan, session_.loop.cluster_view.get_shard_count())) {
-    rows.push_back({Value::from_string(line)});
-  }
-  co_return rows;
+  co_return co_await run_explain(session_, compiler_, statement, target);
 }
 
 std::vector<Row> UtilityRunner::show_settings(const ast::ShowStatement& statement) const {

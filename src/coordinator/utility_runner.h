@@ -21,10 +21,14 @@ class UtilityRunner {
   Task<> prepare_portal(Portal& portal);
   // Runs the query of `portal`, whose statement is `statement`, into a new cursor.
   Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement);
+  // Runs FETCH or MOVE, and returns the rows that it passes.
+  Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch);
 
  private:
+  // Reads `row_count` more rows of the cursor's query, or all that remain.
+  Task<> fill_cursor(Cursor& cursor, size_t row_count);
   Task<> bind_execute_statement(Portal& portal, const ast::ExecuteStatement& statement);
-  Task<std::vector<Row>> explain_statement(PreparedStatementPtr prepared);
+  Task<std::vector<Row>> explain_statement(const Portal& portal);
   [[nodiscard]] std::vector<Row> show_settings(const ast::ShowStatement& statement) const;
   std::string_view change_settings(const ast::SetStatement& statement);
   Task<> prepare_statement(const CompiledStatement& compiled,

@@ -82,6 +82,21 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
 
 }  // namespace
 
+// Until apply_grouping, the call is an aggregate without a function.
+ExpressionPtr ExpressionBinder::bind_grouping_call(const ast::Expression& call) {
+  constexpr size_t kMaxKeyCount = 31;
+  if (rules_.aggregates == nullptr) {
+    throw SqlError(SqlState::kGroupingError, "grouping operations are not allowed in {}",
+                   rules_.name);
+  }
+  if (call.arguments.size() > kMaxKeyCount) {
+    throw SqlError(SqlState::kTooManyArguments, "GROUPING must have fewer than 32 arguments");
+  }
+  AggregateCall grouping{.arguments = bind_expressions(call.arguments)};
+  return make_expression(ExpressionKind::kAggregate, TypeId::kInt4, {},
+                         add_aggregate(std::move(grouping), *rules_.aggregates));
+}
+
 ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
   if (rules_.aggregates == nullptr) {
     throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in {}",

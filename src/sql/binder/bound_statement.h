@@ -86,6 +86,7 @@ struct BoundSelect {
   std::vector<uint32_t> locked_tables;
   ExpressionPtr limit;
   ExpressionPtr offset;
+  bool has_ties = false;
 };
 
 struct BoundSetOperation {

@@ -63,6 +63,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kOperator:
       return bind_operator(expression);
     case Syntax::kFunction: {
+      if (expression.text == "grouping" && !expression.call) return bind_grouping_call(expression);
       ExpressionPtr call = bind_function(expression);
       if (call->volatility == Volatility::kVolatile) ++state_.volatile_call_count;
       return call;

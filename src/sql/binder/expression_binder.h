@@ -95,6 +95,7 @@ class ExpressionBinder {
 
   // bind_aggregate.cpp
   ExpressionPtr bind_aggregate(const ast::Expression& call);
+  ExpressionPtr bind_grouping_call(const ast::Expression& call);
   ExpressionPtr bind_window_call(const ast::Expression& call);
   // `add_call` returns a reference to the result, of the given type, of an aggregate.
   ExpressionPtr bind_aggregate_call(

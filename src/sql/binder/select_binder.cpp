@@ -54,9 +54,7 @@ class SelectBinder {
     for (const ast::SortItem& item : syntax_.order_by) {
       run_at_position(item.expression.position, [&] { bind_sort_key(item); });
     }
-    for (const ast::Expression& key : syntax_.group_by) {
-      run_at_position(key.position, [&] { bind_group_key(key); });
-    }
+    bind_group_by();
     select_.is_distinct = syntax_.is_distinct;
     if (select_.is_distinct) {
       for (ExpressionPtr& output : select_.outputs) prepare_key(output);
@@ -64,6 +62,11 @@ class SelectBinder {
     if (!syntax_.distinct_on.empty()) bind_distinct_on();
     select_.offset = bind_row_count(syntax_.offset, "OFFSET");
     select_.limit = bind_row_count(syntax_.limit, "LIMIT");
+    select_.has_ties = syntax_.has_ties;
+    if (syntax_.has_ties && syntax_.limit->kind == Syntax::kNull) {
+      throw SqlError(SqlState::kInvalidRowCountInLimitClause,
+                     "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+    }
     select_.windows = windows_.finish_windows();
     finish_grouping();
     if (syntax_.locking) bind_locking(*syntax_.locking);
@@ -168,10 +171,32 @@ class SelectBinder {
     add_sort_key({index, item.is_descending, item.nulls_first});
   }
 
-  // Unlike in ORDER BY, an input column hides an output column of the same name.
-  void bind_group_key(const ast::Expression& key) {
+  void bind_group_by() {
+    // It stands for the number of the set, and equals no other key.
+    if (!syntax_.grouping_sets.empty()) group_keys_.push_back(make_constant({}, TypeId::kAny));
+    std::vector<std::vector<uint32_t>> item_keys;
+    for (const ast::Expression& key : syntax_.group_by) {
+      run_at_position(key.position, [&] { bind_group_key(key, item_keys.emplace_back()); });
+    }
+    for (const std::vector<uint32_t>& set : syntax_.grouping_sets) {
+      std::vector<bool> is_member(group_keys_.size());
+      for (const uint32_t item : set) {
+        for (const uint32_t index : item_keys[item]) is_member[index] = true;
+      }
+      std::vector<uint32_t> omitted;
+      for (uint32_t index = 1; index < is_member.size(); ++index) {
+        if (!is_member[index]) omitted.push_back(index);
+      }
+      if (syntax_.has_distinct_sets && absl::c_linear_search(omitted_keys_, omitted)) continue;
+      omitted_keys_.push_back(std::move(omitted));
+    }
+  }
+
+  // Appends to `indexes` those in `group_keys_`. Unlike in ORDER BY, an input column hides an
+  // output column of the same name.
+  void bind_group_key(const ast::Expression& key, std::vector<uint32_t>& indexes) {
     if (key.kind == Syntax::kRow && key.integer == 0) {
-      for (const ast::Expression& field : key.arguments) bind_group_key(field);
+      for (const ast::Expression& field : key.arguments) bind_group_key(field, indexes);
       return;
     }
     const bool is_input_column =
@@ -190,7 +215,7 @@ class SelectBinder {
                      "a set-returning function in GROUP BY is not supported");
     }
     prepare_key(bound_key);
-    add_distinct_expression(bound_key, group_keys_);
+    indexes.push_back(add_distinct_expression(bound_key, group_keys_));
   }
 
   ExpressionPtr bind_row_count(const std::optional<ast::Expression>& count,
@@ -209,12 +234,17 @@ class SelectBinder {
 
   void finish_grouping() {
     if (aggregates_.empty() && group_keys_.empty() && !select_.having) return;
-    select_.grouping = {AggregateMode::kComplete, std::move(group_keys_), std::move(aggregates_)};
+    select_.grouping = {AggregateMode::kComplete, std::move(group_keys_), std::move(aggregates_),
+                        std::move(omitted_keys_)};
     apply_grouping(get_scope(), select_);
+    if (!syntax_.grouping_sets.empty()) {
+      select_.grouping->group_keys[0] = make_constant(Value::from_integer(0), TypeId::kInt4);
+    }
   }
 
   void bind_locking(const ast::LockingClause& locking) {
     const char* conflict = !syntax_.values.empty() ? "VALUES"
+                           : syntax_.has_ties      ? "WITH TIES"
                            : syntax_.set_operation ? "UNION/INTERSECT/EXCEPT"
                            : select_.is_distinct || !select_.distinct_on.empty() ? "DISTINCT clause"
                            : !syntax_.group_by.empty()                           ? "GROUP BY clause"
@@ -268,6 +298,7 @@ class SelectBinder {
   FromClause from_;
   BoundSelect select_;
   ExpressionList group_keys_;
+  std::vector<std::vector<uint32_t>> omitted_keys_;
   std::vector<AggregateCall> aggregates_;
   WindowBinder windows_;
 };

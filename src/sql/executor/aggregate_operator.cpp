@@ -20,6 +20,9 @@ constexpr size_t kCachedGroupCount = 2048;
 // PostgreSQL removes duplicates by sorting, which shows in the results of some aggregates.
 bool is_order_visible(const AggregateFunction& function) { return function.name.ends_with("_agg"); }
 
+// As AggregateNode::omitted_keys.
+using GroupingSets = std::span<const std::vector<uint32_t>>;
+
 // The execution state of one AggregateCall.
 struct Accumulator {
   const AggregateCall* call = nullptr;
@@ -38,14 +41,22 @@ struct Accumulator {
 // partial aggregate outputs a group several times, and any other spills the rows of new groups.
 class AggregateOperator final : public Operator {
  public:
-  AggregateOperator(const AggregateNode& node, ExpressionList keys, OperatorPtr input,
-                    ExecutionContext& context)
+  AggregateOperator(const AggregateNode& node, ExpressionList keys, GroupingSets sets,
+                    OperatorPtr input, ExecutionContext& context)
       : node_(node),
         keys_(std::move(keys)),
+        sets_(sets),
         input_(std::move(input)),
         context_(context),
         groups_(keys_.size(), context, create_accumulators()) {
+    // Without keys, there is a group even if there are no rows.
     if (keys_.empty()) groups_.insert_row({});
+    for (size_t index = 0; index < sets_.size(); ++index) {
+      if (sets_[index].size() < keys_.size() - 1) continue;
+      Row key(keys_.size());
+      apply_set(index, key);
+      groups_.insert_row(key);
+    }
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
@@ -97,7 +108,11 @@ class AggregateOperator final : public Operator {
   Task<> consume_input() {
     while (input_) {
       if (!co_await input_->read_batch(input_rows_, kBatchRowCount)) input_.reset();
-      consume_rows();
+      consume_rows(0);
+      for (size_t index = 1; index < sets_.size(); ++index) {
+        co_await context_.yield_if_needed();
+        consume_rows(index);
+      }
       for (const Accumulator& accumulator : accumulators_) {
         if (accumulator.distinct_inputs) co_await accumulator.distinct_inputs->enforce_budget();
       }
@@ -122,7 +137,12 @@ class AggregateOperator final : public Operator {
                               (has_few_duplicates_ && group_count >= kCachedGroupCount));
   }
 
-  void consume_rows() {
+  void apply_set(size_t set_index, std::span<Value> key) const {
+    key[0] = Value::from_integer(static_cast<int64_t>(set_index));
+    for (const uint32_t index : sets_[set_index]) key[index] = Value();
+  }
+
+  void consume_rows(size_t set_index) {
     constexpr size_t kPrefetchRowCount = 64;
     const size_t row_count = input_rows_.get_row_count();
     consumed_row_count_ += row_count;
@@ -140,6 +160,7 @@ class AggregateOperator final : public Operator {
       for (size_t index = 0; index < count; ++index) {
         const std::span<Value> key = key_rows_.append_row();
         evaluate_expressions(keys_, input_rows_.get_row(start + index), context_, key);
+        if (!sets_.empty()) apply_set(set_index, key);
         hashes[index] = hash_row(key);
       }
       groups_.prefetch_rows(std::span(hashes).first(count));
@@ -162,7 +183,7 @@ class AggregateOperator final : public Operator {
   OperatorPtr aggregate_partition(size_t index) {
     const size_t column_count = input_rows_.get_column_count();
     return std::make_unique<AggregateOperator>(
-        node_, list_columns(column_count, keys_.size()),
+        node_, list_columns(column_count, keys_.size()), GroupingSets(),
         create_spool_operator(partitions_->take_partition(index), column_count + keys_.size(),
                               context_),
         context_);
@@ -243,6 +264,7 @@ class AggregateOperator final : public Operator {
 
   const AggregateNode& node_;
   const ExpressionList keys_;
+  const GroupingSets sets_;
   // Null once it has been read.
   OperatorPtr input_;
   ExecutionContext& context_;
@@ -266,9 +288,10 @@ class AggregateOperator final : public Operator {
 
 OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
                                       ExecutionContext& context) {
-  ExpressionList keys = node.mode == AggregateMode::kFinal ? list_columns(0, node.group_keys.size())
-                                                           : node.group_keys;
-  return std::make_unique<AggregateOperator>(node, std::move(keys), std::move(input), context);
+  const bool is_final = node.mode == AggregateMode::kFinal;
+  return std::make_unique<AggregateOperator>(
+      node, is_final ? list_columns(0, node.group_keys.size()) : node.group_keys,
+      is_final ? GroupingSets() : node.omitted_keys, std::move(input), context);
 }
 
 }  // namespace tessera

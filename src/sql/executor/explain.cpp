@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/executor/escrow_update.h"
+#include "sql/executor/plan_statistics.h"
 #include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
 
@@ -235,6 +236,9 @@ class NodeDescriber {
     const bool is_partial = node.mode == AggregateMode::kPartial;
     Texts outputs = is_final ? Texts(columns_.begin(), columns_.begin() + node.group_keys.size())
                              : format_expressions(node.group_keys, columns_);
+    if (!node.omitted_keys.empty()) {
+      outputs[0] = fmt::format("(one of {} grouping sets)", node.omitted_keys.size());
+    }
     add_property("Group Key", outputs);
     Texts calls;
     size_t state_index = node.group_keys.size();
@@ -267,6 +271,7 @@ class NodeDescriber {
   std::string operator()(const LimitNode& node) {
     add_expression("Count", node.count);
     add_expression("Offset", node.offset);
+    add_expressions("Tie Key", node.tie_keys);
     return node.is_partial ? "Partial Limit" : "Limit";
   }
   std::string operator()(const LockNode& /*node*/) { return "Lock Rows"; }
@@ -428,25 +433,45 @@ void append_input_lines(const Texts& input_lines, Texts& lines) {
   }
 }
 
-Description describe_tree(const PlanNode& node, uint32_t shard_count) {
+std::string format_statistics(const PlanNode& node, const ExplainOptions& options) {
+  const auto entry = options.statistics->nodes.find(&node);
+  if (entry == options.statistics->nodes.end()) return "";
+  const NodeStatistics& statistics = entry->second;
+  if (statistics.run_count == 0) return " (never executed)";
+  std::string text = " (actual";
+  if (options.shows_timing) {
+    text += fmt::format(" time={:.3f}",
+                        std::chrono::duration<double, std::milli>(statistics.duration).count());
+  }
+  text += fmt::format(" rows={} loops={}", statistics.row_count, statistics.run_count);
+  if (statistics.request_count > 0) {
+    text += fmt::format(" requests={} shards={}", statistics.request_count, statistics.shard_count);
+  }
+  return text + ")";
+}
+
+Description describe_tree(const PlanNode& node, uint32_t shard_count,
+                          const ExplainOptions& options) {
   std::vector<Description> inputs(std::max<size_t>(node.inputs.size(), 2));
   for (size_t index = 0; index < node.inputs.size(); ++index) {
-    inputs[index] = describe_tree(*node.inputs[index], shard_count);
+    inputs[index] = describe_tree(*node.inputs[index], shard_count, options);
   }
   Description result =
       NodeDescriber(node, inputs[0].columns, inputs[1].columns, shard_count).describe_node();
+  if (options.statistics != nullptr) result.lines[0] += format_statistics(node, options);
   for (const Description& input : inputs) append_input_lines(input.lines, result.lines);
   return result;
 }
 
 }  // namespace
 
-std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_count) {
-  Texts lines = describe_tree(*plan.root, shard_count).lines;
+std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_count,
+                                      const ExplainOptions& options) {
+  Texts lines = describe_tree(*plan.root, shard_count, options).lines;
   const auto append_tree = [&](std::string_view title, size_t index, const PlanNodePtr& root) {
     if (!root) return;
     lines.push_back(fmt::format("{} {}", title, index + 1));
-    append_input_lines(describe_tree(*root, shard_count).lines, lines);
+    append_input_lines(describe_tree(*root, shard_count, options).lines, lines);
   };
   for (size_t index = 0; index < plan.subqueries.size(); ++index) {
     const Subquery& subquery = plan.subqueries[index];

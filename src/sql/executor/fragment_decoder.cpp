@@ -162,7 +162,8 @@ class FragmentDecoder {
         return decode_sort(message.sort());
       case Message::Operation::kLimit:
         return LimitNode{find_expression(message.limit().count()),
-                         find_expression(message.limit().offset()), message.limit().is_partial()};
+                         find_expression(message.limit().offset()), message.limit().is_partial(),
+                         get_expressions(message.limit().tie_keys())};
       case Message::Operation::kLockRows:
         return LockNode{{decode_enum(message.lock_rows().mode(), kUpdateLock, "lock mode"),
                          decode_enum(message.lock_rows().wait_policy(), LockWaitPolicy::kSkipLocked,
@@ -273,6 +274,13 @@ class FragmentDecoder {
     AggregateNode node{
         .mode = decode_enum(aggregate.mode(), AggregateMode::kFinal, "aggregate mode"),
         .group_keys = get_expressions(aggregate.group_keys())};
+    for (const Message::GroupingSet& set : aggregate.grouping_sets()) {
+      check_field(!node.group_keys.empty(), "grouping set");
+      for (const uint32_t index : set.omitted_keys()) {
+        check_field(index < node.group_keys.size(), "group key index");
+      }
+      node.omitted_keys.emplace_back(set.omitted_keys().begin(), set.omitted_keys().end());
+    }
     for (const Message::AggregateCall& call : aggregate.calls()) {
       node.aggregates.push_back(
           {.function = require_function(find_aggregate_by_signature(call.function_signature()),

@@ -225,6 +225,9 @@ class FragmentEncoder {
     Message::Aggregate& aggregate = *operation.mutable_aggregate();
     aggregate.set_mode(static_cast<uint32_t>(node.mode));
     encode_expressions(node.group_keys, *aggregate.mutable_group_keys());
+    for (const std::vector<uint32_t>& indexes : node.omitted_keys) {
+      aggregate.add_grouping_sets()->mutable_omitted_keys()->Add(indexes.begin(), indexes.end());
+    }
     for (const AggregateCall& call : node.aggregates) {
       Message::AggregateCall& message = *aggregate.add_calls();
       message.set_function_signature(call.function->signature);
@@ -253,6 +256,7 @@ class FragmentEncoder {
     limit.set_count(encode_expression(node.count));
     limit.set_offset(encode_expression(node.offset));
     limit.set_is_partial(node.is_partial);
+    encode_expressions(node.tie_keys, *limit.mutable_tie_keys());
   }
 
   void encode_operation(const LockNode& node, Message::Operation& operation) {

@@ -4,6 +4,7 @@
 
 #include "sql/executor/conflict_finder.h"
 #include "sql/executor/cte_store.h"
+#include "sql/executor/plan_statistics.h"
 #include "sql/executor/plan_traversal.h"
 
 namespace tessera {
@@ -146,7 +147,9 @@ class OperatorFactory {
 }  // namespace
 
 OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context) {
-  return std::visit(OperatorFactory(node, context), node.operation);
+  OperatorPtr result = std::visit(OperatorFactory(node, context), node.operation);
+  if (context.statistics == nullptr) return result;
+  return create_measuring_operator(node, std::move(result), context);
 }
 
 }  // namespace tessera

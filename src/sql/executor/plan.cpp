@@ -165,6 +165,14 @@ class PlanFinalizer {
 
 }  // namespace
 
+ExpressionList AggregateNode::list_common_keys() const {
+  ExpressionList keys = group_keys;
+  for (const std::vector<uint32_t>& indexes : omitted_keys) {
+    for (const uint32_t index : indexes) keys[index] = make_constant({}, keys[index]->type);
+  }
+  return keys;
+}
+
 bool is_single_shard_scan(const ScanNode& scan) {
   return !scan.relation->is_hash_distributed() ||
          std::ranges::any_of(scan.restrictions, [&](const ColumnRestriction& restriction) {

@@ -198,6 +198,12 @@ struct AggregateNode {
   AggregateMode mode = AggregateMode::kComplete;
   ExpressionList group_keys;
   std::vector<AggregateCall> aggregates;
+  // For each grouping set, the indexes of the keys that are NULL in it. If there are any sets, the
+  // number of the set replaces the first key, and each row is aggregated once for each.
+  std::vector<std::vector<uint32_t>> omitted_keys{};
+
+  // Returns `group_keys`, with a NULL for each one that some set omits.
+  [[nodiscard]] ExpressionList list_common_keys() const;
 };
 
 // Passes the first row for each value of `keys`, in input order (DISTINCT and DISTINCT ON).
@@ -217,6 +223,8 @@ struct LimitNode {
   // Skips nothing and passes `offset` + `count` rows, for a fragment below the real Limit. The
   // expressions must then be row-independent.
   bool is_partial = false;
+  // WITH TIES: it also passes the following rows that equal the last one in these keys.
+  ExpressionList tie_keys{};
 };
 
 // FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent

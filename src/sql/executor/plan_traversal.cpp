@@ -116,7 +116,7 @@ void for_each_expression(PlanOperation& operation,
                  [&](SortNode& node) {
                    for (SortKey& key : node.keys) visit_all(key.expression);
                  },
-                 [&](LimitNode& node) { visit_all(node.count, node.offset); },
+                 [&](LimitNode& node) { visit_all(node.count, node.offset, node.tie_keys); },
                  [&](UpdateNode& node) {
                    for (Assignment& assignment : node.assignments) visit_all(assignment.value);
                    visit_all(node.check_constraints, node.returning);

@@ -6,6 +6,7 @@
 #include "catalog/table_indexes.h"
 #include "sql/executor/fragment_messages.h"
 #include "sql/executor/global_index_requests.h"
+#include "sql/executor/plan_statistics.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -27,6 +28,11 @@ std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
                                            std::vector<ShardInput> shards, bool is_last_request,
                                            ExecutionContext& context) {
+  if (context.statistics != nullptr) {
+    NodeStatistics& statistics = context.statistics->nodes[&node];
+    ++statistics.request_count;
+    statistics.shard_count += shards.size();
+  }
   // Any operator above `node` could fail after the request has committed.
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
                                   is_last_request && &node == context.plan->root.get() &&

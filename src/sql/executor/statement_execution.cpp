@@ -6,6 +6,7 @@
 #include "sql/executor/cte_store.h"
 #include "sql/executor/global_index_requests.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/plan_statistics.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/executor/subquery_runner.h"
 
@@ -89,6 +90,7 @@ class PlanExecution final : public StatementExecution {
                                                   : context_.affected_row_count;
   }
   void collect_statistics(PlanStatistics& statistics) override {
+    statistics.nodes.clear();
     context_.statistics = &statistics;
   }
 

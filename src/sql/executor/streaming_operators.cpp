@@ -7,6 +7,7 @@
 
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
+#include "types/comparison.h"
 
 namespace tessera {
 
@@ -87,7 +88,10 @@ class ProjectOperator final : public Operator {
 class LimitOperator final : public Operator {
  public:
   LimitOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
-      : node_(node), input_(std::move(input)), context_(context) {
+      : node_(node),
+        tie_keys_(std::get<LimitNode>(node.operation).tie_keys),
+        input_(std::move(input)),
+        context_(context) {
     const auto& limit = std::get<LimitNode>(node.operation);
     skip_count_ =
         evaluate_row_count(limit.offset, SqlState::kInvalidRowCountInResultOffsetClause, "OFFSET")
@@ -96,12 +100,16 @@ class LimitOperator final : public Operator {
             evaluate_row_count(limit.count, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
       // Both terms are below 2^63.
       remaining_count_ = *count == 0 ? 0 : *count + skip_count_;
-      input_->set_row_limit(remaining_count_);
+      if (tie_keys_.empty()) input_->set_row_limit(remaining_count_);
     }
     if (limit.is_partial) skip_count_ = 0;
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (!last_key_.empty()) {
+      const bool has_more = co_await input_->read_batch(batch, max_row_count);
+      co_return keep_ties(batch) && has_more;
+    }
     if (remaining_count_ == 0) {
       if (context_.dispatcher != nullptr) co_await check_relation_versions(node_, context_);
       batch.reset_rows(count_output_columns(node_));
@@ -112,14 +120,31 @@ class LimitOperator final : public Operator {
                                    : std::min<uint64_t>(remaining_count_, max_row_count);
     const bool has_more = co_await input_->read_batch(batch, row_count);
     remaining_count_ -= batch.get_row_count();
+    if (remaining_count_ == 0 && !tie_keys_.empty()) {
+      last_key_.resize(tie_keys_.size());
+      evaluate_expressions(tie_keys_, batch.get_row(batch.get_row_count() - 1), context_,
+                           last_key_);
+    }
     if (skip_count_ > 0) {
       skip_count_ -= batch.get_row_count();
       batch.truncate_rows(0);
     }
-    co_return has_more&& remaining_count_ > 0;
+    co_return has_more && (remaining_count_ > 0 || !tie_keys_.empty());
   }
 
  private:
+  // Returns whether all rows are kept.
+  bool keep_ties(RowBatch& batch) {
+    Row key(tie_keys_.size());
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      evaluate_expressions(tie_keys_, batch.get_row(index), context_, key);
+      if (are_rows_equal(key, last_key_)) continue;
+      batch.truncate_rows(index);
+      return false;
+    }
+    return true;
+  }
+
   std::optional<uint64_t> evaluate_row_count(const ExpressionPtr& expression, SqlState sqlstate,
                                              std::string_view clause) {
     const Value value = expression ? evaluate_expression(*expression, {}, context_) : Value();
@@ -129,6 +154,9 @@ class LimitOperator final : public Operator {
   }
 
   const PlanNode& node_;
+  const ExpressionList& tie_keys_;
+  // Empty until the count is reached.
+  Row last_key_;
   OperatorPtr input_;
   ExecutionContext& context_;
   uint64_t skip_count_ = 0;

@@ -236,10 +236,15 @@ struct SelectStatement {
   std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<Expression> group_by;
+  // With GROUPING SETS, ROLLUP or CUBE: for each set, its indexes in `group_by`.
+  std::vector<std::vector<uint32_t>> grouping_sets;
+  // GROUP BY DISTINCT.
+  bool has_distinct_sets = false;
   std::optional<Expression> having;
   std::vector<WindowDefinition> windows;
   std::vector<SortItem> order_by;
   std::optional<Expression> limit;
+  bool has_ties = false;
   std::optional<Expression> offset;
   std::optional<LockingClause> locking;
 };

@@ -80,10 +80,6 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
 
 [[noreturn]] void reject_expression(const void* node) {
   switch (nodeTag(node)) {
-    case T_GroupingFunc:
-      throw_unsupported("GROUPING", cast_node<GroupingFunc>(node).location);
-    case T_GroupingSet:
-      throw_unsupported("GROUPING SETS, ROLLUP or CUBE", cast_node<GroupingSet>(node).location);
     case T_CurrentOfExpr:
       throw_unsupported("WHERE CURRENT OF");
     case T_XmlExpr:
@@ -157,6 +153,12 @@ ast::Expression Converter::convert_expression(const void* node) {
     case T_CoalesceExpr: {
       const auto& call = cast_node<CoalesceExpr>(node);
       return convert_call(Kind::kCoalesce, call.args, call.location);
+    }
+    case T_GroupingFunc: {
+      const auto& call = cast_node<GroupingFunc>(node);
+      auto result = convert_call(Kind::kFunction, call.args, call.location);
+      result.text = "grouping";
+      return result;
     }
     case T_MinMaxExpr: {
       const auto& call = cast_node<MinMaxExpr>(node);

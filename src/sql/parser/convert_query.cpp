@@ -39,8 +39,6 @@ ast::LockingClause convert_locking(const List* clauses) {
 
 void reject_unsupported_clauses(const SelectStmt& node) {
   if (node.intoClause != nullptr) throw_unsupported("SELECT INTO");
-  if (node.groupDistinct) throw_unsupported("GROUP BY DISTINCT");
-  if (node.limitOption == kLimitOptionWithTies) throw_unsupported("WITH TIES");
 }
 
 // Whether `operand` is the same kind of UNION as `node`, without clauses of its own.
@@ -100,7 +98,7 @@ ast::SelectStatement Converter::convert_select(const SelectStmt& node) {
   }
   select.from = convert_from_list(node.fromClause);
   select.where = convert_optional_expression(node.whereClause);
-  append_expressions(node.groupClause, select.group_by);
+  convert_group_by(node, select);
   select.having = convert_optional_expression(node.havingClause);
   for (const ListCell& cell : get_cells(node.windowClause)) {
     select.windows.push_back(convert_window(cast_node<WindowDef>(cell.ptr_value)));
@@ -109,6 +107,7 @@ ast::SelectStatement Converter::convert_select(const SelectStmt& node) {
     select.order_by.push_back(convert_sort_item(cast_node<SortBy>(cell.ptr_value)));
   }
   select.limit = convert_optional_expression(node.limitCount);
+  select.has_ties = node.limitOption == kLimitOptionWithTies;
   select.offset = convert_optional_expression(node.limitOffset);
   if (node.lockingClause != nullptr) select.locking = convert_locking(node.lockingClause);
   return select;

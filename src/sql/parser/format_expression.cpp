@@ -137,7 +137,7 @@ class ExpressionFormatter {
     });
     append_clause(" FROM ", select.from, [&](const auto& item) { append_from(item); });
     if (select.where) append(" WHERE ", *select.where);
-    append_clause(" GROUP BY ", select.group_by, [&](const auto& key) { append(key); });
+    append_group_by(select);
     if (select.having) append(" HAVING ", *select.having);
     append_clause(" WINDOW ", select.windows, [&](const ast::WindowDefinition& window) {
       append_quoted(window.name, '"');
@@ -145,9 +145,25 @@ class ExpressionFormatter {
       append_window(window);
     });
     append_order(select.order_by);
-    if (select.limit) append(" LIMIT ", *select.limit);
+    if (select.limit) {
+      append(select.has_ties ? " FETCH FIRST (" : " LIMIT ", *select.limit,
+             select.has_ties ? ") ROWS WITH TIES" : "");
+    }
     if (select.offset) append(" OFFSET ", *select.offset);
     if (select.locking) append_locking(*select.locking);
+    append(")");
+  }
+
+  void append_group_by(const ast::SelectStatement& select) {
+    if (select.grouping_sets.empty()) {
+      return append_clause(" GROUP BY ", select.group_by, [&](const auto& key) { append(key); });
+    }
+    append(select.has_distinct_sets ? " GROUP BY DISTINCT" : " GROUP BY");
+    append_clause(" GROUPING SETS (", select.grouping_sets, [&](const auto& set) {
+      append("(");
+      append_clause("", set, [&](uint32_t index) { append(select.group_by[index]); });
+      append(")");
+    });
     append(")");
   }
 

@@ -117,6 +117,12 @@ class Converter {
   ast::Expression convert_subquery(const SubLink& node);
   ast::Expression convert_indirection(ast::Expression operand, const List* indirection);
 
+  // convert_grouping.cpp
+  void convert_group_by(const SelectStmt& node, ast::SelectStatement& select);
+  // Returns the sets of one item of GROUP BY, whose expressions it appends to `keys`.
+  std::vector<std::vector<uint32_t>> expand_grouping_item(const void* node,
+                                                          std::vector<ast::Expression>& keys);
+
   // convert_query.cpp
   ast::SelectStatement convert_select(const SelectStmt& node);
   ast::InsertStatement convert_insert(const InsertStmt& node);

@@ -117,7 +117,7 @@ void Pipeline::add_operator(PlanOperation operation) {
   if (const auto* project = std::get_if<ProjectNode>(&operation)) {
     project_distribution_columns(project->expressions);
   } else if (const auto* aggregate = std::get_if<AggregateNode>(&operation)) {
-    project_distribution_columns(aggregate->group_keys);
+    project_distribution_columns(aggregate->list_common_keys());
   }
   root_ = make_plan_node(std::move(operation), std::move(root_));
 }

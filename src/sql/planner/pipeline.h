@@ -57,9 +57,10 @@ class Pipeline {
   // Returns the finished tree, whose root is on the coordinator. The rows must have been projected.
   PlanNodePtr take_root();
 
- private:
   // Returns the columns that `uses` need, which then refer to those.
   static ExpressionList renumber_columns(const ExpressionUses& uses);
+
+ private:
   [[nodiscard]] bool is_colocated(const JoinNode& join, const Pipeline& right) const;
   void project_distribution_columns(const ExpressionList& expressions);
 

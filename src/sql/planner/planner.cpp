@@ -75,8 +75,28 @@ StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) 
   return {.command = CommandKind::kDelete, .root = plan_modification(deletion, node, {}, context)};
 }
 
+// If RETURNING needs the coordinator for each row, the workers return only its columns. A sort
+// without keys completes the modification before the first of them is used.
+template <typename Command>
+StatementDefinition plan_with_returning(Command& command, PlanningContext& context) {
+  if constexpr (requires { command.returning; }) {
+    if (absl::c_any_of(command.returning, [](const ExpressionPtr& output) {
+          return needs_coordinator(*output) && !output->is_row_independent();
+        })) {
+      ExpressionList outputs = std::move(command.returning);
+      command.returning = Pipeline::renumber_columns(list_uses(outputs));
+      if (command.returning.empty()) command.returning = {make_constant({}, TypeId::kBool)};
+      StatementDefinition definition = plan_node(std::move(command), context);
+      definition.root = make_plan_node(ProjectNode{std::move(outputs)},
+                                       make_plan_node(SortNode{}, std::move(definition.root)));
+      return definition;
+    }
+  }
+  return plan_node(std::move(command), context);
+}
+
 StatementDefinition plan_command(BoundCommand& command, PlanningContext& context) {
-  return std::visit([&](auto& node) { return plan_node(std::move(node), context); }, command);
+  return std::visit([&](auto& node) { return plan_with_returning(node, context); }, command);
 }
 
 Subquery plan_subquery(uint32_t index, PlanningContext& context) {

@@ -68,7 +68,9 @@ bool push_condition(const ExpressionPtr& condition, BoundSelect& select) {
   ExpressionPtr ungrouped = inner;
   if (select.grouping) {
     const ExpressionList& keys = select.grouping->group_keys;
-    ungrouped = keys.empty() ? nullptr : substitute_columns(inner, keys);
+    ungrouped = keys.empty() || !select.grouping->omitted_keys.empty()
+                    ? nullptr
+                    : substitute_columns(inner, keys);
   }
   add_conjunct(ungrouped ? ungrouped : inner, ungrouped ? select.where : select.having);
   return true;

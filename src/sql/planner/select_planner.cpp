@@ -106,7 +106,7 @@ class SelectPlanner {
     } else {
       plan_order();
     }
-    if (has_limit()) pipeline_.add_operator(LimitNode{select_.limit, select_.offset});
+    if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
     select_.outputs.resize(select_.columns.size());
     pipeline_.project_rows(std::move(select_.outputs));
     // An enclosing query must not run above the locks: its LIMIT would apply to each worker.
@@ -196,10 +196,15 @@ class SelectPlanner {
 
   void plan_grouping(AggregateNode& grouping) {
     const ExpressionUses uses = list_uses(grouping);
-    if (absl::c_any_of(uses, [](const ExpressionPtr* use) { return needs_coordinator(**use); })) {
+    // All grouping sets must see the same result of a volatile call.
+    if (absl::c_any_of(uses, [&](const ExpressionPtr* use) {
+          return needs_coordinator(**use) ||
+                 (!grouping.omitted_keys.empty() && (*use)->volatility == Volatility::kVolatile);
+        })) {
       for (AggregateCall& call : grouping.aggregates) guard_filtered_arguments(call);
       pipeline_.compute_uses(uses);
-    } else if (is_on_several_shards() && !is_distributed_by(grouping.group_keys)) {
+    }
+    if (is_on_several_shards() && !is_distributed_by(grouping.list_common_keys())) {
       if (absl::c_any_of(grouping.aggregates, [](const auto& call) { return call.is_distinct; })) {
         pipeline_.gather_columns(uses);
       } else {
@@ -298,6 +303,14 @@ class SelectPlanner {
     return keys;
   }
 
+  [[nodiscard]] LimitNode make_limit(bool is_partial) const {
+    LimitNode limit{select_.limit, select_.offset, is_partial};
+    if (select_.has_ties) {
+      for (SortKey& key : list_sort_keys()) limit.tie_keys.push_back(std::move(key.expression));
+    }
+    return limit;
+  }
+
   // Whether a sort key has to be computed once, in a Project, instead of by each operator.
   [[nodiscard]] bool needs_projection(const BoundSortKey& key) const {
     const Expression& expression = *select_.outputs[key.output_index];
@@ -318,7 +331,7 @@ class SelectPlanner {
       if (select_.limit && select_.limit->is_row_independent() &&
           (!select_.offset || select_.offset->is_row_independent())) {
         add_sort(list_sort_keys());
-        pipeline_.add_operator(LimitNode{select_.limit, select_.offset, /*is_partial=*/true});
+        pipeline_.add_operator(make_limit(/*is_partial=*/true));
       }
       if (absl::c_any_of(select_.outputs,
                          [](const auto& output) { return needs_coordinator(*output); })) {

@@ -50,3 +50,27 @@ FETCH held;
 CLOSE ALL;
 FETCH held;
 DROP TABLE pages;
+
+-- A cursor reads lazily from its first snapshot, and scrolls over rows that are on the disk.
+CREATE TABLE numbers (n int PRIMARY KEY, padding text);
+SELECT create_distributed_table('numbers', 'n') \g /dev/null
+INSERT INTO numbers SELECT n, repeat('x', 100) FROM generate_series(1, 20000) n;
+BEGIN;
+SET LOCAL work_mem = '64kB';
+DECLARE unsorted CURSOR FOR SELECT * FROM numbers;
+DECLARE sorted SCROLL CURSOR FOR SELECT n FROM numbers ORDER BY padding, n DESC;
+DECLARE failing CURSOR FOR SELECT 6 / (3 - n) FROM generate_series(1, 5) n;
+DELETE FROM numbers WHERE n > 10;
+MOVE 15000 IN unsorted;
+SAVEPOINT before_error;
+FETCH 2 FROM failing;
+FETCH FROM failing;
+ROLLBACK TO before_error;
+MOVE ALL IN unsorted;
+FETCH ABSOLUTE 12345 FROM sorted;
+FETCH LAST FROM sorted;
+MOVE BACKWARD 19000 IN sorted;
+FETCH BACKWARD 2 FROM sorted;
+FETCH FROM failing;
+ROLLBACK;
+DROP TABLE numbers;

@@ -1,0 +1,72 @@
+#include "coordinator/explain_runner.h"
+
+#include <absl/strings/ascii.h>
+
+#include <map>
+
+#include "coordinator/query_runner.h"
+#include "sql/executor/explain.h"
+#include "sql/executor/plan_statistics.h"
+
+namespace tessera {
+namespace {
+
+using Flags = std::map<std::string_view, std::optional<bool>>;
+
+// Plans have no costs, buffers or further detail, so those options change nothing.
+Flags parse_options(std::span<const ast::Option> options) {
+  Flags flags = {{"analyze", {}}, {"verbose", {}}, {"costs", {}},  {"settings", {}},
+                 {"buffers", {}}, {"wal", {}},     {"timing", {}}, {"summary", {}}};
+  for (const ast::Option& option : options) {
+    if (option.name == "format") {
+      if (option.value == "text") continue;
+      throw SqlError(SqlState::kFeatureNotSupported, "EXPLAIN option FORMAT {} is not supported",
+                     absl::AsciiStrToUpper(option.value.value_or("")));
+    }
+    const auto flag = flags.find(option.name);
+    if (flag == flags.end()) {
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized EXPLAIN option "{}")", option.name);
+    }
+    flag->second = parse_boolean_word(option.value.value_or("true"));
+    if (!flag->second) {
+      throw SqlError(SqlState::kSyntaxError, "{} requires a Boolean value", option.name);
+    }
+  }
+  for (const char* name : {"timing", "wal"}) {
+    if (flags[name] != true || flags["analyze"] == true) continue;
+    throw SqlError(SqlState::kInvalidParameterValue, "EXPLAIN option {} requires ANALYZE",
+                   absl::AsciiStrToUpper(name));
+  }
+  return flags;
+}
+
+}  // namespace
+
+Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& compiler,
+                                   const ast::ExplainStatement& statement, Portal& target) {
+  Flags flags = parse_options(statement.options);
+  if (!target.statement->compiled->plan) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "EXPLAIN of a utility statement is not supported");
+  }
+  co_await compiler.refresh_statement(*target.statement);
+  PlanStatistics statistics;
+  const TimePoint start_time = session.get_time();
+  if (flags["analyze"] == true) {
+    target.statistics = &statistics;
+    co_await run_query(session, compiler, target, kNoRowLimit, /*is_last_statement=*/false);
+  }
+  const std::chrono::duration<double, std::milli> duration = session.get_time() - start_time;
+  std::vector<std::string> lines =
+      explain_plan(*target.statement->compiled->plan, session.loop.cluster_view.get_shard_count(),
+                   {target.statistics, flags["timing"] != false});
+  if (target.statistics != nullptr && flags["summary"] != false) {
+    lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
+  }
+  std::vector<Row> rows;
+  rows.reserve(lines.size());
+  for (const std::string& line : lines) rows.push_back({Value::from_string(line)});
+  co_return rows;
+}
+
+}  // namespace tessera

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/portal.h"
+
+namespace tessera {
+
+// Returns the rows of `statement`. `target` has the query to explain, which ANALYZE runs.
+Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& compiler,
+                                   const ast::ExplainStatement& statement, Portal& target);
+
+}  // namespace tessera

@@ -1,0 +1,69 @@
+"""Temporary files and EXPLAIN ANALYZE on a cluster, where PostgreSQL is no oracle."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+
+Connection = psycopg.Connection[Any]
+ROW_COUNT = 30000
+JOIN_QUERY = "SELECT x.id FROM lines x JOIN lines y ON x.code = y.code ORDER BY x.code, x.id"
+
+
+@pytest.fixture
+def connection(shared_cluster: LocalCluster) -> Iterator[Connection]:
+    with shared_cluster.open_connection() as connection:
+        connection.execute(f"""
+            DROP TABLE IF EXISTS lines;
+            CREATE TABLE lines (id int PRIMARY KEY, code text);
+            SELECT create_distributed_table('lines', 'id');
+            INSERT INTO lines SELECT i, md5(i::text) FROM generate_series(1, {ROW_COUNT}) i""")
+        yield connection
+
+
+def count_spill_files(cluster: LocalCluster) -> int:
+    """Counts the files that nodes have open or have left in their directories."""
+    file_count = len(list(cluster.directory.glob("**/spill/*")))
+    for pid in cluster.get_pids().values():
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                file_count += "/spill/" in str(descriptor.readlink())
+    return file_count
+
+
+@pytest.mark.parametrize("query", [
+    JOIN_QUERY,
+    "SELECT id, count(DISTINCT code) FROM lines GROUP BY id ORDER BY 1",
+    "SELECT x.id, y.code FROM lines x JOIN lines y ON x.id = y.id AND x.code <= y.code ORDER BY 2",
+])
+def test_spilling_keeps_the_result(connection: Connection, query: str) -> None:
+    expected_rows = connection.execute(query).fetchall()
+    connection.execute("SET work_mem = '64kB'")
+    assert connection.execute(query).fetchall() == expected_rows
+    assert len(expected_rows) == ROW_COUNT
+
+
+def test_error_removes_the_files(shared_cluster: LocalCluster, connection: Connection) -> None:
+    connection.execute(f"SET work_mem = '64kB'; BEGIN; DECLARE c CURSOR FOR {JOIN_QUERY}")
+    assert count_spill_files(shared_cluster) > 0
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute(f"SELECT 1 / (id - 9) FROM ({JOIN_QUERY}) AS sorted")
+    connection.execute("ROLLBACK")
+    wait_until(lambda: count_spill_files(shared_cluster) == 0)
+
+
+def test_explain_analyze_counts_rows_and_shards(connection: Connection) -> None:
+    def explain_first_line(statement: str) -> object:
+        return connection.execute(f"EXPLAIN (ANALYZE, TIMING off) {statement}").fetchall()[0][0]
+
+    assert explain_first_line("SELECT * FROM lines WHERE id > 10") == (
+        f"Gather (shards: all 32) (actual rows={ROW_COUNT - 10} loops=1 requests=1 shards=32)")
+    connection.execute("PREPARE remove(int) AS DELETE FROM lines WHERE id = $1 RETURNING id")
+    assert explain_first_line("EXECUTE remove(5)") == (
+        "Gather (shards: 1 of 32) (actual rows=1 loops=1 requests=1 shards=1)")
+    assert connection.execute("SELECT id FROM lines WHERE id = 5").fetchall() == []
