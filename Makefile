@@ -8,7 +8,7 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
 TEST_PACKAGES := default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
   python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \
-  python3-pytest-xdist python3-sqlalchemy sysbench
+  python3-pytest-xdist sqlsmith python3-sqlalchemy sysbench
 # Debian has only some of these packages, and its npm conflicts with other builds of Node.js.
 NODE_MODULES := tests/clients/node/node_modules
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19

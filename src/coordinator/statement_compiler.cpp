@@ -199,8 +199,11 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
       co_await refresh_enum_types(session_.catalog, old->parameter_types);
   if (!std::ranges::equal(tables, old->relations, is_same_version) ||
       parameter_types != old->parameter_types) {
-    const PreparedStatementPtr replanned = co_await (statement.literal_text.empty() ? compile_statement(
-        old->source, old->syntax, parameter_types, ParameterPolicy::kDeclaredOnly) : compile_text(statement.literal_text));
+    const PreparedStatementPtr replanned =
+        co_await (statement.literal_text.empty()
+                      ? compile_statement(old->source, old->syntax, parameter_types,
+                                          ParameterPolicy::kDeclaredOnly)
+                      : compile_text(statement.literal_text));
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&

@@ -28,6 +28,8 @@ from postgres_server import PostgresServer
 
 STEP_PATTERN = re.compile(r"(\w)(?: (waits|resumes|cancels|disconnects))?(?:: (.+))?")
 FINAL_STEP = "z: SELECT * FROM items ORDER BY 1, 2"
+POSTGRES_WAITER_QUERY = "SELECT count(DISTINCT pid) FROM pg_locks WHERE NOT granted"
+CLUSTER_WAITER_QUERY = "SELECT count(DISTINCT xact_id) FROM tessera_lock_waits"
 
 
 def read_scenarios() -> dict[str, list[str]]:
@@ -98,13 +100,13 @@ def test_results_equal_postgres(
         SCENARIOS[name],
         lambda _: postgres.open_connection(),
         [CREATE_ITEMS, LOAD_ITEMS],
-        "SELECT count(DISTINCT pid) FROM pg_locks WHERE NOT granted",
+        POSTGRES_WAITER_QUERY,
     )
     assert not [step for step, result in expected if result.status == "42601"], "syntax error"
     actual = run_scenario(
         SCENARIOS[name],
         lambda index: psycopg.connect(autocommit=True, **coordinator_parameters[index]),
         [CREATE_ITEMS, *[DISTRIBUTE_ITEMS] * is_distributed, LOAD_ITEMS],
-        "SELECT count(DISTINCT xact_id) FROM tessera_lock_waits",
+        CLUSTER_WAITER_QUERY,
     )
     assert actual == expected

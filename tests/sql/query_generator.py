@@ -3,16 +3,27 @@
 import random
 from dataclasses import dataclass, field
 
-TABLE_NAMES = ["t1", "t2", "t3", "t4"]
-TABLE_COLUMNS = {"k": "number", "j": "number", "a": "number", "n": "number", "s": "text"}
-TABLE_DEFINITIONS = [
-    "t1 (k int, j int, a int, n numeric(6, 1), s text, PRIMARY KEY (k, j))",
-    "t2 (k bigint, j int, a bigint, n numeric(6, 1), s varchar(9), PRIMARY KEY (k, j))",
-    "t3 (k int, j int, a int, n numeric(6, 1), s text)",
-    "t4 (k int, j bigint, a smallint, n numeric(6, 1), s text, PRIMARY KEY (j, k))",
-]
+from schema_generator import COLUMN_TYPES, KEY_VALUE_COUNT, LEVELS, TABLE_NAMES, generate_values
+
+OUTPUT_NAMES = "kjans"
 JOIN_KINDS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
 COMPARISONS = ["=", "=", "=", "<", "<=", ">", "<>"]
+# Expressions over the columns that only tables have. {0} is the alias and {1} a constant.
+TABLE_NUMBERS = ["{0}.r[1]", "cardinality({0}.r)", "({0}.o ->> 'x')::int", "{0}.b::int",
+                 "({0}.o #>> '{{l,0}}')::int", "extract(day FROM {0}.d)"]
+TABLE_TEXTS = ["{0}.e::text", "({0}.o ->> 's')", "upper({0}.s)", "({0}.s || {0}.a)"]
+TABLE_CONDITIONS = [
+    "{0}.b", "{0}.b IS NOT TRUE", "{0}.d < '2020-01-0{1}'", "{0}.d = date '2020-01-01' + {1}",
+    "{1} = ANY ({0}.r)", "{0}.k <> ALL ({0}.r)", "{0}.r && ARRAY[{1}, 2]", "{0}.r @> '{{{1}}}'",
+    "{0}.o @> '{{\"x\": {1}}}'", "{0}.o ? 's'", "{0}.a + 1 = {1}", "upper({0}.s) = 'B'",
+    *(f"{{0}}.e {operator} '{level}'" for operator in ("=", ">") for level in LEVELS),
+]
+# {0} is all keys and {1} the first.
+GROUPINGS = ["ROLLUP ({0})", "CUBE ({0})", "{1}, ROLLUP ({0})", "DISTINCT {1}, CUBE ({0})",
+             "GROUPING SETS (({0}), {1}, (), ())"]
+# Each replacement can make a valid statement invalid in one way.
+MISTAKES = [(".a ", ".z "), (".s ", ".k "), (" GROUP BY ", " GROUP BY 5, "), ("count(", "cuont("),
+            (" = ", " = true + "), (" WHERE ", " WHERE sum(1) > 0 AND "), (" t1 ", " t9 ")]
 
 
 @dataclass
@@ -21,32 +32,42 @@ class Scope:
 
     numbers: list[str] = field(default_factory=list)
     texts: list[str] = field(default_factory=list)
+    # The aliases of stored tables.
+    tables: list[str] = field(default_factory=list)
 
     def __add__(self, other: "Scope") -> "Scope":
-        return Scope(self.numbers + other.numbers, self.texts + other.texts)
+        return Scope(self.numbers + other.numbers, self.texts + other.texts,
+                     self.tables + other.tables)
 
 
-def generate_rows(generator: random.Random, table_name: str, row_count: int) -> str:
-    """Returns a VALUES list with duplicate join keys, keys without a match, and NULLs."""
-    def choose_nullable(value: object) -> object:
-        return "NULL" if generator.random() < 0.15 else value
+@dataclass
+class Statement:
+    text: str
+    # The order of its rows is determined too.
+    is_ordered: bool = False
+    # It must run in a transaction, which is rolled back unless `commits` is set.
+    modified_table: str = ""
+    commits: bool = False
 
-    rows = []
-    for k, j in generator.sample([(k, j) for k in range(7) for j in range(7)], row_count):
-        keys = [choose_nullable(k), choose_nullable(j)] if table_name == "t3" else [k, j]
-        values = [generator.randrange(7), generator.randrange(12) / 2,
-                  f"'{generator.choice('abcd')}'"]
-        rows.append(f"({', '.join(map(str, keys + [choose_nullable(v) for v in values]))})")
-    return "VALUES " + ", ".join(rows)
+
+def create_scope(alias: str, is_table: bool) -> Scope:
+    return Scope([f"{alias}.{name}" for name in "kjan"], [f"{alias}.s"], [alias] * is_table)
 
 
 class QueryGenerator:
-    """Every generated FROM item and query has the columns of TABLE_COLUMNS."""
+    """Every generated FROM item and query has the columns OUTPUT_NAMES.
 
-    def __init__(self, seed: int) -> None:
+    With the same `seed`, another `variant` changes only constants.
+    """
+
+    def __init__(self, seed: int, relation_names: list[str], variant: int = 0) -> None:
         self.random = random.Random(seed)
+        self.constants = random.Random(4 * seed + variant + (1 << 40))
         self.name_count = 0
-        self.relation_names = list(TABLE_NAMES)
+        self.relation_names = list(relation_names)
+
+    def draw_constant(self) -> int:
+        return self.constants.randrange(KEY_VALUE_COUNT)
 
     def is_chosen(self, probability: float) -> bool:
         return self.random.random() < probability
@@ -64,9 +85,19 @@ class QueryGenerator:
     def choose_text(self, scope: Scope) -> str:
         return self.random.choice(scope.texts or ["'b'::text"])
 
+    def generate_text(self, scope: Scope) -> str:
+        if scope.tables and self.is_chosen(0.2):
+            return self.random.choice(TABLE_TEXTS).format(self.random.choice(scope.tables))
+        return self.choose_text(scope)
+
     def generate_number(self, scope: Scope, depth: int) -> str:
         column = self.choose_number(scope)
         choice = self.random.randrange(20)
+        if choice == 5 and scope.tables:
+            return self.random.choice(TABLE_NUMBERS).format(self.random.choice(scope.tables))
+        if choice == 6:
+            template = self.random.choice(["greatest({}, 2)", "nullif({}, 3)", "abs({} - 3)"])
+            return template.format(column)
         if choice == 0:
             return f"({column} + {self.choose_number(scope)})"
         if choice == 1:
@@ -105,9 +136,16 @@ class QueryGenerator:
         return f"{left} {self.random.choice(COMPARISONS)} {quantifier} (SELECT {right} {body})"
 
     def generate_condition(self, scope: Scope, depth: int) -> str:
-        choice = self.random.randrange(14)
+        choice = self.random.randrange(17)
         value = self.generate_number(scope, depth - 1)
-        constant = self.random.randrange(7)
+        constant = self.draw_constant()
+        if choice > 14 and scope.tables:
+            template = self.random.choice(TABLE_CONDITIONS)
+            return template.format(self.random.choice(scope.tables), 1 + constant)
+        if choice == 14:
+            return self.random.choice([f"{value} BETWEEN {constant} AND 5",
+                                       f"{value} = ANY (ARRAY[{constant}, 2])",
+                                       f"({value}, {self.choose_number(scope)}) > ({constant}, 3)"])
         if choice < 3 and depth > 0:
             return self.generate_subquery_test(scope, depth - 1)
         if choice in (3, 4):
@@ -118,7 +156,8 @@ class QueryGenerator:
         if choice == 6:
             return f"{value} {self.random.choice(['', 'NOT '])}IN ({constant}, 1, 4)"
         if choice == 7:
-            return f"{self.choose_text(scope)} {self.random.choice(COMPARISONS)} 'b'"
+            operator = self.random.choice([*COMPARISONS, "LIKE"])
+            return f"{self.generate_text(scope)} {operator} '{'abcdbbc'[constant]}'"
         if choice == 8:
             operator = self.random.choice([*COMPARISONS, "IS DISTINCT FROM"])
             return f"{value} {operator} {self.generate_number(scope, depth)}"
@@ -137,9 +176,10 @@ class QueryGenerator:
 
     def generate_item(self, outer: Scope, earlier: Scope, depth: int) -> tuple[str, Scope]:
         alias = self.create_name("r")
-        scope = Scope([f"{alias}.{name}" for name in "kjan"], [f"{alias}.s"])
         if depth <= 0 or self.is_chosen(0.7):
-            return f"{self.random.choice(self.relation_names)} {alias}", scope
+            name = self.random.choice(self.relation_names)
+            return f"{name} {alias}", create_scope(alias, name in TABLE_NAMES)
+        scope = create_scope(alias, is_table=False)
         if earlier.numbers and self.is_chosen(0.4):
             return f"LATERAL ({self.generate_query(earlier + outer, depth - 1)}) {alias}", scope
         return f"({self.generate_query(outer, depth - 1)}) {alias}", scope
@@ -201,15 +241,26 @@ class QueryGenerator:
                       for _ in range(self.random.choice([0, 0, 1, 1, 2]))]
         if outer.numbers and self.is_chosen(0.6):
             conditions.append(self.generate_join_condition(scope, outer, 0))
-        outputs = [self.generate_number(scope, depth) for _ in range(4)] + [self.choose_text(scope)]
+        outputs = [self.generate_number(scope, depth) for _ in range(4)]
+        outputs.append(self.generate_text(scope))
         prefix, suffix = "", ""
         choice = self.random.randrange(12)
         if choice < 3:
             keys = [self.choose_number(scope) for _ in range(choice)]
             names = self.random.choices(["sum(", "count(", "min(", "count(DISTINCT "], k=4 - choice)
             outputs = keys + [f"{name}{self.choose_number(scope)})" for name in names]
-            outputs.append(f"max({self.choose_text(scope)})")
-            suffix = f" GROUP BY {', '.join(keys)}" * bool(keys)
+            text = self.choose_text(scope)
+            outputs.append(self.random.choice([
+                f"max({text})", f"max({text})", f"left(string_agg({text}, '' ORDER BY {text}), 9)",
+                f"min({text}) FILTER (WHERE {self.generate_condition(scope, 0)})"]))
+            template = self.random.choice(GROUPINGS if self.is_chosen(0.25) else ["{0}"])
+            if template != "{0}":
+                # PostgreSQL 15 omits a sort by a column that WHERE equates with a constant, even
+                # if a grouping set has made it NULL.
+                outputs[:choice] = keys = [f"({key} * 1)" for key in keys]
+            suffix = f" GROUP BY {template.format(', '.join(keys), *keys)}" if keys else ""
+            if keys and self.is_chosen(0.1):
+                outputs[3] = f"GROUPING({', '.join(keys)})"
             suffix += " HAVING count(*) > 1" * self.is_chosen(0.2)
         elif choice == 3:
             prefix = "DISTINCT "
@@ -221,7 +272,7 @@ class QueryGenerator:
             outputs[3] = self.generate_window_call(scope, "")
         elif choice == 6 and self.is_chosen(0.3):
             outputs[1] = f"generate_series(4, {self.choose_number(scope)} % 7)"
-        columns = ", ".join(f"{output} AS {name}" for output, name in zip(outputs, TABLE_COLUMNS))
+        columns = ", ".join(f"{output} AS {name}" for output, name in zip(outputs, OUTPUT_NAMES))
         where = f" WHERE {' AND '.join(conditions)}" * bool(conditions)
         return f"SELECT {prefix}{columns} FROM {source}{where}{suffix}"
 
@@ -255,24 +306,62 @@ class QueryGenerator:
             query = self.generate_select(outer, depth)
         if " ORDER BY 1, 2 DESC" not in query and self.is_chosen(0.15):
             query += f" ORDER BY 2, 1 DESC, 3, 4, 5 LIMIT {self.random.randrange(12)}"
+        elif " ORDER BY 1, 2 DESC" not in query and self.is_chosen(0.03):
+            query += f" ORDER BY 1, 5 FETCH FIRST {self.random.randrange(6)} ROWS WITH TIES"
         return query
 
-    def generate_statement(self) -> str:
-        """Returns a query, or a modification with RETURNING that the caller must roll back."""
-        choice = self.random.randrange(20)
-        if choice > 2:
-            return self.generate_query(Scope(), 2)
+    def generate_view_query(self) -> str:
+        return self.generate_query(Scope(), self.random.randrange(2))
+
+    def generate_simple_query(self) -> Statement:
+        """Returns a query of one table, which can use an index for its conditions or its order."""
+        scope = create_scope("m", is_table=True)
+        conditions = [self.generate_condition(scope, 0) for _ in range(self.random.randrange(1, 4))]
+        text = f"FROM {self.random.choice(TABLE_NAMES)} m WHERE {' AND '.join(conditions)}"
+        if self.is_chosen(0.5):
+            return Statement(f"SELECT * {text}")
+        names = self.random.sample("kjansde", self.random.randrange(1, 4))
+        keys = [name + self.random.choice(["", "", " DESC", " NULLS FIRST"]) for name in names]
+        limit = f" LIMIT 4 OFFSET {self.draw_constant() // 3}" * self.is_chosen(0.5)
+        outputs = ", ".join(name if name != "e" else "e::text AS label" for name in names)
+        return Statement(f"SELECT {outputs} {text} ORDER BY {', '.join(keys)}{limit}", True)
+
+    def generate_insert(self, table: str) -> str:
+        row = generate_values(self.constants, self.draw_constant(), self.draw_constant(), "kjs")
+        action = self.random.choice(["", " ON CONFLICT DO NOTHING",
+                                     " ON CONFLICT (k, j) DO UPDATE SET n = excluded.n"])
+        return f"INSERT INTO {table} AS m ({', '.join(COLUMN_TYPES)}) VALUES {row}{action}"
+
+    def generate_modification(self) -> Statement:
         table = self.random.choice(TABLE_NAMES)
-        target = Scope([f"m.{name}" for name in "kjan"], ["m.s"])
+        target = create_scope("m", is_table=True)
         source, condition = "", self.generate_condition(target, 2)
         if self.is_chosen(0.6):
             source, scope = self.generate_from(self.random.choice([1, 1, 2]), Scope(), 1)
             condition = self.generate_join_condition(target, scope, 1)
-        if choice == 0:
-            source = f"USING {source}" * bool(source)
-            return f"DELETE FROM {table} m {source} WHERE {condition} RETURNING m.*"
-        if choice == 1:
-            return (f"UPDATE {table} m SET a = {self.generate_number(target, 1)} % 7 + m.a "
-                    f"{f'FROM {source}' * bool(source)} WHERE {condition} RETURNING m.*")
-        return f"SELECT * FROM {table} m{f', {source}' * bool(source)} WHERE {condition} " + (
-            "FOR UPDATE OF m")
+        kind = self.random.choice(["DELETE", "UPDATE", "INSERT", "SELECT"])
+        if kind == "SELECT":
+            return Statement(f"SELECT * FROM {table} m{f', {source}' * bool(source)} "
+                             f"WHERE {condition} FOR UPDATE OF m")
+        if kind == "INSERT":
+            text = self.generate_insert(table)
+        elif kind == "DELETE":
+            text = f"DELETE FROM {table} m {f'USING {source}' * bool(source)} WHERE {condition}"
+        else:
+            text = (f"UPDATE {table} m SET a = ({self.generate_number(target, 1)} + m.a) % 7 "
+                    f"{f'FROM {source}' * bool(source)} WHERE {condition}")
+        # Committing more would change the size of the tables much.
+        commits = self.is_chosen({"INSERT": 0.3, "UPDATE": 0.3, "DELETE": 0.02}[kind])
+        output = self.generate_number(target, 2)
+        return Statement(f"{text} RETURNING m.*, {output}", modified_table=table, commits=commits)
+
+    def generate_statement(self) -> Statement:
+        choice = self.random.randrange(20)
+        if choice < 3:
+            return self.generate_modification()
+        if choice < 8:
+            return self.generate_simple_query()
+        text = self.generate_query(Scope(), self.random.choice([1, 2, 2]))
+        if self.is_chosen(0.05):
+            text = text.replace(*self.random.choice(MISTAKES), 1)
+        return Statement(text)

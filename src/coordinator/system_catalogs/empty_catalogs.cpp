@@ -56,11 +56,6 @@ void add_empty_catalogs(SystemTableList& list) {
   list.add_catalog(2613, "pg_largeobject", "loid oid, pageno int4, data bytea");
   list.add_catalog(2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem");
   list.add_catalog(
-      2617, "pg_operator",
-      "oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprcanmerge bool, "
-      "oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid, "
-      "oprcode regproc, oprrest regproc, oprjoin regproc");
-  list.add_catalog(
       2616, "pg_opclass",
       "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, "
       "opcintype oid, opcdefault bool, opckeytype oid");

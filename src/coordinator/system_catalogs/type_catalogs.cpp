@@ -1,8 +1,11 @@
 // The catalogs of types and functions.
 
+#include <absl/strings/ascii.h>
+
 #include "coordinator/system_catalogs/catalog_reader.h"
 #include "coordinator/system_catalogs/function_list.h"
 #include "coordinator/system_catalogs/type_properties.h"
+#include "sql/functions/registry.h"
 #include "types/array.h"
 #include "types/defined_types.h"
 #include "types/oid_alias.h"
@@ -44,6 +47,16 @@ void write_types(const CatalogReader& catalog, SystemRows& rows) {
          {"typstorage", properties.storage},
          {"typcollation", properties.collation_oid}});
   }
+  // No value has this type, but tools look it up.
+  rows.add_row({{"oid", 2281},
+                {"typname", "internal"},
+                {"typnamespace", 11},
+                {"typlen", 8},
+                {"typtype", 'p'},
+                {"typcategory", 'P'},
+                {"typdelim", ','},
+                {"typalign", 'd'},
+                {"typstorage", 'p'}});
 }
 
 void write_enum_labels(const CatalogReader& catalog, SystemRows& rows) {
@@ -91,6 +104,21 @@ void write_functions(const CatalogReader& /*catalog*/, SystemRows& rows) {
   }
 }
 
+void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  // Below the OIDs of user-defined objects, which pg_dump would export.
+  uint32_t oid = 8000;
+  for (const ScalarFunction& function : get_all_functions()) {
+    if (absl::ascii_isalpha(function.name[0]) || function.name[0] == '_') continue;
+    const bool is_binary = function.argument_types.size() == 2;
+    rows.add_row({{"oid", ++oid},
+                  {"oprname", function.name},
+                  {"oprkind", is_binary ? 'b' : 'l'},
+                  {"oprleft", is_binary ? get_type_oid(function.argument_types[0]) : 0},
+                  {"oprright", get_type_oid(function.argument_types.back())},
+                  {"oprresult", get_type_oid(function.result_type)}});
+  }
+}
+
 void write_languages(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_values({12, "internal", kRoleOid});
 }
@@ -126,6 +154,13 @@ void add_type_catalogs(SystemTableList& list) {
       "proargdefaults pg_node_tree, protrftypes _oid, prosrc text, probin text, "
       "prosqlbody pg_node_tree, proconfig _text, proacl _aclitem",
       write_functions);
+  list.add_catalog(
+      2617, "pg_operator",
+      "oid oid, oprname name, oprnamespace oid=11, oprowner oid=10, oprkind char, oprcanmerge "
+      "bool, "
+      "oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid, "
+      "oprcode regproc, oprrest regproc, oprjoin regproc",
+      write_operators);
   list.add_catalog(
       2612, "pg_language",
       "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "
