@@ -27,8 +27,6 @@ struct CatalogState {
   uint32_t end_oid = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
-  // By database OID, except for the first database.
-  std::map<uint32_t, uint64_t> session_counts;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

@@ -102,7 +102,7 @@ void register_activity_handler(LoopContext& loop) {
       if (request.process_id() != 0 && request.process_id() != session.process_id) continue;
       activity->describe_session(*response.add_sessions());
       if (request.signal() == Request::TERMINATE) {
-        activity->terminate_session();
+        if (activity->terminate_session) activity->terminate_session();
       } else if (request.signal() == Request::CANCEL) {
         session.transaction.cancel_statement(
             {SqlState::kQueryCanceled, "canceling statement due to user request"});

@@ -202,7 +202,7 @@ Task<Value> change_setting(Call call) {
 
 Task<Value> call_nextval(Call call) {
   co_return Value::from_integer(
-      co_await advance_sequence(call.session, parse_table_name(call.get_text(0))));
+      co_await advance_sequence(call.session, call.get_text(0)));
 }
 
 Task<Value> call_currval(Call call) {
@@ -434,9 +434,13 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
   return get_function_table().definitions;
 }
 
-std::optional<Value> try_call_session_function(const SessionContext& session,
+std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments) {
+  if (get_function_table().implementations[function.id] == call_nextval) {
+    const std::optional<int64_t> value = try_advance_sequence(session, arguments[0].get_string());
+    return value ? std::optional(Value::from_integer(*value)) : std::nullopt;
+  }
   const std::span<const CatalogFunction> functions = get_catalog_functions();
   const CatalogReader* catalog = session.system_catalog.find_reader();
   if (catalog == nullptr || function.id >= functions.size()) return std::nullopt;

@@ -13,7 +13,7 @@ std::span<const SessionFunctionDefinition> get_session_functions();
 Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,
                                   std::span<const Value> arguments);
 // Returns nullopt unless the result is available without waiting.
-std::optional<Value> try_call_session_function(const SessionContext& session,
+std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments);
 

@@ -33,7 +33,9 @@ def test_databases_are_separate(shared_cluster: LocalCluster) -> None:
                 connection.execute("DROP DATABASE first")
             with pytest.raises(psycopg.errors.ObjectInUse):
                 admin.execute("DROP DATABASE first")
-        admin.execute("DROP DATABASE first")
+            admin.execute("DROP DATABASE first WITH (FORCE)")
+            with pytest.raises(psycopg.OperationalError):
+                connection.execute("SELECT 1")
         admin.execute("ALTER DATABASE second RENAME TO first")
         with shared_cluster.open_connection(1, dbname="first") as connection:
             assert connection.execute("TABLE owner").fetchall() == [("second",)]

@@ -210,6 +210,7 @@ Task<> CatalogStore::delete_entry(const RelationDescriptor& entry) {
 }
 
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
+  ++change_count_;
   Changes old_rows;
   if (old_entry != nullptr) {
     old_rows = list_index_entries(*old_entry);

@@ -73,9 +73,13 @@ class CatalogStore {
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
-  void restore_changes(const Changes& changes) { changes_ = changes; }
+  void restore_changes(const Changes& changes) {
+changes_ = changes;
+++change_count_;
+}
   // Both end the transaction's changes. Call publish_changes if it may have committed.
   void discard_changes() {
+    change_count_ += changes_.size();
     changes_.clear();
     created_ids_.clear();
     locked_ids_.clear();
@@ -84,6 +88,8 @@ class CatalogStore {
 
  protected:
   [[nodiscard]] LoopContext& get_loop() const { return loop_; }
+  // Increases whenever the session's own changes do, or are undone.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
 
  private:
   // Creates the first databases and schema, unless a coordinator has done so.
@@ -96,6 +102,7 @@ class CatalogStore {
   LoopContext& loop_;
   SessionTransaction& transaction_;
   Changes changes_;
+  uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;
   std::set<RelationId> locked_ids_;

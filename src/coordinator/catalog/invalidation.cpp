@@ -1,6 +1,7 @@
 #include "coordinator/catalog/invalidation.h"
 
 #include "coordinator/catalog/invalidation.pb.h"
+#include "coordinator/session_context.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
@@ -36,10 +37,12 @@ void register_catalog_handlers(LoopContext& loop) {
   DescriptorCache& cache = loop.descriptor_cache;
   rpc_node.register_handler<proto::CountSessionsRequest>(
       [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
-        const auto& counts = loop.catalog_state.session_counts;
-        const auto count = counts.find(request.database_oid());
         proto::CountSessionsResponse response;
-        response.set_session_count(count == counts.end() ? 0 : count->second);
+        for (SessionActivity* activity : loop.sessions) {
+          if (activity->get_session().catalog.get_database_oid() != request.database_oid()) continue;
+          response.set_session_count(response.session_count() + 1);
+          if (request.terminates() && activity->terminate_session) activity->terminate_session();
+        }
         rpc_node.send_response(caller, response);
       });
   rpc_node.register_handler<proto::InvalidateTablesRequest>(
@@ -65,8 +68,9 @@ Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view
 }
 
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                       uint32_t database_oid) {
+                                       uint32_t database_oid, bool terminates) {
   proto::CountSessionsRequest request;
+  request.set_terminates(terminates);
   request.set_database_oid(database_oid);
   uint64_t total_count = 0;
   co_await call_coordinators(rpc_node, cluster_view, [&](RpcPeer& peer) {

@@ -24,8 +24,9 @@ Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
                               std::vector<CatalogKey> keys);
 
-// Returns the number of sessions in a database, on the loops that answer.
+// Returns the number of sessions in a database, on the loops that answer. With `terminates`, they
+// also start to close.
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                       uint32_t database_oid);
+                                       uint32_t database_oid, bool terminates);
 
 }  // namespace tessera

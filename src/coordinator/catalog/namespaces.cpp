@@ -63,7 +63,7 @@ Task<> create_database(SessionContext& session, const ast::CreateDatabaseStateme
   co_await session.catalog.insert_entry(make_public_schema(database->oid));
 }
 
-Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database) {
+Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database, bool terminates_sessions) {
   // A client's connection can close shortly after its last statement on another one.
   constexpr int kAttemptCount = 50;
   constexpr Duration kRetryInterval = 100ms;
@@ -77,7 +77,7 @@ Task<> check_database_is_unused(SessionContext& session, const RelationDescripto
   }
   for (int attempt = 1;; ++attempt) {
     const uint64_t session_count = co_await count_database_sessions(
-        session.loop.rpc_node, session.loop.cluster_view, database.oid);
+        session.loop.rpc_node, session.loop.cluster_view, database.oid, terminates_sessions);
     if (session_count == 0) co_return;
     if (attempt == kAttemptCount) {
       throw SqlError(SqlState::kObjectInUse, R"(database "{}" is being accessed by other users)",
@@ -93,7 +93,7 @@ Task<> drop_database(SessionContext& session, const ast::DropStatement& statemen
   const DescriptorPtr database =
       co_await lock_object(session, statement.objects.front(), /*requires_kind=*/true);
   if (!database) co_return;
-  co_await check_database_is_unused(session, *database);
+  co_await check_database_is_unused(session, *database, statement.is_cascading);
   // Nothing can be created in a locked schema, so the second list is complete.
   for (const bool is_schema_pass : {true, false}) {
     const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries(database->oid);

@@ -15,6 +15,11 @@
 namespace tessera {
 namespace {
 
+Task<> validate_grant(SessionContext& session, const ast::GrantStatement& statement) {
+  for (const ast::ObjectName& object : statement.objects) co_await lock_object(session, object, /*requires_kind=*/false);
+  for (const std::string& role : statement.roles) check_role(session, role);
+}
+
 // Runs each kind of statement, and returns its command tag.
 class ChangeRunner {
  public:
@@ -46,6 +51,9 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CommentStatement& statement) {
     return run_command("COMMENT", store_comment(session_, statement));
+  }
+  Task<std::string> operator()(const ast::GrantStatement& statement) {
+    return run_command(statement.is_revoke ? "REVOKE" : "GRANT", validate_grant(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));

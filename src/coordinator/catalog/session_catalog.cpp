@@ -58,9 +58,6 @@ SqlError make_undefined_column_error(const RelationDescriptor& relation, std::st
 SessionCatalog::~SessionCatalog() {
   if (temporary_schema_id_ != 0)
     start_schema_removal(get_loop(), make_key({"", get_temporary_schema().name}));
-  auto& counts = get_loop().catalog_state.session_counts;
-  if (database_oid_ != kInitialDatabaseOid && --counts[database_oid_] == 0)
-    counts.erase(database_oid_);
 }
 
 Task<> SessionCatalog::select_database(std::string name) {
@@ -76,8 +73,6 @@ Task<> SessionCatalog::select_database(std::string name) {
 void SessionCatalog::select_database(uint32_t oid, std::string name) {
   database_name_ = std::move(name);
   database_oid_ = oid;
-  if (database_oid_ != kInitialDatabaseOid)
-    ++get_loop().catalog_state.session_counts[database_oid_];
 }
 
 std::span<const std::string> SessionCatalog::get_search_path() const {

@@ -40,6 +40,10 @@ class SessionCatalog : public CatalogStore {
   [[nodiscard]] uint64_t get_generation() const {
     return has_changes() ? 0 : get_loop().descriptor_cache.get_generation() + get_scope_hash();
   }
+  // The same, but also valid within a transaction that changes the catalog.
+  [[nodiscard]] std::array<uint64_t, 3> get_stamp() const {
+    return {get_loop().descriptor_cache.get_generation(), get_scope_hash(), get_change_count()};
+  }
   // Counts the lookups whose result no shard would find to be stale: those of entries other than
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
   [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }

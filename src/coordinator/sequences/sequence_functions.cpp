@@ -147,9 +147,31 @@ std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id)
   return range;
 }
 
+// Takes the next value of the range of `values.resolved_name`.
+int64_t take_value(SessionSequenceValues& values) {
+  const DescriptorPtr& relation = values.resolved_name.sequence;
+  SequenceRange& range = *values.resolved_name.range;
+  const int64_t value = compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
+  values.last_oid = relation->oid;
+  return values.current_values[relation->oid] = value;
+}
+
 }  // namespace
 
-Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
+std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text) {
+  const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
+  if (!resolved.range || resolved.text != text || resolved.catalog_stamp != session.catalog.get_stamp() ||
+      resolved.range->next_index == resolved.range->end_index ||
+      resolved.range->verification_time < session.get_time() - kVerificationInterval) {
+    return std::nullopt;
+  }
+  session.transaction.check_writable("nextval()");
+  return take_value(session.sequence_values);
+}
+
+Task<int64_t> advance_sequence(SessionContext& session, std::string_view text) {
+  const ast::TableName name = parse_table_name(text);
+  const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
   const TimePoint oldest_verification_time = session.get_time() - kVerificationInterval;
@@ -179,10 +201,10 @@ Task<int64_t> advance_sequence(SessionContext& session, ast::TableName name) {
         continue;
       }
     }
-    const int64_t value = compute_value(sequence, range->base, range->next_index++);
-    session.sequence_values.current_values[sequence.relation->oid] = value;
-    session.sequence_values.last_oid = sequence.relation->oid;
-    session.sequence_values.last_name = sequence.relation->get_qualified_name();
+    SessionSequenceValues& values = session.sequence_values;
+    values.resolved_name = {std::string(text), stamp, sequence.relation, range};
+    const int64_t value = take_value(values);
+    values.last_name = sequence.relation->get_qualified_name();
     co_return value;
   }
 }

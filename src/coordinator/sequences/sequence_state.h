@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
@@ -40,6 +41,15 @@ struct SessionSequenceValues {
   // The sequence of the last nextval.
   uint32_t last_oid = 0;
   QualifiedName last_name;
+
+  // What the argument of the last nextval has resolved to, and the catalog's state then.
+  struct ResolvedName {
+    std::string text;
+    std::array<uint64_t, 3> catalog_stamp{};
+    std::shared_ptr<const RelationDescriptor> sequence;
+    std::shared_ptr<SequenceRange> range;
+  };
+  ResolvedName resolved_name;
 };
 
 }  // namespace tessera

@@ -28,6 +28,7 @@ struct ObjectName {
 struct DropStatement {
   // All have the same kind.
   std::vector<ObjectName> objects;
+  // For a database, FORCE.
   bool is_cascading = false;
 };
 
@@ -104,6 +105,14 @@ struct CommentStatement {
   std::string text;
 };
 
+// GRANT or REVOKE of privileges. It has no effect, because the only role owns everything.
+struct GrantStatement {
+  bool is_revoke = false;
+  std::vector<ObjectName> objects;
+  // Without PUBLIC.
+  std::vector<std::string> roles;
+};
+
 struct CreateSchemaStatement {
   // Empty for AUTHORIZATION without a name.
   std::string name;
@@ -152,7 +161,7 @@ struct AlterEnumStatement {
 
 struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
-               CommentStatement, CreateSchemaStatement, CreateDatabaseStatement,
+               CommentStatement, GrantStatement, CreateSchemaStatement, CreateDatabaseStatement,
                CreateViewStatement, CreateEnumStatement, AlterEnumStatement, CreateTableAsStatement>
       node;
 };

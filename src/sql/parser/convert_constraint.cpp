@@ -18,8 +18,6 @@ std::string_view get_unsupported_constraint_name(ConstrType type) {
   switch (type) {
     case CONSTR_EXCLUSION:
       return "EXCLUDE";
-    case CONSTR_GENERATED:
-      return "a generated column";
     default:
       return "a DEFERRABLE or INITIALLY clause";
   }

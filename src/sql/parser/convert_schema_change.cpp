@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/parser/schema_change_converter.h"
 
 namespace tessera::raw_tree {
@@ -96,6 +98,31 @@ ast::AlterEnumStatement convert_alter_enum(const AlterEnumStmt& node) {
   return statement;
 }
 
+Change convert_grant(const GrantStmt& node) {
+  const std::optional<ObjectKind> kind =
+      node.targtype == ACL_TARGET_OBJECT ? convert_object_kind(node.objtype) : ObjectKind::kSchema;
+  if (!kind) return std::nullopt;
+  for (const ListCell& cell : get_cells(node.privileges)) {
+    constexpr std::string_view kPrivileges[] = {"select", "insert", "update", "delete", "truncate", "references", "trigger",
+        "usage", "create", "connect", "temporary", "temp", "execute"};
+    const auto& privilege = cast_node<AccessPriv>(cell.ptr_value);
+    if (privilege.cols != nullptr) throw_unsupported("a column privilege");
+    if (std::ranges::count(kPrivileges, privilege.priv_name) == 0) {
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized privilege type "{}")", privilege.priv_name);
+    }
+  }
+  ast::GrantStatement statement{.is_revoke = !node.is_grant};
+  for (const ListCell& cell : get_cells(node.objects)) {
+    const auto* relation = get_if_tagged<RangeVar>(cell.ptr_value, T_RangeVar);
+    statement.objects.push_back({*kind, relation != nullptr ? convert_table_name(*relation) : convert_object_name(cell.ptr_value)});
+  }
+  for (const ListCell& cell : get_cells(node.grantees)) {
+    const auto& role = cast_node<RoleSpec>(cell.ptr_value);
+    if (role.roletype != ROLESPEC_PUBLIC) statement.roles.push_back(convert_role(role));
+  }
+  return {{std::move(statement)}};
+}
+
 ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
   if (node.schemaElts != nullptr) throw_unsupported("CREATE SCHEMA with elements");
   return {copy_optional_string(node.schemaname),
@@ -161,6 +188,8 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_enum(cast_node<AlterEnumStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(node));
+    case T_GrantStmt:
+      return convert_grant(cast_node<GrantStmt>(node));
     case T_CreateSchemaStmt:
       return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
     case T_CreatedbStmt:
