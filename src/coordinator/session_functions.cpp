@@ -201,8 +201,7 @@ Task<Value> change_setting(Call call) {
 }
 
 Task<Value> call_nextval(Call call) {
-  co_return Value::from_integer(
-      co_await advance_sequence(call.session, call.get_text(0)));
+  co_return Value::from_integer(co_await advance_sequence(call.session, call.get_text(0)));
 }
 
 Task<Value> call_currval(Call call) {

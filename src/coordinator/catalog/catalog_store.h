@@ -74,9 +74,9 @@ class CatalogStore {
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
   void restore_changes(const Changes& changes) {
-changes_ = changes;
-++change_count_;
-}
+    changes_ = changes;
+    ++change_count_;
+  }
   // Both end the transaction's changes. Call publish_changes if it may have committed.
   void discard_changes() {
     change_count_ += changes_.size();

@@ -39,7 +39,8 @@ void register_catalog_handlers(LoopContext& loop) {
       [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
         proto::CountSessionsResponse response;
         for (SessionActivity* activity : loop.sessions) {
-          if (activity->get_session().catalog.get_database_oid() != request.database_oid()) continue;
+          if (activity->get_session().catalog.get_database_oid() != request.database_oid())
+            continue;
           response.set_session_count(response.session_count() + 1);
           if (request.terminates() && activity->terminate_session) activity->terminate_session();
         }

@@ -63,7 +63,8 @@ Task<> create_database(SessionContext& session, const ast::CreateDatabaseStateme
   co_await session.catalog.insert_entry(make_public_schema(database->oid));
 }
 
-Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database, bool terminates_sessions) {
+Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database,
+                                bool terminates_sessions) {
   // A client's connection can close shortly after its last statement on another one.
   constexpr int kAttemptCount = 50;
   constexpr Duration kRetryInterval = 100ms;

@@ -13,6 +13,7 @@ Task<> create_schema(SessionContext& session, const ast::CreateSchemaStatement& 
 Task<> create_database(SessionContext& session, const ast::CreateDatabaseStatement& statement);
 Task<> drop_database(SessionContext& session, const ast::DropStatement& statement);
 // Throws 55006 if a session of any coordinator stays connected to `database` for a few seconds.
-Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database, bool terminates_sessions = false);
+Task<> check_database_is_unused(SessionContext& session, const RelationDescriptor& database,
+                                bool terminates_sessions = false);
 
 }  // namespace tessera

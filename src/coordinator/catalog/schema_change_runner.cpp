@@ -16,7 +16,8 @@ namespace tessera {
 namespace {
 
 Task<> validate_grant(SessionContext& session, const ast::GrantStatement& statement) {
-  for (const ast::ObjectName& object : statement.objects) co_await lock_object(session, object, /*requires_kind=*/false);
+  for (const ast::ObjectName& object : statement.objects)
+    co_await lock_object(session, object, /*requires_kind=*/false);
   for (const std::string& role : statement.roles) check_role(session, role);
 }
 
@@ -53,7 +54,8 @@ class ChangeRunner {
     return run_command("COMMENT", store_comment(session_, statement));
   }
   Task<std::string> operator()(const ast::GrantStatement& statement) {
-    return run_command(statement.is_revoke ? "REVOKE" : "GRANT", validate_grant(session_, statement));
+    return run_command(statement.is_revoke ? "REVOKE" : "GRANT",
+                       validate_grant(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));

@@ -151,7 +151,8 @@ std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id)
 int64_t take_value(SessionSequenceValues& values) {
   const DescriptorPtr& relation = values.resolved_name.sequence;
   SequenceRange& range = *values.resolved_name.range;
-  const int64_t value = compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
+  const int64_t value =
+      compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
   values.last_oid = relation->oid;
   return values.current_values[relation->oid] = value;
 }
@@ -160,7 +161,8 @@ int64_t take_value(SessionSequenceValues& values) {
 
 std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text) {
   const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
-  if (!resolved.range || resolved.text != text || resolved.catalog_stamp != session.catalog.get_stamp() ||
+  if (!resolved.range || resolved.text != text ||
+      resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval) {
     return std::nullopt;

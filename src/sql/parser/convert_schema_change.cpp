@@ -103,18 +103,21 @@ Change convert_grant(const GrantStmt& node) {
       node.targtype == ACL_TARGET_OBJECT ? convert_object_kind(node.objtype) : ObjectKind::kSchema;
   if (!kind) return std::nullopt;
   for (const ListCell& cell : get_cells(node.privileges)) {
-    constexpr std::string_view kPrivileges[] = {"select", "insert", "update", "delete", "truncate", "references", "trigger",
-        "usage", "create", "connect", "temporary", "temp", "execute"};
+    constexpr std::string_view kPrivileges[] = {
+        "select", "insert", "update",  "delete",    "truncate", "references", "trigger",
+        "usage",  "create", "connect", "temporary", "temp",     "execute"};
     const auto& privilege = cast_node<AccessPriv>(cell.ptr_value);
     if (privilege.cols != nullptr) throw_unsupported("a column privilege");
     if (std::ranges::count(kPrivileges, privilege.priv_name) == 0) {
-      throw SqlError(SqlState::kSyntaxError, R"(unrecognized privilege type "{}")", privilege.priv_name);
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized privilege type "{}")",
+                     privilege.priv_name);
     }
   }
   ast::GrantStatement statement{.is_revoke = !node.is_grant};
   for (const ListCell& cell : get_cells(node.objects)) {
     const auto* relation = get_if_tagged<RangeVar>(cell.ptr_value, T_RangeVar);
-    statement.objects.push_back({*kind, relation != nullptr ? convert_table_name(*relation) : convert_object_name(cell.ptr_value)});
+    statement.objects.push_back({*kind, relation != nullptr ? convert_table_name(*relation)
+                                                            : convert_object_name(cell.ptr_value)});
   }
   for (const ListCell& cell : get_cells(node.grantees)) {
     const auto& role = cast_node<RoleSpec>(cell.ptr_value);
