@@ -103,7 +103,7 @@ class IndexPlanner {
     if (!plan_scan(*scan, {keys, limit != nullptr}, position)) return true;
     if (is_single_shard) {
       node = PlanNodePtr(std::move(node->inputs[0]));
-    } else {
+    } else if (limit->tie_keys.empty()) {
       scan->shard_row_limit = limit->count;
       scan->shard_row_offset = limit->offset;
     }

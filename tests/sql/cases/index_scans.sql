@@ -48,6 +48,10 @@ SELECT max(id) FROM posts WHERE blog = 9;
 SELECT count(*), sum(b.id) FROM posts AS a JOIN posts AS b ON b.score = a.id WHERE a.blog = 1;
 SELECT count(*), sum(b.id) FROM posts AS a JOIN posts AS b ON b.title = a.title AND b.blog = a.blog WHERE a.score = 3;
 SELECT n, (SELECT max(id) FROM posts WHERE score = n) FROM generate_series(28, 31) AS n;
+-- The tied rows of a shard are not limited.
+SELECT count(*) FROM (SELECT score FROM posts ORDER BY score FETCH FIRST 2 ROWS WITH TIES) AS tied;
+SELECT count(*) FROM (SELECT score FROM posts ORDER BY score DESC FETCH FIRST 2 ROWS WITH TIES) AS tied;
+SELECT count(*) FROM (SELECT id FROM posts WHERE blog = 1 ORDER BY score * 2 FETCH FIRST 2 ROWS WITH TIES) AS tied;
 -- A statement does not see its own changes, and later ones do.
 BEGIN;
 UPDATE posts SET score = score + 1 WHERE score >= 28;
