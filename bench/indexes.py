@@ -2,7 +2,7 @@
 """Times index builds, lookups and indexed writes on one or more PostgreSQL-protocol servers.
 
 The servers alternate in each repetition, and the results of the queries are checked. The table
-indexed_orders is distributed on a server that has create_distributed_table. Rates come from pgbench.
+indexed_orders is distributed on a server that has create_distributed_table. pgbench measures rates.
 """
 
 import argparse
@@ -42,7 +42,8 @@ CASES = [
         "lookup": BY_LISTING,
         "insert": INSERT,
         "last 10": "SELECT * FROM indexed_orders ORDER BY listing_id DESC LIMIT 10",
-        "range of 1%": "SELECT 1 / count(amount) FROM indexed_orders WHERE listing_id < :count / 500",
+        "range of 1%": "SELECT 1 / count(amount) FROM indexed_orders"
+                       " WHERE listing_id < :count / 500",
         "range of 100%": "SELECT 1 / count(amount) FROM indexed_orders WHERE listing_id >= 0",
         "join of 1000": "SELECT 1 / count(amount) FROM generate_series(1, 1000) AS n"
                         " JOIN indexed_orders ON listing_id = n",
@@ -78,10 +79,11 @@ class Server:
             self.connection.execute("SELECT create_distributed_table('indexed_orders', 'buyer_id')")
             self.global_option = "WITH (global = true)"
         for first in range(0, row_count, LOAD_BATCH_SIZE):
+            last = min(first + LOAD_BATCH_SIZE, row_count) - 1
             self.connection.execute(
                 f"INSERT INTO indexed_orders SELECT n / 5, n % 5, n,"
                 f" n::bigint * 7919 % {row_count // ORDERS_PER_LISTING}, 1"
-                f" FROM generate_series({first}, {min(first + LOAD_BATCH_SIZE, row_count) - 1}) AS n"
+                f" FROM generate_series({first}, {last}) AS n"
             )
         self.connection.execute("VACUUM ANALYZE indexed_orders")
 

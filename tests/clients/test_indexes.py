@@ -37,9 +37,11 @@ def check_indexes(connection: psycopg.Connection) -> int:
 @pytest.mark.parametrize(
     ("definition", "query", "expected", "unexpected"),
     [
-        ("(weight)", "SELECT * FROM parcels WHERE id = 1", "global index parcels_pkey", "Index Scan"),
+        ("(weight)", "SELECT * FROM parcels WHERE id = 1",
+         "global index parcels_pkey", "Index Scan"),
         ("(weight)", "DELETE FROM parcels WHERE weight IN (1, 2)", "Index Scan using", "global"),
-        ("(weight)", "SELECT * FROM parcels WHERE weight = ANY('{1}')", "Index Scan using", "global"),
+        ("(weight)", "SELECT * FROM parcels WHERE weight = ANY('{1}')",
+         "Index Scan using", "global"),
         ("(weight) WITH (global = true)", "UPDATE parcels SET label = '' WHERE weight = 1",
          "global index tested", "Seq Scan"),
         ("(weight) WITH (global = true)", "SELECT * FROM parcels WHERE weight > 1",
@@ -49,10 +51,12 @@ def check_indexes(connection: psycopg.Connection) -> int:
         ("(lower(label))", "SELECT * FROM parcels WHERE label = 'L1'", "Seq Scan", "Index Scan"),
         ("(label) WHERE weight > 90", "SELECT * FROM parcels WHERE label = '' AND weight = 95",
          "Index Scan using", "Seq Scan"),
-        ("(label) WHERE weight > 90", "SELECT * FROM parcels WHERE label = ''", "Seq Scan", "Index"),
+        ("(label) WHERE weight > 90", "SELECT * FROM parcels WHERE label = ''",
+         "Seq Scan", "Index"),
         ("(depot, weight)", "SELECT * FROM parcels WHERE depot = 1 ORDER BY weight DESC LIMIT 1",
          "Index Scan Backward using", "Sort"),
-        ("(weight)", "SELECT * FROM parcels ORDER BY weight LIMIT 3", "Rows per Shard: 3", "Seq Scan"),
+        ("(weight)", "SELECT * FROM parcels ORDER BY weight LIMIT 3",
+         "Rows per Shard: 3", "Seq Scan"),
         ("(weight)", "SELECT * FROM parcels ORDER BY weight", "Seq Scan", "Index Scan"),
         ("(weight)", "SELECT max(weight) FROM parcels", "Index Scan Backward using", "Seq Scan"),
         ("(label)", "SELECT * FROM parcels a JOIN parcels b ON b.label = a.label WHERE a.id = 1",
@@ -70,7 +74,8 @@ def test_plan_uses_index(
 def test_violations_name_the_key_and_the_line(connection: psycopg.Connection) -> None:
     with pytest.raises(psycopg.errors.UniqueViolation) as failure:
         connection.execute("CREATE UNIQUE INDEX ON parcels (weight) WHERE id IN (7, 107)")
-    assert failure.value.diag.message_primary == 'could not create unique index "parcels_weight_idx"'
+    message = failure.value.diag.message_primary
+    assert message == 'could not create unique index "parcels_weight_idx"'
     assert failure.value.diag.message_detail == "Key (weight)=(7) is duplicated."
     connection.execute("CREATE UNIQUE INDEX by_label ON parcels (lower(label), weight)")
     with pytest.raises(psycopg.errors.UniqueViolation) as failure:
@@ -135,7 +140,8 @@ def test_concurrent_changes_of_indexes_fail_no_writer(
         commit_count = 0
         with shared_cluster.open_connection(writer_index % 2) as writer:
             while not is_done.is_set():
-                first, second = generator.sample(range(1 + writer_index, ROW_COUNT, writer_count), 2)
+                owned_ids = range(1 + writer_index, ROW_COUNT, writer_count)
+                first, second = generator.sample(owned_ids, 2)
                 with writer.transaction():
                     writer.execute("UPDATE parcels SET label = label || 'x', depot = depot + 1"
                                    " WHERE id = %s", [first])

@@ -52,7 +52,8 @@ class StatementGenerator(random.Random):
         return self.choice(["", " DESC"]) + self.choice(["", "", " NULLS FIRST", " NULLS LAST"])
 
     def draw_row(self) -> str:
-        values = [self.randrange(ID_LIMIT), self.randrange(ID_LIMIT), *map(self.draw_value, COLUMNS)]
+        values = [str(self.randrange(ID_LIMIT)), str(self.randrange(ID_LIMIT))]
+        values += map(self.draw_value, COLUMNS)
         return f"({', '.join(map(str, values))})"
 
     def list_setup_statements(self, is_distributed: bool) -> list[str]:
@@ -86,21 +87,26 @@ class StatementGenerator(random.Random):
         condition = " AND ".join([*tests, self.choice(["true", self.predicate, "id % 3 > 0"])])
         order_keys = keys[self.randrange(len(keys)):]
         direction = self.draw_direction()
-        order = ", ".join(key + self.choice([direction, self.draw_direction()]) for key in order_keys)
+        order = ", ".join(
+            key + self.choice([direction, self.draw_direction()]) for key in order_keys
+        )
         column = self.choice(COLUMNS)
         return self.choice([
             *[f"SELECT * FROM indexed WHERE {condition} ORDER BY id"] * 2,
             *[f"SELECT {', '.join(order_keys)} FROM indexed WHERE {condition} ORDER BY {order}"
               f" LIMIT {self.choice([1, 5, 80])} OFFSET {self.choice([0, 40])}"] * 3,
             f"SELECT {self.choice(['min', 'max'])}({order_keys[0]}) FROM indexed WHERE {condition}",
-            f"SELECT count(*), sum(id) FROM (SELECT {keys[0]} AS key FROM indexed WHERE id % 31 = 0)"
+            f"SELECT count(*), sum(id) FROM (SELECT {keys[0]} AS key FROM indexed"
+            " WHERE id % 31 = 0)"
             f" AS source JOIN indexed ON {keys[0]} = key WHERE {condition}",
-            f"UPDATE indexed SET {column} = {self.draw_value(column)} WHERE {condition} AND id % 7 = 1",
+            f"UPDATE indexed SET {column} = {self.draw_value(column)}"
+            f" WHERE {condition} AND id % 7 = 1",
             f"UPDATE indexed SET {self.choice(['id', 'code'])} = {self.randrange(ID_LIMIT)}"
             f" WHERE code = {self.randrange(ID_LIMIT)}",
             f"DELETE FROM indexed WHERE {condition} AND id % 50 = {self.randrange(50)}",
             f"INSERT INTO indexed VALUES {self.draw_row()}",
-            f"INSERT INTO indexed VALUES {self.draw_row()} ON CONFLICT ({self.choice(['id', 'code'])})"
+            f"INSERT INTO indexed VALUES {self.draw_row()}"
+            f" ON CONFLICT ({self.choice(['id', 'code'])})"
             f" DO UPDATE SET {column} = excluded.{column} RETURNING *",
             self.choice(["BEGIN", "COMMIT", "ROLLBACK"]),
         ])
