@@ -88,6 +88,8 @@ void SessionActivity::describe_session(Response::Session& description) const {
                         : idle_status_ == BlockStatus::kFailed ? "idle in transaction (aborted)"
                                                                : "idle in transaction");
   description.set_query(query_);
+  description.set_snapshot(
+      session_.transaction.get_distributed_transaction().get_shareable_snapshot());
   description.set_start_time(start_time_);
   description.set_state_change_time(state_change_time_);
   if (transaction_start_time_) description.set_transaction_start_time(*transaction_start_time_);
@@ -110,6 +112,13 @@ void register_activity_handler(LoopContext& loop) {
     }
     loop.rpc_node.send_response(caller, response);
   });
+}
+
+Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot) {
+  Request request;
+  request.set_process_id(process_id);
+  const Response response = co_await fetch_sessions(loop, request);
+  co_return std::ranges::count(response.sessions(), snapshot, &Response::Session::snapshot) > 0;
 }
 
 Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination) {

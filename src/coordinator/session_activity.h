@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/ids.h"
 #include "pgwire/session.h"
 
 namespace tessera {
@@ -51,6 +52,9 @@ class SessionActivity {
 };
 
 void register_activity_handler(LoopContext& loop);
+
+// Whether the session `process_id`, on any coordinator, has `snapshot` as its shareable snapshot.
+Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot);
 
 // pg_cancel_backend and pg_terminate_backend. Returns false if no coordinator has the session.
 Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination);

@@ -11,6 +11,7 @@
 #include "coordinator/explain_runner.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
+#include "coordinator/shared_snapshots.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/type_binder.h"
 
@@ -21,6 +22,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   if (const auto* set = compiled.find_node<ast::SetTransactionStatement>()) {
     if (!set->is_session_default) block_.warn_outside_block("SET TRANSACTION");
     session_.settings.apply_statement(*set);
+    if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
   }
   if (const auto tag = co_await run_definition(session_, block_, *compiled.syntax)) co_return *tag;

@@ -86,7 +86,7 @@ Task<> ShardCopier::measure_rewrite_interval() {
     if (loop_.find_replica(shard_id) != nullptr) shard_ids.push_back(shard_id);
   }
   const std::vector<uint64_t> sizes =
-      co_await loop_.get_store().estimate_shard_sizes(std::move(shard_ids));
+      co_await loop_.get_store().estimate_shard_sizes(std::move(shard_ids), {});
   rewrite_interval_ = std::chrono::duration_cast<Duration>(
       std::accumulate(sizes.begin(), sizes.end(), 0.0) / kRewrittenBytesPerSecond * 1s);
 }

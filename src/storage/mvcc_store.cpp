@@ -112,17 +112,28 @@ class BufferedMvccStore final : public MvccStore {
     return row_reader_.scan_rows(table, range, snapshot, max_row_count, rows, &shard_snapshot);
   }
 
-  Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) override {
-    std::vector<uint64_t> sizes;
-    co_await loop_.run_blocking(BlockingPool::kRead, [&context = context_, &shard_ids, &sizes] {
-      for (const ShardId shard_id : shard_ids) {
-        const std::string prefix = make_shard_prefix(shard_id);
-        sizes.push_back(context.access_store(
-            [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); }));
+  Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids,
+                                                   std::vector<RelationId> relation_ids) override {
+    std::vector<uint64_t> sizes(shard_ids.size());
+    co_await loop_.run_blocking(BlockingPool::kRead, [&, &context = context_] {
+      const auto estimate_size = [&](const std::string& prefix) {
+        return context.access_store(
+            [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); });
+      };
+      for (size_t index = 0; index < sizes.size(); ++index) {
+        if (relation_ids.empty()) sizes[index] = estimate_size(make_shard_prefix(shard_ids[index]));
+        for (const RelationId id : relation_ids) {
+          sizes[index] +=
+              estimate_size(make_table_prefix({.relation_id = id, .shard_id = shard_ids[index]}));
+        }
       }
     });
     for (size_t index = 0; index < sizes.size(); ++index) {
-      sizes[index] += count_buffered_bytes(shard_ids[index]);
+      if (relation_ids.empty()) sizes[index] += count_buffered_bytes(shard_ids[index]);
+      for (const RelationId id : relation_ids) {
+        sizes[index] += count_buffered_bytes(
+            make_table_prefix({.relation_id = id, .shard_id = shard_ids[index]}));
+      }
     }
     co_return sizes;
   }
@@ -184,6 +195,19 @@ class BufferedMvccStore final : public MvccStore {
   void resize_caches() {
     row_reader_.shrink_cache();
     context_.key_value_store.limit_block_cache(context_.memory_pool.get_unreserved_size());
+  }
+
+  [[nodiscard]] size_t count_buffered_bytes(const std::string& prefix) const {
+    size_t byte_count = 0;
+    for (const WriteBuffer* buffer = pipeline_.get_oldest_buffer().get(); buffer != nullptr;
+         buffer = buffer->newer_buffer.get()) {
+      WriteBuffer::Cursor cursor(*buffer);
+      for (cursor.seek_key(prefix); cursor.is_valid() && cursor.get_key().starts_with(prefix);
+           cursor.move_next()) {
+        byte_count += cursor.get_key().size() + cursor.get_value().size();
+      }
+    }
+    return byte_count;
   }
 
   void delete_prefix(const std::string& prefix) {

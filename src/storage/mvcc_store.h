@@ -104,8 +104,10 @@ class MvccStore {
   // Transactions charge their locks and writes to it. The caches shrink to make space.
   virtual TransactionMemory& get_transaction_memory() = 0;
 
-  // Returns the approximate space that each shard takes, on the disk and in write buffers.
-  virtual Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids) = 0;
+  // Returns the approximate space that each shard takes, on the disk and in write buffers. Any
+  // `relation_ids` restrict it to their rows.
+  virtual Task<std::vector<uint64_t>> estimate_shard_sizes(
+      std::vector<ShardId> shard_ids, std::vector<RelationId> relation_ids) = 0;
   // The next two methods copy the shard's buffered writes. This one flushes them if they are many.
   virtual Task<> limit_buffered_writes(ShardId shard_id) = 0;
   virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;

@@ -75,6 +75,11 @@ class DistributedTransaction : public ShardDispatcher {
   // Cannot be canceled. Throws 40001 if a shard has lost the transaction, which must then abort.
   virtual Task<> finish_rollback() = 0;
 
+  // Returns the transaction-wide snapshot if there is one that covers every shard, and otherwise 0.
+  [[nodiscard]] virtual Timestamp get_shareable_snapshot() const = 0;
+  // Takes a result of that method for an open transaction, before this one has read anything.
+  virtual void adopt_snapshot(Timestamp snapshot) = 0;
+
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;
   virtual void abort_transaction() = 0;

@@ -8,8 +8,8 @@
 namespace tessera {
 namespace {
 
-Task<> add_loads(RpcPeer& peer, Duration timeout, ShardLoadSamples& loads) {
-  const proto::ShardLoadRequest request;
+Task<> add_loads(RpcPeer& peer, const proto::ShardLoadRequest& request, Duration timeout,
+                 ShardLoadSamples& loads) {
   const auto result = co_await peer.call_method<proto::ShardLoadResponse>(request, timeout);
   for (const auto& shard : result.response.shards()) {
     if (shard.shard_id() >= loads.size()) continue;
@@ -21,8 +21,10 @@ Task<> add_loads(RpcPeer& peer, Duration timeout, ShardLoadSamples& loads) {
 
 }  // namespace
 
-Task<ShardLoadSamples> fetch_shard_loads(RpcNode& rpc_node, const ClusterMap& map,
-                                         Duration timeout) {
+Task<ShardLoadSamples> fetch_shard_loads(RpcNode& rpc_node, const ClusterMap& map, Duration timeout,
+                                         std::vector<RelationId> relation_ids) {
+  proto::ShardLoadRequest request;
+  request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
   ShardLoadSamples loads(map.shards.size());
   TaskGroup calls(rpc_node.get_loop());
   std::set<std::pair<NodeId, uint32_t>> asked_loops;
@@ -30,7 +32,8 @@ Task<ShardLoadSamples> fetch_shard_loads(RpcNode& rpc_node, const ClusterMap& ma
     const NodeInfo& node = map.nodes.at(map.shards[shard_id].primary);
     const uint32_t loop_index = get_owning_loop(shard_id, map.shards.size(), node.loop_count);
     if (!node.is_alive || !asked_loops.emplace(node.id, loop_index).second) continue;
-    calls.start_task(add_loads(rpc_node.get_peer(node.rpc_address, loop_index), timeout, loads));
+    calls.start_task(
+        add_loads(rpc_node.get_peer(node.rpc_address, loop_index), request, timeout, loads));
   }
   co_await calls.wait_for_tasks();
   co_return loads;

@@ -19,8 +19,9 @@ struct ShardLoadSample {
 // Indexed by ShardId. An element is empty if the shard's primary did not answer.
 using ShardLoadSamples = std::vector<std::optional<ShardLoadSample>>;
 
-// Asks the live primaries of `map`, which is only read before the first suspension.
-Task<ShardLoadSamples> fetch_shard_loads(RpcNode& rpc_node, const ClusterMap& map,
-                                         Duration timeout);
+// Asks the live primaries of `map`, which is only read before the first suspension. Any
+// `relation_ids` restrict the sizes to those relations.
+Task<ShardLoadSamples> fetch_shard_loads(RpcNode& rpc_node, const ClusterMap& map, Duration timeout,
+                                         std::vector<RelationId> relation_ids = {});
 
 }  // namespace tessera

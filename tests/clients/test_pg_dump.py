@@ -38,7 +38,7 @@ def copy_database(
         target.run_program("pg_restore", "--exit-on-error", f"--dbname={name}", *options, path)
 
 
-@pytest.mark.parametrize("dump_format", ["plain", "custom"])
+@pytest.mark.parametrize("dump_format", ["plain", "custom", "directory"])
 @pytest.mark.parametrize("is_export", [True, False], ids=["to_postgres", "from_postgres"])
 def test_restored_database_equals_source(
     database: ClientDatabase,

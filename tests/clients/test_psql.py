@@ -56,6 +56,7 @@ def test_lists_databases_roles_sizes_and_functions(database: ClientDatabase) -> 
 
     assert f"{parameters['dbname']}|{parameters['user']}|UTF8|C|C|" in run_command(r"\l")
     assert f"{parameters['user']}|Superuser" in run_command(r"\du")
+    assert "|permanent|heap|" in run_command(r"\dt+ customers")
     assert "pg_catalog|lower|text|text|func" in run_command(r"\df lower")
     assert "sum(o.total)" in run_command(r"\d+ customer_totals")
 
@@ -73,3 +74,17 @@ def test_copies_files_and_fetches_in_chunks(database: ClientDatabase, tmp_path: 
     assert database.fetch_rows(query) == expected_rows
     output = database.run_psql("\\set FETCH_COUNT 7\n\\t\nSELECT id FROM orders ORDER BY id;")
     assert output.split() == [str(number) for number in range(1, 61)]
+
+
+def test_sizes_grow_with_rows(database: ClientDatabase) -> None:
+    database.run_psql("CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE)")
+    database.distribute_tables(notes="id")
+    query = (
+        "SELECT pg_table_size('notes'), pg_indexes_size('notes'), pg_relation_size('notes_body_key'),"
+        " pg_total_relation_size('notes'), pg_database_size(current_database())"
+    )
+    assert database.fetch_rows(query) == [(0, 0, 0, 0, 0)]
+    database.run_psql("INSERT INTO notes SELECT n, md5(n::text) FROM generate_series(1, 20000) n")
+    (sizes,) = database.fetch_rows(query)
+    # A flush between the calls changes the estimates.
+    assert all(200_000 < size < 10_000_000 for size in sizes), sizes

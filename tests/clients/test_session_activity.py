@@ -44,3 +44,27 @@ def test_lists_cancels_and_terminates_sessions(shared_cluster: LocalCluster) -> 
     assert observer.execute("SELECT id FROM locked FOR UPDATE").fetchall() == [(1,)]
     with pytest.raises(psycopg.OperationalError):
         session.commit()
+
+
+def test_imports_snapshot_while_its_transaction_is_open(shared_cluster: LocalCluster) -> None:
+    exporter, importer = (shared_cluster.open_connection(index) for index in (0, 1))
+    importer.execute("CREATE TABLE numbers AS SELECT generate_series(1, 50) AS n")
+    importer.execute("SELECT create_distributed_table('numbers', 'n')")
+    exporter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    ((snapshot_id,),) = exporter.execute("SELECT pg_export_snapshot()").fetchall()
+    importer.execute("DELETE FROM numbers WHERE n > 10")
+
+    def import_snapshot(text: str) -> None:
+        importer.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
+        importer.execute(f"SET TRANSACTION SNAPSHOT '{text}'")
+
+    for invalid_id in ("", "x-y", snapshot_id + "0"):
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            import_snapshot(invalid_id)
+    import_snapshot(snapshot_id)
+    exporter.execute("COMMIT")
+    assert importer.execute("SELECT count(*) FROM numbers").fetchone() == (50,)
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        importer.execute(f"SET TRANSACTION SNAPSHOT '{snapshot_id}'")
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        import_snapshot(snapshot_id)

@@ -1,5 +1,6 @@
 #include "coordinator/system_catalogs/catalog_functions.h"
 
+#include "coordinator/shared_snapshots.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/oid_aliases.h"
 #include "types/array.h"
@@ -197,6 +198,10 @@ void add_name_functions(CatalogFunctionList& list) {
   list.add_function("col_description", {kOid, kInt4}, kText, get_column_description);
 }
 
+Task<Value> call_export_snapshot(SessionContext& session, CatalogCall /*call*/) {
+  co_return Value::from_string(co_await export_snapshot(session));
+}
+
 }  // namespace
 
 uint32_t CatalogCall::get_object_oid(size_t index, TypeId alias_type) const {
@@ -218,12 +223,24 @@ CatalogFunction& CatalogFunctionList::add_function(
   return function;
 }
 
+void CatalogFunctionList::add_waiting_function(std::string name, std::vector<TypeId> argument_types,
+                                               TypeId result_type,
+                                               Task<Value> (*fetch_result)(SessionContext& session,
+                                                                           CatalogCall call)) {
+  CatalogFunction& function =
+      add_function(std::move(name), std::move(argument_types), result_type, nullptr);
+  function.definition.volatility = Volatility::kVolatile;
+  function.fetch_result = fetch_result;
+}
+
 std::span<const CatalogFunction> get_catalog_functions() {
   static const CatalogFunctionList kList = [] {
     CatalogFunctionList list;
     add_definition_functions(list);
     add_name_functions(list);
     add_privilege_functions(list);
+    add_size_functions(list);
+    list.add_waiting_function("pg_export_snapshot", {}, kText, call_export_snapshot);
     return list;
   }();
   return kList.functions;

@@ -32,6 +32,10 @@ class CatalogFunctionList {
   CatalogFunction& add_function(std::string name, std::vector<TypeId> argument_types,
                                 TypeId result_type,
                                 SystemValue (*compute_result)(const CatalogCall& call));
+  // Adds a strict, volatile function that asks other nodes.
+  void add_waiting_function(std::string name, std::vector<TypeId> argument_types,
+                            TypeId result_type,
+                            Task<Value> (*fetch_result)(SessionContext& session, CatalogCall call));
 
   std::vector<CatalogFunction> functions;
 };

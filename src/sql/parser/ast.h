@@ -84,6 +84,8 @@ struct SetTransactionStatement {
   bool is_session_default = false;
   bool is_local = false;
   TransactionModes modes;
+  // For SET TRANSACTION SNAPSHOT.
+  std::optional<std::string> snapshot_id = std::nullopt;
 };
 
 // SET TIME ZONE has the name "timezone", and SET NAMES has "client_encoding".

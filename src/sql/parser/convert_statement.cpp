@@ -119,7 +119,10 @@ void convert_set(const VariableSetStmt& node, ast::Statement& statement) {
   const std::string name = copy_optional_string(node.name);
   if (node.kind == VAR_SET_CURRENT) throw_unsupported("SET FROM CURRENT");
   if (node.kind == VAR_SET_MULTI) {
-    if (name == "TRANSACTION SNAPSHOT") throw_unsupported("SET TRANSACTION SNAPSHOT");
+    if (name == "TRANSACTION SNAPSHOT") {
+      statement.node = ast::SetTransactionStatement{.snapshot_id = format_values(node.args).at(0)};
+      return;
+    }
     statement.node = ast::SetTransactionStatement{name == "SESSION CHARACTERISTICS", node.is_local,
                                                   convert_transaction_modes(node.args)};
     return;

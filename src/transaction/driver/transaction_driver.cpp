@@ -74,6 +74,16 @@ class SessionTransaction final : public DistributedTransaction {
             : co_await collect_snapshot(session_, relations, shard_ids);
   }
 
+  [[nodiscard]] Timestamp get_shareable_snapshot() const override {
+    return session_.transaction.missed_shard_ids.empty() ? session_.transaction.snapshot : 0;
+  }
+
+  void adopt_snapshot(Timestamp snapshot) override {
+    session_.observe_timestamp(snapshot);
+    session_.retain_snapshot(snapshot);
+    session_.transaction.snapshot = snapshot;
+  }
+
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.takes_locks) join_shards(request);
     return std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);

@@ -73,8 +73,7 @@ Task<> ParticipantService::update_load_rates() {
   }
 }
 
-Task<proto::ShardLoadResponse> ParticipantService::report_load(
-    proto::ShardLoadRequest /*request*/) {
+Task<proto::ShardLoadResponse> ParticipantService::report_load(proto::ShardLoadRequest request) {
   const TimePoint now = rpc_node_.get_loop().get_time();
   proto::ShardLoadResponse response;
   std::vector<ShardId> shard_ids;
@@ -86,8 +85,10 @@ Task<proto::ShardLoadResponse> ParticipantService::report_load(
     shard.set_reads_per_second(primary->load.get_reads_per_second());
     shard.set_writes_per_second(primary->load.get_writes_per_second());
   }
-  const std::vector<uint64_t> sizes =
-      co_await shards_.get_environment().store.estimate_shard_sizes(std::move(shard_ids));
+  std::vector<RelationId> relation_ids(request.relation_ids().begin(),
+                                       request.relation_ids().end());
+  const std::vector<uint64_t> sizes = co_await shards_.get_environment().store.estimate_shard_sizes(
+      std::move(shard_ids), std::move(relation_ids));
   for (int index = 0; index < response.shards_size(); ++index) {
     response.mutable_shards(index)->set_size_bytes(sizes[index]);
   }

@@ -59,7 +59,7 @@ TEST_P(ShardCopyTest, LargeImportIsCompleteAndDurable) {
   for (const Timestamp snapshot : {1, 3}) {
     EXPECT_TRUE(target.scan_rows(kTable, {}, snapshot) == source.scan_rows(kTable, {}, snapshot));
   }
-  const auto sizes = target.run_task(target.get_store().estimate_shard_sizes({7, 8}));
+  const auto sizes = target.run_task(target.get_store().estimate_shard_sizes({7, 8}, {}));
   EXPECT_GE(sizes[0], 15000000);
   EXPECT_LT(sizes[1], 100000);
 }
