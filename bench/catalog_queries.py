@@ -35,7 +35,8 @@ def print_times(name: str, action: Callable[[], object], repeat_count: int) -> N
         start_time = time.perf_counter()
         action()
         durations.append((time.perf_counter() - start_time) * 1000)
-    print(f"{name:32} first {durations[0]:8.1f} ms, median {statistics.median(durations[1:]):8.1f} ms")
+    median = statistics.median(durations[1:])
+    print(f"{name:32} first {durations[0]:8.1f} ms, median {median:8.1f} ms")
 
 
 def main() -> None:

@@ -61,7 +61,7 @@ class ClientDatabase:
     def recreate_database(self) -> None:
         """Drops all objects, and ends all sessions that are connected to the database."""
         name, user = self.environment["PGDATABASE"], self.environment["PGUSER"]
-        parameters = {**self.get_parameters(), "dbname": "postgres"}
+        parameters: dict[str, Any] = {**self.get_parameters(), "dbname": "postgres"}
         with psycopg.connect(autocommit=True, **parameters) as connection:
             connection.execute(
                 "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = %s", (name,)

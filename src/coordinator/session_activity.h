@@ -13,7 +13,7 @@
 namespace tessera {
 
 namespace proto {
-class SessionActivityResponse_Session;
+class SessionActivityResponse_Session;  // NOLINT(readability-identifier-naming)
 }  // namespace proto
 
 struct LoopContext;

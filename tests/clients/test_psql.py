@@ -17,6 +17,14 @@ DESCRIBE_COMMANDS = r"""
 \df
 \dx no_such_extension
 \dp
+\da
+\dc
+\dD
+\do
+\dO
+\dm
+\dy
+\dX
 \d customers
 \d+ customers
 \d orders
@@ -80,8 +88,9 @@ def test_sizes_grow_with_rows(database: ClientDatabase) -> None:
     database.run_psql("CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE)")
     database.distribute_tables(notes="id")
     query = (
-        "SELECT pg_table_size('notes'), pg_indexes_size('notes'), pg_relation_size('notes_body_key'),"
-        " pg_total_relation_size('notes'), pg_database_size(current_database())"
+        "SELECT pg_table_size('notes'), pg_indexes_size('notes'),"
+        " pg_relation_size('notes_body_key'), pg_total_relation_size('notes'),"
+        " pg_database_size(current_database())"
     )
     assert database.fetch_rows(query) == [(0, 0, 0, 0, 0)]
     database.run_psql("INSERT INTO notes SELECT n, md5(n::text) FROM generate_series(1, 20000) n")

@@ -3,6 +3,7 @@
 #include "coordinator/shared_snapshots.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/oid_aliases.h"
+#include "coordinator/system_catalogs/type_properties.h"
 #include "types/array.h"
 #include "types/oid_alias.h"
 
@@ -131,6 +132,26 @@ SystemValue get_column_description(const CatalogCall& call) {
   return find_description(call, kRelationCatalogOid, call.arguments[1].get_integer());
 }
 
+SystemValue is_collation_visible(const CatalogCall& call) {
+  const int64_t oid = call.arguments[0].get_integer();
+  const bool exists =
+      oid == kDefaultCollationOid || oid == kCCollationOid || oid == kCCollationOid + 1;
+  return exists ? SystemValue(true) : SystemValue();
+}
+
+SystemValue get_temporary_schema(const CatalogCall& call) {
+  for (const std::string_view name : call.catalog.list_schemas(/*includes_implicit=*/true)) {
+    if (name.starts_with("pg_temp_")) return call.catalog.get_objects().find_schema(name)->oid;
+  }
+  return 0;
+}
+
+SystemValue is_other_temporary_schema(const CatalogCall& call) {
+  const SchemaObject* schema = find_argument<&CatalogSnapshot::schemas>(call);
+  return schema != nullptr && schema->name.starts_with("pg_temp_") &&
+         schema->oid != get_temporary_schema(call).get_integer();
+}
+
 SystemValue get_role_name(const CatalogCall& call) {
   const int64_t oid = call.arguments[0].get_integer();
   if (oid == kRoleOid) return call.catalog.get_user_name();
@@ -191,6 +212,9 @@ void add_name_functions(CatalogFunctionList& list) {
                     is_object_visible<&CatalogSnapshot::types>);
   list.add_function("pg_function_is_visible", {kOid}, kBool,
                     describe_function<[](const FunctionObject& /*function*/) { return true; }>);
+  list.add_function("pg_collation_is_visible", {kOid}, kBool, is_collation_visible);
+  list.add_function("pg_my_temp_schema", {}, kOid, get_temporary_schema);
+  list.add_function("pg_is_other_temp_schema", {kOid}, kBool, is_other_temporary_schema);
   list.add_function("pg_get_userbyid", {kOid}, kName, get_role_name);
   list.add_function("current_schemas", {kBool}, kNameArray, list_current_schemas);
   list.add_function("obj_description", {kOid}, kText, get_object_description);

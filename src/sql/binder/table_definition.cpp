@@ -36,7 +36,14 @@ std::string choose_constraint_name(std::string_view table, std::string_view colu
   return name;
 }
 
-void check_column_type(std::string_view name, DataType type) {
+void check_column_type(std::string_view name, DataType type, bool is_stored = true) {
+  // Such a value contains the name of its object, which would become outdated.
+  if (is_stored &&
+      is_oid_alias_type(is_array_type(type.id) ? get_element_type(type.id) : type.id)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "a table column of type {} is not supported",
+                   format_type_name(type))
+        .with_hint("Store the oid or the name.");
+  }
   if (is_column_type(type.id)) return;
   throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
                  format_type_name(type));
@@ -127,7 +134,7 @@ uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
     throw SqlError(SqlState::kDuplicateColumn,
                    "column name \"{}\" conflicts with a system column name", name);
   }
-  check_column_type(name, column.type);
+  check_column_type(name, column.type, relation.kind != RelationKind::kView);
   relation.columns.push_back(std::move(column));
   return relation.columns.size() - 1;
 }

@@ -86,6 +86,9 @@ void register_introspection_functions(RegistryBuilder& builder) {
   builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](int64_t encoding) {
     return encoding == kUtf8Encoding ? "UTF8" : encoding == 0 ? "SQL_ASCII" : "";
   });
+  builder.add_function("pg_char_to_encoding", {kName}, kInt4, [](std::string_view name) -> int64_t {
+    return name == "UTF8" ? kUtf8Encoding : name == "SQL_ASCII" ? 0 : -1;
+  });
   builder.add_function("getdatabaseencoding", {}, kName, [] { return "UTF8"; });
   builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; });
   builder.add_function("pg_relation_is_publishable", {kRegclass}, kBool,
@@ -103,6 +106,11 @@ void register_introspection_functions(RegistryBuilder& builder) {
   for (const char* name : {"pg_get_triggerdef", "pg_get_statisticsobjdef", "pg_get_partkeydef",
                            "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"}) {
     builder.add_implementation(name, {kOid}, kText, return_null);
+  }
+  builder.add_implementation("pg_get_function_sqlbody", {kOid}, kText, return_null);
+  for (const char* kind : {"conversion", "opclass", "operator", "opfamily", "statistics_obj",
+                           "ts_config", "ts_dict", "ts_parser", "ts_template"}) {
+    builder.add_implementation(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool, return_null);
   }
   builder.add_implementation("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   builder.add_implementation("shobj_description", {kOid, kName}, kText, return_null);
