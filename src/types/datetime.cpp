@@ -63,6 +63,7 @@ int64_t convert_utc_to_local(int64_t timestamp, absl::TimeZone time_zone) {
 }
 
 Int128 convert_local_to_utc(Int128 local_timestamp, absl::TimeZone time_zone) {
+  if (time_zone == absl::UTCTimeZone()) return local_timestamp;
   const auto seconds =
       static_cast<int64_t>(divide_floor<Int128>(local_timestamp, kMicrosecondsPerSecond));
   const absl::TimeZone::TimeInfo info = time_zone.At(absl::CivilSecond(kEpochDay) + seconds);

@@ -255,9 +255,9 @@ class QueryGenerator:
                 f"min({text}) FILTER (WHERE {self.generate_condition(scope, 0)})"]))
             template = self.random.choice(GROUPINGS if self.is_chosen(0.25) else ["{0}"])
             if template != "{0}":
-                # PostgreSQL 15 omits a sort by a column that WHERE equates with a constant, even
+                # PostgreSQL 15 omits a sort by a key that equals a constant or another key, even
                 # if a grouping set has made it NULL.
-                outputs[:choice] = keys = [f"({key} * 1)" for key in keys]
+                outputs[:choice] = keys = [f"({key} + {index})" for index, key in enumerate(keys)]
             suffix = f" GROUP BY {template.format(', '.join(keys), *keys)}" if keys else ""
             if keys and self.is_chosen(0.1):
                 outputs[3] = f"GROUPING({', '.join(keys)})"
