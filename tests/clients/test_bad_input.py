@@ -163,7 +163,7 @@ INVALID_STATEMENTS = {
     "SELECT " + "(SELECT " * 500 + "1" + ")" * 500: "54001",
     "SELECT 1" + " UNION (SELECT 1" * 1500 + ")" * 1500: "54001",
     "SELECT 1" + ", 1" * 2000: "54011",
-    "SELECT count(*) FROM notes GROUP BY ROLLUP (1)": "0A000",
+    "SELECT count(*) FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
     "SELECT * FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
     "CREATE TRIGGER t AFTER INSERT ON notes EXECUTE FUNCTION f()": "0A000",
     "LISTEN events": "0A000",

@@ -21,7 +21,7 @@ SCENARIO_COUNT = int(os.environ.get("TESSERA_INTERLEAVING_COUNT", "15"))
 FIRST_SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
 STEP_COUNT = 30
 READS = ["SELECT * FROM items WHERE owner <= 3 ORDER BY 1, 2", "SELECT sum(value) FROM items"]
-# No key is both inserted and deleted, and the key of a plain INSERT is never locked without a write.
+# No key is both inserted and deleted. The key of a plain INSERT is locked only by a write.
 SINGLE_ROW_STATEMENTS = [
     "UPDATE items SET value = value + 1 WHERE {row} RETURNING value",
     "UPDATE items SET value = value * 2 WHERE {row} AND value % 2 = 0 RETURNING value",

@@ -22,7 +22,8 @@ TABLE_CONDITIONS = [
 GROUPINGS = ["ROLLUP ({0})", "CUBE ({0})", "{1}, ROLLUP ({0})", "DISTINCT {1}, CUBE ({0})",
              "GROUPING SETS (({0}), {1}, (), ())"]
 # Each replacement can make a valid statement invalid in one way.
-MISTAKES = [(".a ", ".z "), (".s ", ".k "), (" GROUP BY ", " GROUP BY 5, "), ("count(", "cuont("),
+MISTAKES = [(".a ", ".z "), (".s AS s", ".s + 1 AS s"),
+            (" GROUP BY ", " GROUP BY 5, "), ("count(", "cuont("),
             (" = ", " = true + "), (" WHERE ", " WHERE sum(1) > 0 AND "), (" t1 ", " t9 ")]
 
 

@@ -1,6 +1,7 @@
-"""Temporary files and EXPLAIN ANALYZE on a cluster, where PostgreSQL is no oracle."""
+"""Temporary files, long calls and EXPLAIN ANALYZE on a cluster, where PostgreSQL is no oracle."""
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -67,3 +68,18 @@ def test_explain_analyze_counts_rows_and_shards(connection: Connection) -> None:
     assert explain_first_line("EXECUTE remove(5)") == (
         "Gather (shards: 1 of 32) (actual rows=1 loops=1 requests=1 shards=1)")
     assert connection.execute("SELECT id FROM lines WHERE id = 5").fetchall() == []
+
+
+def test_expensive_row_does_not_block_its_shard(
+    shared_cluster: LocalCluster, connection: Connection
+) -> None:
+    """The match takes seconds, in which a blocked event loop would answer about one update."""
+    query = ("SELECT repeat('a', id * 100000) LIKE '%' || repeat('a', id * 50000) || 'b%' "
+             "FROM lines WHERE id = 1")
+    update_count = 0
+    with shared_cluster.open_connection() as other, ThreadPoolExecutor(1) as pool:
+        match = pool.submit(lambda: connection.execute(query).fetchall())
+        while not match.done():
+            update_count += other.execute("UPDATE lines SET code = '' WHERE id = 1").rowcount
+    assert match.result() == [(False,)]
+    assert update_count > 20

@@ -102,7 +102,7 @@ def test_random_statements_equal_postgres(
 ) -> None:
     seed = FIRST_SEED + QUERY_COUNT * DISTRIBUTIONS.index(distribution)
     counts: Counter[str] = Counter()
-    mismatches = []
+    mismatches: list[str] = []
     oracle = open_cursor(dsn=postgres.uri, options="-c jit=off")
     cursor = open_cursor(**shared_cluster.get_connection_parameters())
     with closing(oracle.connection), closing(cursor.connection):

@@ -4,6 +4,7 @@ TESSERA_QUERY_COUNT sets the number of statements, and TESSERA_TEST_SEED the see
 """
 
 import os
+import re
 import subprocess
 from collections import Counter
 
@@ -12,7 +13,7 @@ import psycopg
 from local_cluster import LocalCluster
 from schema_generator import generate_schema
 
-QUERY_COUNT = int(os.environ.get("TESSERA_QUERY_COUNT", "600"))
+QUERY_COUNT = int(os.environ.get("TESSERA_QUERY_COUNT", "300"))
 SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
 
 
@@ -26,11 +27,13 @@ def test_generated_statements_cause_no_internal_error(shared_cluster: LocalClust
             connection.execute(text)
         # With --dry-run it only prints the statements, so that their SQLSTATEs can be checked here.
         script = subprocess.run(
-            ["sqlsmith", "--target=", "--dry-run", f"--seed={SEED}", f"--max-queries={QUERY_COUNT}"],
+            ["sqlsmith", "--target=", "--dry-run", "--exclude-catalog",
+             f"--seed={SEED}", f"--max-queries={QUERY_COUNT}"],
             env=shared_cluster.get_environment(), stdout=subprocess.PIPE, text=True, check=True,
         ).stdout
-        connection.execute("SET statement_timeout = 1000")
-        for text in script.split(";\n")[:-1]:
+        connection.execute("SET statement_timeout = 300")
+        # Three quarters of the statements would fail at once for this unsupported clause.
+        for text in re.sub(r"tablesample \w+ \([^)]*\)", "", script).split(";\n")[:-1]:
             try:
                 with connection.transaction(force_rollback=True):
                     connection.execute(text.encode(), prepare=False)

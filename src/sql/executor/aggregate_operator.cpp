@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_set.h"
 #include "sql/executor/row_spool.h"
@@ -108,10 +109,12 @@ class AggregateOperator final : public Operator {
   Task<> consume_input() {
     while (input_) {
       if (!co_await input_->read_batch(input_rows_, kBatchRowCount)) input_.reset();
-      consume_rows(0);
-      for (size_t index = 1; index < sets_.size(); ++index) {
-        co_await context_.yield_if_needed();
-        consume_rows(index);
+      for (size_t index = 0; index < std::max<size_t>(sets_.size(), 1); ++index) {
+        if (index > 0) co_await context_.yield_if_needed();
+        consumed_row_count_ += input_rows_.get_row_count();
+        next_row_ = 0;
+        const auto step = [&] { consume_rows(index); };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
       }
       for (const Accumulator& accumulator : accumulators_) {
         if (accumulator.distinct_inputs) co_await accumulator.distinct_inputs->enforce_budget();
@@ -145,16 +148,16 @@ class AggregateOperator final : public Operator {
   void consume_rows(size_t set_index) {
     constexpr size_t kPrefetchRowCount = 64;
     const size_t row_count = input_rows_.get_row_count();
-    consumed_row_count_ += row_count;
     if (keys_.empty()) {
       const std::span<Value> state = groups_.get_payload(0);
-      for (size_t index = 0; index < row_count; ++index) {
-        accumulate_row(0, state, input_rows_.get_row(index));
+      for (; next_row_ < row_count; ++next_row_) {
+        accumulate_row(0, state, input_rows_.get_row(next_row_));
       }
       return;
     }
     std::array<uint64_t, kPrefetchRowCount> hashes{};
-    for (size_t start = 0; start < row_count; start += kPrefetchRowCount) {
+    while (next_row_ < row_count) {
+      const size_t start = next_row_;
       const size_t count = std::min(row_count - start, kPrefetchRowCount);
       key_rows_.reset_rows(keys_.size());
       for (size_t index = 0; index < count; ++index) {
@@ -164,7 +167,7 @@ class AggregateOperator final : public Operator {
         hashes[index] = hash_row(key);
       }
       groups_.prefetch_rows(std::span(hashes).first(count));
-      for (size_t index = 0; index < count; ++index) {
+      for (size_t index = 0; index < count; ++index, ++next_row_) {
         consume_row(key_rows_.get_row(index), hashes[index], input_rows_.get_row(start + index));
       }
     }
@@ -190,7 +193,9 @@ class AggregateOperator final : public Operator {
   }
 
   void accumulate_row(size_t group, std::span<Value> state, std::span<const Value> row) {
-    for (Accumulator& accumulator : accumulators_) {
+    const size_t accumulator_count = accumulators_.size();
+    for (size_t index = next_accumulator_; index < accumulator_count; next_accumulator_ = ++index) {
+      Accumulator& accumulator = accumulators_[index];
       const AggregateCall& call = *accumulator.call;
       if (node_.mode == AggregateMode::kFinal) {
         update_state(accumulator, state, call.function->combine,
@@ -207,6 +212,7 @@ class AggregateOperator final : public Operator {
       accumulator.inputs[0] = Value::from_integer(static_cast<int64_t>(group));
       accumulator.distinct_inputs->get_spool()->append_row(accumulator.inputs);
     }
+    next_accumulator_ = 0;
   }
 
   void update_state(const Accumulator& accumulator, std::span<Value> group_state,
@@ -274,6 +280,9 @@ class AggregateOperator final : public Operator {
   RowSet groups_;
   size_t next_group_ = 0;
   RowBatch input_rows_;
+  // Where consume_rows continues after a LongCall.
+  size_t next_row_ = 0;
+  size_t next_accumulator_ = 0;
   RowBatch key_rows_;
   // Since `groups_` was empty.
   size_t consumed_row_count_ = 0;

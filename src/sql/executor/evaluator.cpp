@@ -58,7 +58,7 @@ class Evaluator {
         return node.function->comparison ? evaluate_comparison(node) : evaluate_call(node);
       case ExpressionKind::kCast:
         if (node.cast.is_identity()) return evaluate_node(*node.children[0]);
-        return apply_cast(node.cast, evaluate_node(*node.children[0]), context_.functions);
+        return evaluate_cast(node);
       case ExpressionKind::kAnd:
       case ExpressionKind::kOr:
         return evaluate_connective(node);
@@ -115,6 +115,29 @@ class Evaluator {
         test_comparison(*node.function->comparison, compare_values(left, right)));
   }
 
+  // A function takes at most about 100 ns for each byte of its arguments, or 1 ns for each pair of
+  // bytes from two of them.
+  void reject_long_call(std::span<const Value> arguments) const {
+    constexpr size_t kMaxByteCount = size_t{256} << 10;
+    constexpr size_t kMaxPairCount = size_t{32} << 20;
+    size_t byte_count = 0;
+    size_t pair_count = 0;
+    for (const Value& argument : arguments) {
+      const size_t size = argument.get_memory_size() - sizeof(Value);
+      pair_count += byte_count * size;
+      byte_count += size;
+    }
+    if (context_.rejects_long_calls && (byte_count > kMaxByteCount || pair_count > kMaxPairCount)) {
+      throw LongCall();
+    }
+  }
+
+  [[gnu::noinline]] Value evaluate_cast(const Expression& node) {
+    Value operand = evaluate_node(*node.children[0]);
+    reject_long_call({&operand, 1});
+    return apply_cast(node.cast, std::move(operand), context_.functions);
+  }
+
   // Returns whether any argument is NULL.
   bool evaluate_arguments(const Expression& node, Arguments& arguments) {
     bool has_null = false;
@@ -128,6 +151,7 @@ class Evaluator {
     const ScalarFunction& function = *node.function;
     Arguments arguments;
     if (evaluate_arguments(node, arguments) && function.is_strict) return {};
+    reject_long_call(arguments);
     if (function.reads_types) return call_with_types(node, arguments);
     if (call_log_ == nullptr || function.volatility != Volatility::kVolatile) {
       return function.implementation(arguments, context_.functions);

@@ -41,6 +41,8 @@ class SubplanRunner {
   virtual Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) = 0;
 };
 
+struct LongCall {};
+
 // Everything that an expression reads besides its input row.
 struct EvaluationContext {
   FunctionContext functions;
@@ -49,6 +51,8 @@ struct EvaluationContext {
   // Coordinators only. A fragment receives its variables as parameters.
   Row variables;
   SubplanRunner* subplan_runner = nullptr;
+  // A function or cast whose arguments are large throws LongCall instead (see long_calls.h).
+  bool rejects_long_calls = false;
   std::vector<SortedArray> sorted_arrays = {};
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/batch_sizer.h"
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/reference_changes.h"
 #include "sql/executor/scan_cursors.h"
@@ -49,7 +50,15 @@ class ScanOperator final : public Operator {
       next_index_ = 0;
       if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
     }
-    decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
+    batch_sizer_.start_batch(context_.get_time());
+    batch_start_index_ = next_index_;
+    const auto step = [&] {
+      decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
+    };
+    if (!try_compute_on_loop(context_, step)) {
+      batch.remove_last_row();
+      co_await compute_on_thread(context_, step);
+    }
     remaining_row_count_ -= batch.get_row_count();
     if (remaining_row_count_ == 0) {
       cursor_.reset();
@@ -91,10 +100,8 @@ class ScanOperator final : public Operator {
   void decode_rows(RowBatch& batch, size_t max_row_count) {
     const ExpressionPtr no_filter;
     const ExpressionPtr& filter = node_.reads_input_keys ? no_filter : node_.filter;
-    batch_sizer_.start_batch(context_.get_time());
-    batch_start_index_ = next_index_;
     const size_t end_index =
-        std::min(stored_rows_.get_row_count(), next_index_ + batch_sizer_.get_row_limit());
+        std::min(stored_rows_.get_row_count(), batch_start_index_ + batch_sizer_.get_row_limit());
     batch.reserve_rows(std::min(max_row_count, end_index - next_index_));
     for (; next_index_ < end_index && batch.get_row_count() < max_row_count; ++next_index_) {
       const std::span<Value> row = batch.append_row();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "sql/executor/long_calls.h"
 #include "sql/executor/merge_operator.h"
 #include "sql/executor/operator.h"
 
@@ -26,7 +27,12 @@ class SortOperator final : public Operator {
     if (input_) {
       for (bool has_more = true; has_more;) {
         has_more = co_await input_->read_batch(batch, kBatchRowCount);
-        store_rows(batch);
+        size_t row_index = 0;
+        const auto step = [&] { store_rows(batch, row_index); };
+        if (!try_compute_on_loop(context_, step)) {
+          rows_.remove_last_row();
+          co_await compute_on_thread(context_, step);
+        }
         if (has_more ? memory_.should_spill() : !spilled_runs_.empty()) co_await spill_rows();
       }
       column_count_ = batch.get_column_count();
@@ -74,12 +80,12 @@ class SortOperator final : public Operator {
     };
   }
 
-  void store_rows(RowBatch& batch) {
+  void store_rows(RowBatch& batch, size_t& row_index) {
     if (rows_.get_row_count() == 0) {
       rows_.reset_rows(keys_.size() + batch.get_column_count());
       rows_.reserve_rows(batch.get_row_count());
     }
-    for (size_t row_index = 0; row_index < batch.get_row_count(); ++row_index) {
+    for (; row_index < batch.get_row_count(); ++row_index) {
       const std::span<Value> input_row = batch.get_row(row_index);
       const std::span<Value> row = rows_.append_row();
       for (size_t index = 0; index < keys_.size(); ++index) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 
 namespace tessera {
@@ -26,7 +27,8 @@ class ValuesOperator final : public Operator {
           *output =
               co_await evaluate_session_expression(*expression, {}, context_, *context_.services);
         } else {
-          *output = evaluate_expression(*expression, {}, context_);
+          const auto step = [&] { *output = evaluate_expression(*expression, {}, context_); };
+          if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
         }
         byte_count += output++->get_memory_size();
       }

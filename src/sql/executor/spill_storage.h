@@ -18,12 +18,14 @@ class SpillFile {
   virtual Task<std::string> read_data(uint64_t offset, size_t byte_count) = 0;
 };
 
-// Temporary files for the statements of one event loop, which never waits for the disk.
+// Takes the rows and the work that do not fit on one event loop, which never waits for either.
 class SpillStorage {
  public:
   virtual ~SpillStorage() = default;
   // Uses the disk only when the file is written.
   virtual std::shared_ptr<SpillFile> create_file() = 0;
+  // Runs `work`, which would occupy the loop for too long, on another thread.
+  virtual Task<> run_computation(Callback work) = 0;
 };
 
 // Call it while the role is constructed. Removes the files that a crash has left.

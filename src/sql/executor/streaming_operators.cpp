@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
 #include "types/comparison.h"
@@ -28,7 +29,8 @@ class FilterOperator final : public Operator {
         result =
             co_await evaluate_session_expression(*condition_, row, context_, *context_.services);
       } else {
-        result = evaluate_expression(*condition_, row, context_);
+        const auto step = [&] { result = evaluate_expression(*condition_, row, context_); };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
       }
       if (result.is_true()) batch.move_row(index, kept_count++);
     }
@@ -66,7 +68,8 @@ class ProjectOperator final : public Operator {
           *output =
               co_await evaluate_session_expression(*expression, row, context_, *context_.services);
         } else {
-          *output = evaluate_expression(*expression, row, context_);
+          const auto step = [&] { *output = evaluate_expression(*expression, row, context_); };
+          if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
         }
         byte_count += output++->get_memory_size();
       }

@@ -1,0 +1,29 @@
+# Differential tests
+
+## Problem
+
+The generator used four fixed tables, so it reached no index, view, reference table, array, JSON value or
+enum, and its Python driver converted results more slowly than the servers produced them.
+
+## Design
+
+Column names stay fixed, so the query generator needs no type system. Types, column order, keys, indexes,
+dropped columns, views, the distribution and the moment of distributing all vary, with a new schema for
+every 300 seeds. Some modifications commit, so indexes are also tested after changes.
+
+Interleavings are generated by running random statements on PostgreSQL, which tells which ones wait.
+The resulting scenario is then replayed on both servers like a handwritten one.
+
+## Findings
+
+The first 800,000 statements had no wrong answer from Tessera, and 3 seeds with a difference:
+
+- Two, and one more in an earlier run, were PostgreSQL 15's. With `WHERE a = 3 GROUP BY CUBE (k, a) ORDER BY a`,
+  or two keys that are the same column, it omits the sort by a key that a grouping set has made NULL, and
+  returns rows that violate the `ORDER BY`. The generator now makes such keys distinct expressions.
+- One was the generator's: a deliberate mistake had replaced a window's last sort key, so the result was
+  not determined.
+
+The interleavings found two differences in which Tessera waits and PostgreSQL fails at once. Both are
+listed in [sql.md](../docs/sql.md), and the generator avoids them: an `UPDATE` whose new row violates a
+constraint, and an `INSERT` of an existing key, when another transaction has locked that row.

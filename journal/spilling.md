@@ -1,0 +1,48 @@
+# Spilling
+
+## Problem
+
+Operators kept all rows in memory, and a statement failed with 53200 past 2 GiB. A join of two large
+tables that are not colocated, a large sort or a cursor could therefore not run at all, and below the
+limit each such statement could take 2 GiB of a shared process.
+
+## Design
+
+Only this design was built; the alternatives were reasoned about and not measured.
+
+- **One container.** A `RowSpool` holds encoded rows in blocks, each in memory or in a file. Sort runs,
+  hash partitions, `WITH` results, `DISTINCT` aggregate inputs and cursors all use it.
+- **An operator handles a partition by creating itself again,** with a spool as its input. There is no
+  separate code for the second pass and no depth parameter: each partitioning draws a new hash seed,
+  and each level keeps at least one key, so it ends.
+- **Aggregates spill input rows, not states.** The groups in memory stay and keep accumulating, and
+  rows of other groups are written with their evaluated key. That keeps the order of rows within a
+  group, which `string_agg` shows, and needs no `combine`.
+- **A partial aggregate never spills.** It outputs its groups and starts again, because the coordinator
+  merges duplicates anyway.
+- **`DISTINCT` sorts its spilled rows by their ordinal,** because `DISTINCT ON` relies on the input order.
+- **A join that partitioning does not shrink runs in chunks,** with the passes that lookups already had.
+  A full join cannot, and keeps the hard limit.
+- **Joins are repartitioned on the coordinator's disk, not between workers.** That bounds memory with no
+  new messages, but one thread does all the work. Broadcasting a small side is not built either.
+- **Files are unlinked when they are created,** so errors and crashes need no cleanup code, apart from
+  emptying the directory at startup. Closing one runs on a pool thread, because it frees the blocks.
+- **The budget is per statement.** An operator spills when the statement is over it and the operator has
+  a sixteenth of it; without that floor, one large operator would make the others write single rows.
+
+## Long calls
+
+`repeat('a', 100000) LIKE '%' || repeat('a', 30000) || 'b%'` blocked a worker's loop for 2.0 s, and
+`regexp_replace` over 20 MB for 2.0 s; the lease lasts 1 s. In that series of queries the coordinator
+also lost a worker's connection. Sizing batches by time cannot help with one row.
+
+A list of expensive functions would move every use of them off the loop and still miss large stored
+values. Instead the evaluator throws when a call's arguments exceed 256 KiB, or the product of two
+exceeds 2^25, and the operator continues its batch on a pool thread. Scans, filters, projections,
+sorts and aggregates do that. `UPDATE ... SET`, `CHECK`, join conditions and expressions with
+correlated subqueries do not yet, because their steps also touch state that the loop owns.
+
+## Streaming cursors
+
+A cursor now owns a suspended portal, and so inherits its rule: a plan with one request can be suspended,
+and any other runs to its end first, because a later request would get a later statement's snapshot.
