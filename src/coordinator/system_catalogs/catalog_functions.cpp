@@ -1,5 +1,6 @@
 #include "coordinator/system_catalogs/catalog_functions.h"
 
+#include "coordinator/catalog/session_catalog.h"
 #include "coordinator/shared_snapshots.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/oid_aliases.h"
@@ -141,14 +142,14 @@ SystemValue is_collation_visible(const CatalogCall& call) {
 
 SystemValue get_temporary_schema(const CatalogCall& call) {
   for (const std::string_view name : call.catalog.list_schemas(/*includes_implicit=*/true)) {
-    if (name.starts_with("pg_temp_")) return call.catalog.get_objects().find_schema(name)->oid;
+    if (is_temporary_schema(name)) return call.catalog.get_objects().find_schema(name)->oid;
   }
   return 0;
 }
 
 SystemValue is_other_temporary_schema(const CatalogCall& call) {
   const SchemaObject* schema = find_argument<&CatalogSnapshot::schemas>(call);
-  return schema != nullptr && schema->name.starts_with("pg_temp_") &&
+  return schema != nullptr && is_temporary_schema(schema->name) &&
          schema->oid != get_temporary_schema(call).get_integer();
 }
 

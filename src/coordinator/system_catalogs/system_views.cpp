@@ -55,19 +55,31 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
+// Returns NULL if the sequence has not been used, or has been dropped since the snapshot.
+Task<Value> fetch_last_value(SessionContext& session, const RelationDescriptor& sequence) {
+  ast::TableName name = make_table_name(sequence.get_qualified_name());
+  try {
+    const SequencePosition position = co_await read_sequence_position(session, std::move(name));
+    if (position.is_called) co_return Value::from_integer(position.last_value);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kUndefinedTable &&
+        error.sqlstate != SqlState::kInvalidSchemaName)
+      throw;
+  }
+  co_return Value();
+}
+
 Task<> write_sequences(SessionContext& session, SystemRows& rows) {
   const auto reader = co_await session.system_catalog.load_reader();
   const CatalogReader& catalog = *reader;
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const auto& sequence = relation.descriptor->sequence;
     if (!sequence) continue;
-    ast::TableName name = make_table_name(relation.descriptor->get_qualified_name());
-    const SequencePosition position = co_await read_sequence_position(session, std::move(name));
+    const Value last_value = co_await fetch_last_value(session, *relation.descriptor);
     rows.add_values({relation.schema->name, relation.name, catalog.get_user_name(),
                      make_oid_alias(get_type_oid(sequence->type), format_type_name(sequence->type)),
                      sequence->start_value, sequence->min_value, sequence->max_value,
-                     sequence->increment, sequence->is_cyclic, sequence->cache_size,
-                     position.is_called ? SystemValue(position.last_value) : SystemValue()});
+                     sequence->increment, sequence->is_cyclic, sequence->cache_size, last_value});
   }
 }
 

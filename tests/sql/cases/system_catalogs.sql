@@ -122,3 +122,8 @@ DROP TABLE catalog_base;
 SET work_mem = '1MB';
 SET synchronous_commit = local;
 SELECT name, setting, unit FROM pg_settings WHERE name IN ('work_mem', 'synchronous_commit') ORDER BY 1;
+CREATE SEQUENCE catalog_sequence AS smallint;
+SELECT data_type, max_value, last_value FROM pg_sequences WHERE sequencename = 'catalog_sequence';
+SELECT setval('catalog_sequence', 7);
+SELECT last_value FROM pg_sequences WHERE sequencename = 'catalog_sequence';
+DROP SEQUENCE catalog_sequence;
