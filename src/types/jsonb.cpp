@@ -5,6 +5,7 @@
 #include "common/sql_error.h"
 #include "types/data_type.h"
 #include "types/key_codec.h"
+#include "types/numeric.h"
 #include "types/row_codec.h"
 
 // A document starts with a byte whose low half is its JsonType. A string continues with its bytes,
@@ -27,6 +28,24 @@ bool is_key_less(std::string_view left, std::string_view right) {
 
 void append_number(size_t number, size_t byte_count, std::string& output) {
   output.append(reinterpret_cast<const char*>(&number), byte_count);
+}
+
+// At the top level, PostgreSQL sorts an empty array before all scalars.
+bool is_empty_array(JsonbView document) { return document.get_type() == JsonType::kArray && document.get_size() == 0; }
+
+int compare_nested(JsonbView left, JsonbView right) {
+  const JsonType type = left.get_type();
+  if (type != right.get_type()) return type < right.get_type() ? -1 : 1;
+  if (type == JsonType::kNumber) return compare_numerics(left.get_number(), right.get_number());
+  if (!left.is_container()) return left.get_bytes().compare(right.get_bytes());
+  const size_t size = left.get_size();
+  if (size != right.get_size()) return size < right.get_size() ? -1 : 1;
+  int order = 0;
+  for (size_t index = 0; index < size && order == 0; ++index) {
+    if (type == JsonType::kObject) order = left.get_key(index).compare(right.get_key(index));
+    if (order == 0) order = compare_nested(left.get_item(index), right.get_item(index));
+  }
+  return order;
 }
 
 void append_nested_key(JsonbView document, std::string& key) {
@@ -209,19 +228,13 @@ void JsonbBuilder::end_container() {
 }
 
 void append_jsonb_key(JsonbView document, std::string& key) {
-  // At the top level, PostgreSQL sorts an empty array before all scalars.
-  const bool is_empty_array = document.get_type() == JsonType::kArray && document.get_size() == 0;
-  key += is_empty_array ? '\0' : '\1';
+  key += is_empty_array(document) ? '\0' : '\1';
   append_nested_key(document, key);
 }
 
 int compare_jsonb(JsonbView left, JsonbView right) {
-  if (left.get_bytes() == right.get_bytes()) return 0;
-  std::string left_key;
-  std::string right_key;
-  append_jsonb_key(left, left_key);
-  append_jsonb_key(right, right_key);
-  return left_key.compare(right_key);
+  const int order = is_empty_array(right) - is_empty_array(left);
+  return order != 0 ? order : compare_nested(left, right);
 }
 
 }  // namespace tessera

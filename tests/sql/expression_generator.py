@@ -13,7 +13,7 @@ FUNCTION_PATTERN = (
     "|set_lax|insert|pretty|build_array)|age|date_bin|justify_.*|make_(time.*|interval)|overlaps"
     "|to_char|to_date|to_timestamp|to_number|format|quote_.*|(en|de)code|sha[0-9]+|[gs]et_b(it|yte)"
     "|regexp_.*|similar_to_escape|width_bucket|m(in|)_scale|trim_scale|host|hostmask|netmask"
-    "|broadcast|network|family|(set_)?masklen|extract|date_part|cot|a?(sin|cos|tan)h)$"
+    "|broadcast|network|family|(set_)?masklen|extract|date_part|cot|hashtext.*|a?(sin|cos|tan)h)$"
 )
 OPERATORS = "-> ->> #> #>> #- @> <@ && ? ?| ?& || - + = < << >>=".split()
 NEW_TYPES = "json jsonb time timetz inet cidr anyarray anycompatiblearray".split()

@@ -56,6 +56,7 @@ const RegistryBuilder& get_registry() {
     register_regular_expression_functions(builder);
     register_text_formatting(builder);
     register_time_functions(builder);
+    register_hash_functions(builder);
     register_system_functions(builder);
     register_introspection_functions(builder);
     builder.add_alias("@", "abs");

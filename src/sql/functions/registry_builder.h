@@ -167,6 +167,7 @@ void register_regression_aggregates(RegistryBuilder& builder);
 void register_regular_expression_functions(RegistryBuilder& builder);
 void register_text_formatting(RegistryBuilder& builder);
 void register_time_functions(RegistryBuilder& builder);
+void register_hash_functions(RegistryBuilder& builder);
 void register_system_functions(RegistryBuilder& builder);
 
 }  // namespace tessera

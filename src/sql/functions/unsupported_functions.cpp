@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kFunctionNames =
     " abbrev acosd asind atan2d atand col_description convert cosd cotd format_type hashint4 "
     "hashint8 "
-    "hashtext hashtextextended is_normalized normalize obj_description parse_ident "
+    "is_normalized normalize obj_description parse_ident "
     "phraseto_tsquery "
     "plainto_tsquery setseed sind tand timeofday to_ascii to_regclass to_regtype to_tsquery "
     "to_tsvector unistr websearch_to_tsquery ";

@@ -14,6 +14,7 @@ SELECT make_interval(days => 2, secs => 1.5), make_interval(1), make_interval(),
 SELECT make_interval(fortnights => 1);
 SELECT 'abc' SIMILAR TO '(a|b)%', 'a.c' NOT SIMILAR TO 'a_c', 'abc' SIMILAR TO 'a.c', 'a%' SIMILAR TO 'a#%' ESCAPE '#', substring('foobar' FROM 'o(.)b'), regexp_replace('<a><b>', '<.*?>', 'x'), regexp_replace(E'a\nb', '^', '>', 'gn');
 SELECT format('%s|%-5s|%5s|%I|%L|%L|%2$s|%*s', 1, 'a', true, 'select', E'it''s\\', NULL, 3, 'x'), num_nulls(1, NULL), num_nonnulls(1, NULL), factorial(25), convert_to('é', 'LATIN1'), convert_from('\xc3a9', 'UTF8'), bit_count('\x07'::bytea);
+SELECT n, hashtext(left('lock name with 2 blocks: é', n)), hashtextextended(repeat('é', n), -n) FROM generate_series(0, 26) n;
 SELECT convert_from('\xff', 'UTF8');
 SELECT to_char(timestamptz '2025-03-09 14:05:06Z', 'YYYY-MM-DD"T"HH24:MI:SS"Z"'), to_char(date '2025-03-09', 'FMDay, FMDDth FMMonth YYYY'), to_char(1234.5, 'FM9,999.00'), to_char(-0.04, '0.9'), to_char('NaN'::numeric, '999.9'), to_char(1e20::float8, '999'), to_char(1.1::float4, '9.99999999');
 DROP TABLE function_samples;
