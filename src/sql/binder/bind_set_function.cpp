@@ -38,13 +38,6 @@ ExpressionPtr ExpressionBinder::add_set_returning_call(FunctionScanNode call, Ty
                    "set-returning functions are not supported in this context")
         .with_hint(fmt::format("Call {} in FROM or in the select list.", call.name));
   }
-  if (absl::c_any_of(call.arguments, [](const ExpressionPtr& argument) {
-        return argument->contains_kind(ExpressionKind::kSetReturningCall);
-      })) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "nested set-returning functions are not supported")
-        .with_hint("Call them in FROM.");
-  }
   std::vector<FunctionScanNode>& calls = *rules_.set_returning_calls;
   const auto match = absl::c_find_if(calls, [&](const FunctionScanNode& other) {
     return std::ranges::equal(other.arguments, call.arguments, are_operands_equal);

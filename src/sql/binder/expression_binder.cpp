@@ -143,6 +143,9 @@ ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
 ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
   const DataType target = rules_.allows_subqueries ? bind_query_type(state_, *cast.type)
                                                    : bind_stored_type(state_, scope_, *cast.type);
+  if (is_record_type(target.id) && cast.arguments[0].kind != Syntax::kNull) {
+    throw SqlError(SqlState::kFeatureNotSupported, "only NULL can be cast to a table's row type");
+  }
   if (cast.arguments[0].kind == Syntax::kArray && is_array_type(target.id) &&
       !is_vector_type(target.id)) {
     return bind_array(cast.arguments[0], target);

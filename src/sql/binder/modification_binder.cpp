@@ -7,6 +7,7 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
+#include "sql/binder/set_function_levels.h"
 #include "sql/binder/stored_expressions.h"
 
 namespace tessera {
@@ -141,7 +142,8 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
         .with_hint("Use COPY or several statements.");
   }
   const Scope scope(state.command_scope);
-  ExpressionBinder binder(state, scope, {.name = "VALUES"});
+  std::vector<FunctionScanNode> calls;
+  ExpressionBinder binder(state, scope, {.name = "VALUES", .set_returning_calls = rows.size() == 1 ? &calls : nullptr});
   ValuesNode values;
   values.rows.reserve(rows.size());
   for (const auto& row : rows) {
@@ -151,7 +153,10 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
     values.rows.push_back(row_builder.build_row(std::move(row_values), row));
   }
   if (values.rows.size() == 1) {
-    return project_source(ValuesNode{.rows = {{}}}, std::move(values.rows[0]));
+    BoundSelect select = project_source(ValuesNode{.rows = {{}}}, std::move(values.rows[0]));
+    select.set_returning_calls = std::move(calls);
+    separate_nested_calls(select);
+    return select;
   }
   ExpressionList outputs;
   for (const auto& column : relation.columns) {

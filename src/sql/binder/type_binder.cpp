@@ -7,11 +7,11 @@
 namespace tessera {
 namespace {
 
-// `find_enum` returns the enum of this name, or kNone. It is not called for a built-in type.
-DataType bind_with_enums(const ast::TypeName& type_name, absl::FunctionRef<TypeId()> find_enum) {
+// `find_defined_type` returns the type of this name, or kNone. It is not called for a built-in type.
+DataType bind_type_name(const ast::TypeName& type_name, absl::FunctionRef<TypeId()> find_defined_type) {
   return run_at_position(type_name.position, [&] {
     const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name);
-    DataType type = is_builtin ? TypeId::kNone : find_enum();
+    DataType type = is_builtin ? TypeId::kNone : find_defined_type();
     if (type.id == TypeId::kNone) {
       type = resolve_type_name(
           type_name.schema.empty() ? type_name.name : type_name.schema + "." + type_name.name,
@@ -25,18 +25,26 @@ DataType bind_with_enums(const ast::TypeName& type_name, absl::FunctionRef<TypeI
   });
 }
 
-const RelationDescriptor* find_enum_entry(const BindingContext& context,
+const RelationDescriptor* find_entry(const BindingContext& context,
                                           std::span<const std::string> schemas,
-                                          const ast::TypeName& type_name) {
+                                          const ast::TypeName& type_name, RelationKind kind = RelationKind::kEnum) {
   for (const std::string& schema :
        type_name.schema.empty() ? schemas : std::span(&type_name.schema, 1)) {
     for (const auto& entry : context.tables) {
-      if (entry && entry->kind == RelationKind::kEnum && entry->name == type_name.name &&
+      if (entry && entry->kind == kind && entry->name == type_name.name &&
           entry->schema == schema)
         return entry.get();
     }
   }
   return nullptr;
+}
+
+TypeId get_row_type(const RelationDescriptor& table) {
+  std::vector<RecordField> fields;
+  for (const ColumnDescriptor& column : table.columns) {
+    if (!column.is_dropped) fields.push_back({column.name, column.type});
+  }
+  return intern_record_type(std::move(fields));
 }
 
 template <typename Columns>
@@ -53,7 +61,7 @@ TypeId find_view_enum(const BindingContext& context, const RelationDescriptor& v
                       const ast::TypeName& type_name) {
   for (const ViewSource& source : view.view_sources) {
     if (source.relation.name != type_name.name) continue;
-    if (const auto* entry = find_enum_entry(context, {&source.relation.schema, 1}, type_name))
+    if (const auto* entry = find_entry(context, {&source.relation.schema, 1}, type_name))
       return entry->enum_type;
   }
   for (const auto& entry : context.tables) {
@@ -68,23 +76,31 @@ TypeId find_view_enum(const BindingContext& context, const RelationDescriptor& v
 }  // namespace
 
 DataType bind_type(const ast::TypeName& type_name) {
-  return bind_with_enums(type_name, [] { return TypeId::kNone; });
+  return bind_type_name(type_name, [] { return TypeId::kNone; });
 }
 
 DataType bind_type(const ast::TypeName& type_name, const BindingContext& context) {
-  return bind_with_enums(type_name, [&] {
-    const RelationDescriptor* entry = find_enum_entry(context, context.search_path, type_name);
+  return bind_type_name(type_name, [&] {
+    const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
     return entry != nullptr ? entry->enum_type : TypeId::kNone;
   });
 }
 
 DataType bind_query_type(StatementState& state, const ast::TypeName& type_name) {
   if (!state.expanding_views.empty()) {
-    return bind_with_enums(type_name, [&] {
+    return bind_type_name(type_name, [&] {
       return find_view_enum(state.context, *state.expanding_views.back(), type_name);
     });
   }
-  const DataType type = bind_type(type_name, state.context);
+  const DataType type = bind_type_name(type_name, [&] {
+    const BindingContext& context = state.context;
+    if (const auto* entry = find_entry(context, context.search_path, type_name)) return entry->enum_type;
+    const auto* table = find_entry(context, context.search_path, type_name, RelationKind::kTable);
+    if (table != nullptr && state.view_recorder != nullptr) {
+      throw SqlError(SqlState::kFeatureNotSupported, "a table's row type is not supported in a view");
+    }
+    return table != nullptr ? get_row_type(*table) : TypeId::kNone;
+  });
   if (const TypeId enum_type = find_base_enum(type.id);
       enum_type != TypeId::kNone && state.view_recorder != nullptr) {
     const EnumDefinition& definition = get_enum_definition(enum_type);
@@ -95,12 +111,12 @@ DataType bind_query_type(StatementState& state, const ast::TypeName& type_name) 
 
 DataType bind_stored_type(const StatementState& state, const Scope& scope,
                           const ast::TypeName& type_name) {
-  return bind_with_enums(type_name, [&] {
+  return bind_type_name(type_name, [&] {
     TypeId type = find_base_enum(state.assigned_type);
     if (!is_name_of_enum(type_name, type))
       type = find_column_enum(scope.list_columns({}, scope.get_mark()), type_name);
     if (type == TypeId::kNone &&
-        find_enum_entry(state.context, state.context.search_path, type_name) != nullptr) {
+        find_entry(state.context, state.context.search_path, type_name) != nullptr) {
       throw SqlError(
           SqlState::kFeatureNotSupported,
           "a cast to enum {} is not supported in an expression without a column of that type",

@@ -9,7 +9,7 @@ namespace tessera {
 DataType bind_type(const ast::TypeName& type_name);
 // Also finds the enums among `context.tables`.
 DataType bind_type(const ast::TypeName& type_name, const BindingContext& context);
-// For a type name in a query, which can be that of a view.
+// For a type name in a query, which can be that of a view. A table stands for a record type.
 DataType bind_query_type(StatementState& state, const ast::TypeName& type_name);
 // For an expression that is stored with a table, and is later bound without the catalog. It can
 // name only the enums of the columns in `scope` and of `state.assigned_type`.

@@ -142,14 +142,38 @@ Value convert_to_sql(const std::optional<View>& part, DataType type, const Forma
   return parse_text_value(text.get_string(), type, context);
 }
 
+// A field without a member has its value in `base`, which can be NULL.
 template <typename View>
-Value convert_to_record(View object, TypeId record_type, const FormatContext& context) {
+Value convert_to_record(View object, TypeId record_type, const Value& base, const FormatContext& context) {
   require_type(object, JsonType::kObject);
   ArrayBuilder record;
   for (const auto& [name, type] : get_record_fields(record_type)) {
-    record.append_element(convert_to_sql(object.find_member(name), type, context));
+    const std::optional<View> member = object.find_member(name);
+    record.append_element(member || base.is_null() ? convert_to_sql(member, type, context) : ArrayView(base).get_element(record.get_size()));
   }
   return record.build_array();
+}
+
+// The arguments are the optional base record and the document.
+template <typename View, bool kReturnsSet>
+Value populate_records(Values arguments, FunctionContext& context) {
+  const TypeId type = kReturnsSet ? get_element_type(context.result_type) : context.result_type;
+  if (type == kNone || !is_record_type(type)) throw SqlError(SqlState::kDatatypeMismatch, "first argument must be a row type");
+  const Value base = arguments.size() > 1 ? arguments.front() : Value();
+  if (arguments.back().is_null()) return kReturnsSet ? Value() : base;
+  const auto convert_object = [&](std::string_view, View object) { return convert_to_record(object, type, base, context); };
+  const View document(arguments.back());
+  return kReturnsSet ? list_items(document, JsonType::kArray, convert_object) : convert_object("", document);
+}
+
+template <typename View, bool kReturnsSet>
+void add_record_functions(RegistryBuilder& builder, TypeId type, const std::string& prefix) {
+  const std::string noun = kReturnsSet ? "recordset" : "record";
+  constexpr auto kPopulate = kFunction<populate_records<View, kReturnsSet>>;
+  builder.add_typed_function(prefix + "to_" + noun, {type}, kRecord, kPopulate).returns_set = kReturnsSet;
+  ScalarFunction& function = builder.add_typed_function(prefix + "populate_" + noun, {kAnyElement, type}, kAnyElement, kPopulate);
+  function.is_strict = false;
+  function.returns_set = kReturnsSet;
 }
 
 template <typename View, bool kAsText>
@@ -189,19 +213,8 @@ void add_access_functions(RegistryBuilder& builder, TypeId type, const std::stri
   builder.add_function(prefix + "array_length", {type}, kInt4, [](const Value& array) {
     return require_type(View(array), JsonType::kArray).get_size();
   });
-  builder.add_typed_function(prefix + "to_record", {type}, kRecord,
-                             [](const Value& object, FunctionContext& context) {
-                               return convert_to_record(View(object), context.result_type, context);
-                             });
-  builder
-      .add_typed_function(
-          prefix + "to_recordset", {type}, kRecord,
-          [](const Value& array, FunctionContext& context) {
-            return list_items(View(array), JsonType::kArray, [&](std::string_view, View item) {
-              return convert_to_record(item, get_element_type(context.result_type), context);
-            });
-          })
-      .returns_set = true;
+  add_record_functions<View, false>(builder, type, prefix);
+  add_record_functions<View, true>(builder, type, prefix);
 }
 
 }  // namespace

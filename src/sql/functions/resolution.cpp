@@ -157,6 +157,24 @@ TypeId resolve_result_type(const FunctionSignature& function,
   return intern_record_type(std::move(fields));
 }
 
+// The types can be cast to each other.
+bool have_same_field_names(TypeId left, TypeId right) {
+  if (is_array_type(left) && is_array_type(right)) return have_same_field_names(get_element_type(left), get_element_type(right));
+  if (!is_record_type(left) || !is_record_type(right)) return true;
+  return std::ranges::equal(get_record_fields(left), get_record_fields(right), [](const RecordField& first, const RecordField& second) {
+    return first.name == second.name && have_same_field_names(first.type.id, second.type.id);
+  });
+}
+
+// In PostgreSQL, each record has its own field names. Here they belong to the type, so a mixture of
+// records has none, and what needs them is refused.
+TypeId remove_field_names(TypeId type) {
+  if (is_array_type(type)) return get_array_type(remove_field_names(get_element_type(type)));
+  std::vector<RecordField> fields;
+  for (const RecordField& field : get_record_fields(type)) fields.push_back({"", field.type});
+  return intern_record_type(std::move(fields));
+}
+
 // Whether the function receives kAny arguments as strings.
 bool formats_arguments(const ScalarFunction& function) { return !function.reads_types; }
 bool formats_arguments(const AggregateFunction& /*function*/) { return false; }
@@ -251,6 +269,9 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
       throw SqlError(SqlState::kCannotCoerce, "{} could not convert type {} to {}", construct,
                      format_type_name(type.id), format_type_name(common));
     }
+  }
+  if (is_defined_type(common) && !std::ranges::all_of(types, [&](DataType type) { return have_same_field_names(type.id, common); })) {
+    return remove_field_names(common);
   }
   return std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;
 }

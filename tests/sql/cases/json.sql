@@ -37,6 +37,10 @@ SELECT json_array_elements_text('[1, "a", null]'), jsonb_object_keys('{"bb": 1, 
 SELECT jsonb_each('[]');
 SELECT * FROM jsonb_to_record('{"a": "1", "b": [[1], [2]], "c": "s", "d": {"x": 1}}') AS r(a int, b int[], c jsonb, d text, e date);
 SELECT * FROM json_to_recordset('[{"a": 1.26}, {"b": true}]') AS r(a numeric(3,1), b bool);
+SELECT * FROM json_populate_recordset(NULL::json_documents, '[{"id": 1, "b": [1], "other": 2}]');
+SELECT jsonb_populate_record(d, '{"b": null, "j": "x"}'), (jsonb_populate_record(d, NULL)).id FROM json_documents d WHERE id = 4;
+SELECT json_populate_record(1, '{}');
+SELECT json_extract_path_text(j, VARIADIC ARRAY['a', 'b']) FROM json_documents WHERE id = 1;
 SELECT * FROM json_to_record('{}');
 SELECT json_to_record('{}');
 SELECT * FROM unnest('{1}'::int[]) AS r(a int);
