@@ -32,6 +32,7 @@ QUERIES = {
     "large array unnest": "SELECT sum(n) FROM unnest(%(array)s::int[]) n",
     "jsonb ->>": "SELECT count(*) FROM typed_rows WHERE document -> 'buyer' ->> 'zip' = '7'",
     "jsonb @>": """SELECT count(*) FROM typed_rows WHERE document @> '{"kind": "k7"}'""",
+    "jsonb @?": "SELECT count(*) FROM typed_rows WHERE document @? '$.tags[*] ? (@ > 2)'",
     "jsonb output": "SELECT sum(length(document::text)) FROM typed_rows",
     "jsonb_set": "SELECT count(jsonb_set(document, '{buyer,zip}', '0')) FROM typed_rows",
     "jsonb sort": "SELECT id FROM typed_rows ORDER BY document OFFSET 100000 LIMIT 1",

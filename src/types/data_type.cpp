@@ -70,6 +70,7 @@ constexpr TypeInfo kBaseTypes[] = {
               Kind::kInteger),
     make_type(kInet, 1041, "inet", "inet", -1, Category::kNetwork, Kind::kString, true),
     make_type(kCidr, 651, "cidr", "cidr", -1, Category::kNetwork, Kind::kString),
+    make_type(kJsonPath, 4073, "jsonpath", "jsonpath", -1, Category::kUser, Kind::kString),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
@@ -138,7 +139,7 @@ const BuiltinTypes& get_builtin_types() {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
-    " bit box cid circle daterange int4range int8range jsonpath line lseg "
+    " bit box cid circle daterange int4range int8range line lseg "
     "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
     "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
     "txid_snapshot "
@@ -263,7 +264,7 @@ bool is_oid_alias_type(TypeId id) {
 
 bool is_comparable_type(TypeId id) {
   if (is_array_type(id)) return is_comparable_type(get_element_type(id));
-  if (!is_record_type(id)) return id != kJson && id != kVoid;
+  if (!is_record_type(id)) return id != kJson && id != kJsonPath && id != kVoid;
   return std::ranges::all_of(get_record_fields(id), [](const RecordField& field) {
     return is_comparable_type(field.type.id);
   });

@@ -68,6 +68,7 @@ enum class TypeId : uint32_t {
   kRegconfig = 3734,
   kRegdictionary = 3769,
   kJsonb = 3802,
+  kJsonPath = 4072,
   kRegnamespace = 4089,
   kRegrole = 4096,
   kRegcollation = 4191,

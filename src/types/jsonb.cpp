@@ -1,5 +1,7 @@
 #include "types/jsonb.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
 
 #include "common/sql_error.h"
@@ -31,13 +33,16 @@ void append_number(size_t number, size_t byte_count, std::string& output) {
 }
 
 // At the top level, PostgreSQL sorts an empty array before all scalars.
-bool is_empty_array(JsonbView document) { return document.get_type() == JsonType::kArray && document.get_size() == 0; }
+bool is_empty_array(JsonbView document) {
+  return document.get_type() == JsonType::kArray && document.get_size() == 0;
+}
 
 int compare_nested(JsonbView left, JsonbView right) {
   const JsonType type = left.get_type();
   if (type != right.get_type()) return type < right.get_type() ? -1 : 1;
   if (type == JsonType::kNumber) return compare_numerics(left.get_number(), right.get_number());
   if (!left.is_container()) return left.get_bytes().compare(right.get_bytes());
+  if (left.get_bytes() == right.get_bytes()) return 0;
   const size_t size = left.get_size();
   if (size != right.get_size()) return size < right.get_size() ? -1 : 1;
   int order = 0;
@@ -88,10 +93,11 @@ Value JsonbView::get_number() const {
 }
 
 size_t JsonbView::read_number(size_t offset, size_t byte_count) const {
-  if (offset + byte_count > bytes_.size()) throw_corruption();
-  size_t number = 0;
-  while (byte_count-- > 0) number = number << 8 | static_cast<uint8_t>(bytes_[offset + byte_count]);
-  return number;
+  if (offset + byte_count > bytes_.size() || !std::has_single_bit(byte_count)) throw_corruption();
+  const auto* bytes = reinterpret_cast<const unsigned char*>(bytes_.data()) + offset;
+  return byte_count == 1   ? bytes[0]
+         : byte_count == 2 ? boost::endian::load_little_u16(bytes)
+                           : boost::endian::load_little_u32(bytes);
 }
 
 size_t JsonbView::get_size() const {

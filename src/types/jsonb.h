@@ -18,6 +18,11 @@ inline constexpr size_t kMaxJsonDepth = 1000;
 // In ascending sort order. The numbers are stored.
 enum class JsonType : uint8_t { kNull, kString, kNumber, kBool, kArray, kObject };
 
+constexpr std::string_view get_json_type_name(JsonType type) {
+  constexpr std::string_view kNames[] = {"null", "string", "number", "boolean", "array", "object"};
+  return kNames[static_cast<size_t>(type)];
+}
+
 // Reads a document or a part of one, whose bytes must outlive the view. The getters do not check
 // the type, and throw XX001 for malformed bytes.
 class JsonbView {

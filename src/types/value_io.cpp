@@ -12,6 +12,7 @@
 #include "types/defined_types.h"
 #include "types/float_io.h"
 #include "types/interval.h"
+#include "types/json_path.h"
 #include "types/json_text.h"
 #include "types/network_address.h"
 #include "types/numeric.h"
@@ -27,7 +28,7 @@ namespace {
 using enum TypeId;
 
 constexpr size_t kMaxNameSize = 63;
-// Precedes the text in the binary format.
+// Precedes the text in the binary format, also of jsonpath.
 constexpr char kJsonbFormatVersion = 1;
 
 bool parse_bool(std::string_view text) {
@@ -157,6 +158,8 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
     case kJson:
       validate_json_text(text);
       return Value::from_string(text);
+    case kJsonPath:
+      return Value::from_string(format_json_path(parse_json_path(text)));
     case kJsonb:
       return parse_jsonb_text(text);
     case kName:
@@ -226,6 +229,7 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
       return Value::from_float(std::bit_cast<double>(parse_binary_integer<uint64_t>(bytes)));
     case kNumeric:
       return parse_numeric_binary(bytes);
+    case kJsonPath:
     case kJsonb:
       check_binary_size(bytes.substr(0, 1), 1);
       if (bytes[0] != kJsonbFormatVersion) {
@@ -377,6 +381,7 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
       if (is_oid_alias_type(type_id)) return append_big_endian(get_alias_oid(value), 4, output);
       if (type_id == kInet || type_id == kCidr)
         return append_address_binary(value, type_id, output);
+      if (type_id == kJsonPath) output += kJsonbFormatVersion;
       if (type_id == kChar && value.get_string().empty()) output += '\0';
       output += value.get_string();
   }

@@ -30,7 +30,9 @@ std::vector<const ScalarFunction*> list_functions() {
                                       "json_each_text",
                                       "json_strip_nulls",
                                       "jsonb_pretty",
-                                      "make_timestamptz"}) {
+                                      "make_timestamptz",
+                                      "@?",
+                                      "jsonb_path_query_array"}) {
     for (const ScalarFunction& function : get_function_overloads(name))
       functions.push_back(&function);
   }

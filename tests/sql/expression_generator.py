@@ -10,12 +10,12 @@ FUNCTION_PATTERN = (
     "^(array_(append|cat|dims|fill|length|lower|ndims|positions?|prepend|remove|replace|to_json"
     "|to_string|upper)|cardinality|trim_array|string_to_(array|table)|unnest|generate_subscripts"
     "|to_jsonb?|jsonb?_(array_(elements.*|length)|each.*|object|object_keys|strip_nulls|typeof|set"
-    "|set_lax|insert|pretty|build_array)|age|date_bin|justify_.*|make_(time.*|interval)|overlaps"
+    "|set_lax|path_(exists|match|query|query_array|query_first)|insert|pretty|build_array)|age|date_bin|justify_.*|make_(time.*|interval)|overlaps"
     "|to_char|to_date|to_timestamp|to_number|format|quote_.*|(en|de)code|sha[0-9]+|[gs]et_b(it|yte)"
     "|regexp_.*|similar_to_escape|width_bucket|m(in|)_scale|trim_scale|host|hostmask|netmask"
     "|broadcast|network|family|(set_)?masklen|extract|date_part|cot|hashtext.*|a?(sin|cos|tan)h)$"
 )
-OPERATORS = "-> ->> #> #>> #- @> <@ && ? ?| ?& || - + = < << >>=".split()
+OPERATORS = "-> ->> #> #>> #- @> <@ && ? ?| ?& @? @@ || - + = < << >>=".split()
 NEW_TYPES = "json jsonb time timetz inet cidr anyarray anycompatiblearray".split()
 ELEMENT_TYPES = "int4 text numeric jsonb timetz bool timestamptz".split()
 KEYS = ["a", "b", "bb", "0", "1", "-1", "", "é\""]
@@ -29,6 +29,8 @@ DATE_TEMPLATES = {
 }
 NUMBER_TEMPLATES = """999 9999.99 0000 90.09 9,999,999.00 9G990D9 S999.9 999.9S 999MI MI999.9 SG99
     999.99PR L999 999th .99 99. "x"9-99 PL99""".split()
+PATH_ACCESSORS = """.a .b ."0" .* .* [*] [*] [0] [last] [-1,1] .** .**{1} .**{last} .type() .size()
+    .abs() .floor() .double()""".split() + ["[0 to 1]"]
 PATTERN_PARTS = r"a b é . a+ b* (a|b) (b)? [ab] [^a] ^ $ \d ([a-z]+) \s* a{1,2}".split()
 
 
@@ -120,6 +122,33 @@ class ExpressionGenerator:
 
     make_jsonb = make_json
 
+    def make_path_value(self, depth: int, root: str) -> str:
+        def make_accessor() -> str:
+            if depth > 0 and self.random.random() < 0.25:
+                return f" ? ({self.make_path_predicate(depth - 1, '@')})"
+            return self.choose(*PATH_ACCESSORS)
+
+        draw = self.random.random()
+        if draw < 0.2:
+            return self.choose("1", "-2.50", '"a"', "null", "true", "0")
+        if draw < 0.3 and depth > 0:
+            left, right = (self.make_path_value(depth - 1, root) for _ in range(2))
+            return f"{left} {self.choose(*'+-*/%')} {right}"
+        return root + "".join(make_accessor() for _ in range(self.random.randint(0, 3)))
+
+    def make_path_predicate(self, depth: int, root: str) -> str:
+        left, right = (self.make_path_value(depth, root) for _ in range(2))
+        predicate = self.choose(
+            *[f"{left} {self.choose('==', '!=', '<', '>=')} {right}"] * 3, f"exists({left})",
+            f'{left} starts with "a"', f'{left} like_regex "^A|é.$" flag "{self.choose(*"ism")}"')
+        if depth > 0 and self.random.random() < 0.3:
+            predicate += self.choose(" && ", " || ") + self.make_path_predicate(depth - 1, root)
+        return self.choose("%s", "%s", "%s", "!(%s)", "(%s) is unknown") % predicate
+
+    def make_jsonpath(self) -> str:
+        make_path = self.choose(self.make_path_value, self.make_path_value, self.make_path_predicate)
+        return self.choose("", "", "strict ") + make_path(2, "$")
+
     def make_array(self, element_type: str) -> str:
         lengths = [self.random.randint(1, 3) for _ in range(self.choose(0, 1, 1, 1, 1, 2))]
 
@@ -160,6 +189,8 @@ class ExpressionGenerator:
             if name == "regexp_replace":
                 texts[2] = self.join_samples(["x", r"\1", r"\&", "\\"], 3)
             return {1: self.join_samples(PATTERN_PARTS, 3), **texts}
+        if name.startswith("jsonb_path"):
+            return {2: "{}"}
         if name in ("extract", "date_part"):
             return {0: self.choose("hour", "second", "epoch", "timezone", "day", "milliseconds")}
         last_options = {
@@ -197,11 +228,12 @@ class ExpressionGenerator:
 
     def make_expression(self) -> str:
         draw = self.random.random()
-        type_name = self.choose("_int4", "_text", "jsonb", "json", "time", "timetz", "inet", "cidr")
+        type_name = self.choose("_int4", "_text", "jsonb", "json", "time", "timetz", "inet", "cidr",
+                                "jsonpath")
         if draw < 0.05:
             text = self.make_literal(type_name).rpartition("::")[0][1:-1].replace("''", "'")
             index = self.random.randint(0, len(text))
-            if type_name[0] in "_j":
+            if type_name[0] in "_j" and type_name != "jsonpath":
                 text = text[:index] + self.choose("", *' ,"\\{}[1') + text[index + 1:]
             return self.make_literal(type_name, text)
         if draw < 0.1:

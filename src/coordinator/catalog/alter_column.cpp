@@ -58,10 +58,13 @@ void convert_default(ColumnDescriptor& column, DataType type, const BindingConte
   if (column.default_expression.empty() || column.is_generated) return;
   ast::Expression value = parse_expression(column.default_expression);
   // The column no longer has the enum that the default is cast to.
-  if (const TypeId enum_type = find_base_enum(column.type.id); enum_type != TypeId::kNone && enum_type != find_base_enum(type.id)) {
+  if (const TypeId enum_type = find_base_enum(column.type.id);
+      enum_type != TypeId::kNone && enum_type != find_base_enum(type.id)) {
     const TypeId scalar_type = is_array_type(type.id) ? get_element_type(type.id) : type.id;
     if (get_type_info(scalar_type).category != TypeCategory::kString) {
-      throw SqlError(SqlState::kDatatypeMismatch, R"(default for column "{}" cannot be cast automatically to type {})", column.name, format_type_name(type.id));
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     R"(default for column "{}" cannot be cast automatically to type {})",
+                     column.name, format_type_name(type.id));
     }
     if (value.kind == ast::ExpressionKind::kCast) value = ast::Expression(value.arguments[0]);
   } else if (value.kind == ast::ExpressionKind::kString && type.id != column.type.id) {

@@ -232,6 +232,8 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
     if (!visited_names.insert({name.is_type, {name.schema, name.name}}).second) continue;
     DescriptorPtr descriptor =
         co_await (name.is_type ? find_type(name, source) : find_table(name, source));
+    // A table is also the type of its rows.
+    if (!descriptor && name.is_type) descriptor = co_await find_relation(name, source);
     if (!descriptor) continue;
     if (name.schema.empty() &&
         !visited_names.insert({name.is_type, descriptor->get_qualified_name()}).second)

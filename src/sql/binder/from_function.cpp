@@ -24,10 +24,15 @@ std::vector<ast::Expression> split_unnest(const ast::Expression& call) {
 // Returns a source with one column for each of `values`.
 BoundSource build_function_source(ExpressionList values, std::vector<FunctionScanNode> calls) {
   if (calls.empty()) return ValuesNode{.rows = {std::move(values)}};
-  const auto is_call = [](const ExpressionPtr& value) { return value->kind == ExpressionKind::kSetReturningCall; };
-  const auto has_call = [](const ExpressionPtr& value) { return value->contains_kind(ExpressionKind::kSetReturningCall); };
+  const auto is_call = [](const ExpressionPtr& value) {
+    return value->kind == ExpressionKind::kSetReturningCall;
+  };
+  const auto has_call = [](const ExpressionPtr& value) {
+    return value->contains_kind(ExpressionKind::kSetReturningCall);
+  };
   for (const FunctionScanNode& call : calls) {
-    if (std::ranges::all_of(values, is_call) && std::ranges::none_of(call.arguments, has_call)) continue;
+    if (std::ranges::all_of(values, is_call) && std::ranges::none_of(call.arguments, has_call))
+      continue;
     throw SqlError(SqlState::kFeatureNotSupported,
                    "set-returning functions must appear at top level of FROM");
   }

@@ -143,7 +143,8 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
   }
   const Scope scope(state.command_scope);
   std::vector<FunctionScanNode> calls;
-  ExpressionBinder binder(state, scope, {.name = "VALUES", .set_returning_calls = rows.size() == 1 ? &calls : nullptr});
+  ExpressionBinder binder(
+      state, scope, {.name = "VALUES", .set_returning_calls = rows.size() == 1 ? &calls : nullptr});
   ValuesNode values;
   values.rows.reserve(rows.size());
   for (const auto& row : rows) {

@@ -6,6 +6,7 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/select_list.h"
+#include "sql/binder/set_function_levels.h"
 #include "sql/binder/window_binder.h"
 #include "sql/binder/with_binder.h"
 
@@ -69,6 +70,7 @@ class SelectBinder {
     }
     select_.windows = windows_.finish_windows();
     finish_grouping();
+    separate_nested_calls(select_);
     if (syntax_.locking) bind_locking(*syntax_.locking);
     return std::move(select_);
   }
@@ -202,17 +204,16 @@ class SelectBinder {
     const bool is_input_column =
         is_unqualified_name(key) && get_scope().find_column(key) != nullptr;
     const auto index = is_input_column ? std::nullopt : find_output(key, "GROUP BY");
-    ExpressionPtr input_key = index ? nullptr : make_binder({"GROUP BY"}).bind_expression(key);
+    ExpressionPtr input_key =
+        index
+            ? nullptr
+            : make_binder({"GROUP BY", nullptr, &select_.set_returning_calls}).bind_expression(key);
     ExpressionPtr& bound_key = index ? select_.outputs[*index] : input_key;
     if (bound_key->contains_kind(ExpressionKind::kAggregate)) {
       throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in GROUP BY");
     }
     if (bound_key->contains_kind(ExpressionKind::kWindowCall)) {
       throw SqlError(SqlState::kWindowingError, "window functions are not allowed in GROUP BY");
-    }
-    if (bound_key->contains_kind(ExpressionKind::kSetReturningCall)) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "a set-returning function in GROUP BY is not supported");
     }
     prepare_key(bound_key);
     indexes.push_back(add_distinct_expression(bound_key, group_keys_));
@@ -236,7 +237,7 @@ class SelectBinder {
     if (aggregates_.empty() && group_keys_.empty() && !select_.having) return;
     select_.grouping = {AggregateMode::kComplete, std::move(group_keys_), std::move(aggregates_),
                         std::move(omitted_keys_)};
-    apply_grouping(get_scope(), select_);
+    separate_grouped_calls(select_, [&] { apply_grouping(get_scope(), select_); });
     if (!syntax_.grouping_sets.empty()) {
       select_.grouping->group_keys[0] = make_constant(Value::from_integer(0), TypeId::kInt4);
     }

@@ -4,8 +4,8 @@
 
 #include "sql/binder/bound_statement.h"
 
-// A query evaluates its set-returning calls together, after grouping. These functions move the calls
-// that must run earlier into a subquery, which becomes the source.
+// A query evaluates its set-returning calls together, after grouping. These functions move the
+// calls that must run earlier into a subquery, which becomes the source.
 namespace tessera {
 
 // For the calls in the arguments of other calls.

@@ -7,8 +7,10 @@
 namespace tessera {
 namespace {
 
-// `find_defined_type` returns the type of this name, or kNone. It is not called for a built-in type.
-DataType bind_type_name(const ast::TypeName& type_name, absl::FunctionRef<TypeId()> find_defined_type) {
+// `find_defined_type` returns the type of this name, or kNone. It is not called for a built-in
+// type.
+DataType bind_type_name(const ast::TypeName& type_name,
+                        absl::FunctionRef<TypeId()> find_defined_type) {
   return run_at_position(type_name.position, [&] {
     const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name);
     DataType type = is_builtin ? TypeId::kNone : find_defined_type();
@@ -26,13 +28,13 @@ DataType bind_type_name(const ast::TypeName& type_name, absl::FunctionRef<TypeId
 }
 
 const RelationDescriptor* find_entry(const BindingContext& context,
-                                          std::span<const std::string> schemas,
-                                          const ast::TypeName& type_name, RelationKind kind = RelationKind::kEnum) {
+                                     std::span<const std::string> schemas,
+                                     const ast::TypeName& type_name,
+                                     RelationKind kind = RelationKind::kEnum) {
   for (const std::string& schema :
        type_name.schema.empty() ? schemas : std::span(&type_name.schema, 1)) {
     for (const auto& entry : context.tables) {
-      if (entry && entry->kind == kind && entry->name == type_name.name &&
-          entry->schema == schema)
+      if (entry && entry->kind == kind && entry->name == type_name.name && entry->schema == schema)
         return entry.get();
     }
   }
@@ -94,10 +96,12 @@ DataType bind_query_type(StatementState& state, const ast::TypeName& type_name) 
   }
   const DataType type = bind_type_name(type_name, [&] {
     const BindingContext& context = state.context;
-    if (const auto* entry = find_entry(context, context.search_path, type_name)) return entry->enum_type;
+    if (const auto* entry = find_entry(context, context.search_path, type_name))
+      return entry->enum_type;
     const auto* table = find_entry(context, context.search_path, type_name, RelationKind::kTable);
     if (table != nullptr && state.view_recorder != nullptr) {
-      throw SqlError(SqlState::kFeatureNotSupported, "a table's row type is not supported in a view");
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a table's row type is not supported in a view");
     }
     return table != nullptr ? get_row_type(*table) : TypeId::kNone;
   });

@@ -6,8 +6,10 @@
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/registry_builder.h"
+#include "types/byte_order.h"
 #include "types/comparison.h"
 #include "types/interval.h"
+#include "types/key_codec.h"
 
 // array_agg, and the aggregates that are computed from its result.
 namespace tessera {
@@ -59,19 +61,43 @@ void add_array_aggregate(RegistryBuilder& builder, TypeId argument_type,
   aggregate.depends_on_order = true;
 }
 
+bool is_descending(const Value& sort_key) { return (sort_key.get_integer() & 2) != 0; }
+bool is_nulls_first(const Value& sort_key) { return (sort_key.get_integer() & 1) != 0; }
+const Value& get_key_field(Values row, const Value& sort_key) {
+  return row[sort_key.get_integer() >> 2];
+}
+
+// Returns a number whose order agrees with that of the rows wherever two numbers differ.
+uint64_t compute_key_prefix(Values row, const Value& sort_key, std::string& buffer) {
+  const Value& field = get_key_field(row, sort_key);
+  if (field.is_null()) return is_nulls_first(sort_key) ? 0 : UINT64_MAX;
+  buffer.clear();
+  append_key_value(field, buffer, is_descending(sort_key));
+  buffer.resize(sizeof(uint64_t));
+  return read_big_endian(buffer);
+}
+
 // Rows with equal keys stay in the order of their addresses.
 void sort_rows(std::vector<Values>& rows, const Row& sort_keys) {
   if (sort_keys.empty()) return;
-  std::ranges::sort(rows, [&](Values left, Values right) {
+  std::vector<std::pair<uint64_t, Values>> entries;
+  entries.reserve(rows.size());
+  std::string buffer;
+  for (const Values row : rows)
+    entries.emplace_back(compute_key_prefix(row, sort_keys[0], buffer), row);
+  std::ranges::sort(entries, [&](const auto& left, const auto& right) {
+    if (left.first != right.first) return left.first < right.first;
     for (const Value& key : sort_keys) {
-      const size_t index = key.get_integer() >> 2;
-      const int order = compare_values(left[index], right[index]);
+      const Value& left_field = get_key_field(left.second, key);
+      const Value& right_field = get_key_field(right.second, key);
+      const int order = compare_values(left_field, right_field);
       if (order == 0) continue;
-      const bool has_null = left[index].is_null() || right[index].is_null();
-      return (order > 0) == ((key.get_integer() & (has_null ? 1 : 2)) != 0);
+      return (order > 0) == (left_field.is_null() || right_field.is_null() ? is_nulls_first(key)
+                                                                           : is_descending(key));
     }
-    return left.data() < right.data();
+    return left.second.data() < right.second.data();
   });
+  std::ranges::transform(entries, rows.begin(), [](const auto& entry) { return entry.second; });
 }
 
 Value run_aggregate(const Value& records, std::string_view signature, const Value& sort_keys,
@@ -102,6 +128,7 @@ Value run_aggregate(const Value& records, std::string_view signature, const Valu
 
 Row list_non_null_values(const CollectedRows& input) {
   Row values;
+  values.reserve(input.rows.size());
   for (const Values row : input.rows) {
     if (!row[0].is_null()) values.push_back(row[0]);
   }

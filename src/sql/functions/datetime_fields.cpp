@@ -188,10 +188,15 @@ void add_timestamp_functions(RegistryBuilder& builder) {
         kType == kTimestamptz ? Volatility::kStable : Volatility::kImmutable;
   };
   add_function("extract", kNumeric, kFunction<extract_from_timestamp<kType>>);
-  add_function("date_part", kFloat8,
-               [](std::string_view name, int64_t timestamp, FunctionContext& context) {
-                 return convert_to_float(extract_from_timestamp<kType>(name, timestamp, context));
-               });
+  add_function(
+      "date_part", kFloat8, [](std::string_view name, int64_t timestamp, FunctionContext& context) {
+        // PostgreSQL rounds the microseconds to a double before it divides them.
+        if (is_finite_timestamp(timestamp) && equals_ignoring_case(name, "epoch")) {
+          return Value::from_float(
+              static_cast<double>(Int128{timestamp} - kUnixEpochDate * kMicrosecondsPerDay) / 1e6);
+        }
+        return convert_to_float(extract_from_timestamp<kType>(name, timestamp, context));
+      });
   add_function(
       "date_trunc", kType, [](std::string_view name, int64_t timestamp, FunctionContext& context) {
         return truncate_timestamp(name, timestamp, kType,

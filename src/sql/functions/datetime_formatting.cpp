@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "common/sql_error.h"
 #include "sql/functions/datetime_conversions.h"
 #include "sql/functions/format_template.h"
@@ -44,10 +46,10 @@ class DatetimeFormatter {
         day_(interval.days),
         day_of_year_(int64_t{interval.months} * kDaysPerMonth + interval.days) {}
 
-  [[nodiscard]] Value apply_template(std::string_view format) const {
+  [[nodiscard]] Value apply_template(std::string_view format, FunctionContext& context) const {
     if (format.empty()) return {};
     std::string output;
-    for (const DatetimeField& field : split_datetime_template(format)) {
+    for (const DatetimeField& field : load_datetime_template(format, context)) {
       if (field.keyword.empty()) {
         output += field.text;
       } else if (const std::optional<Number> number = find_number(field.keyword)) {
@@ -68,7 +70,9 @@ class DatetimeFormatter {
     const int width = field.is_unpadded && !is_fraction
                           ? 0
                           : number.width + (number.value < 0 && !has_fixed_width);
-    std::string digits = fmt::format("{:0{}}", number.value, width);
+    std::string digits = fmt::format_int(number.value).str();
+    if (std::ssize(digits) < width)
+      digits.insert(number.value < 0 ? 1 : 0, width - digits.size(), '0');
     if (field.keyword == "Y,YYY")
       digits = fmt::format("{},{:03}", number.value / 1000, number.value % 1000);
     output += digits;
@@ -188,7 +192,7 @@ template <bool kHasTimeZone>
 Value format_timestamp(int64_t timestamp, std::string_view format, FunctionContext& context) {
   if (!is_finite_timestamp(timestamp)) return {};
   return DatetimeFormatter(timestamp, kHasTimeZone ? &context.time_zone : nullptr)
-      .apply_template(format);
+      .apply_template(format, context);
 }
 
 }  // namespace
@@ -198,10 +202,11 @@ void register_datetime_formatting(RegistryBuilder& builder) {
                               kFunction<format_timestamp<false>>);
   builder.add_stable_function("to_char", {kTimestamptz, kText}, kText,
                               kFunction<format_timestamp<true>>);
-  builder.add_stable_function("to_char", {kInterval, kText}, kText,
-                              [](Interval interval, std::string_view format) {
-                                return DatetimeFormatter(interval).apply_template(format);
-                              });
+  builder.add_stable_function(
+      "to_char", {kInterval, kText}, kText,
+      [](Interval interval, std::string_view format, FunctionContext& context) {
+        return DatetimeFormatter(interval).apply_template(format, context);
+      });
 }
 
 }  // namespace tessera

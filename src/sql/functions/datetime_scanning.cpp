@@ -73,8 +73,8 @@ bool is_separator(char character) {
 class DatetimeScanner {
  public:
   // Fields after the end of the input keep their defaults.
-  DatetimeScanner(std::string_view text, std::string_view format) : text_(text), input_(text) {
-    const std::vector<DatetimeField> fields = split_datetime_template(format);
+  DatetimeScanner(std::string_view text, std::span<const DatetimeField> fields)
+      : text_(text), input_(text) {
     for (size_t index = 0; index < fields.size() && !input_.empty(); ++index) {
       const DatetimeField& field = fields[index];
       is_exact_ |= field.keyword == "FX";
@@ -292,14 +292,16 @@ class DatetimeScanner {
 }  // namespace
 
 void register_datetime_scanning(RegistryBuilder& builder) {
-  builder.add_stable_function("to_date", {kText, kText}, kDate,
-                              [](std::string_view text, std::string_view format) {
-                                return DatetimeScanner(text, format).build_date();
-                              });
+  builder.add_stable_function(
+      "to_date", {kText, kText}, kDate,
+      [](std::string_view text, std::string_view format, FunctionContext& context) {
+        return DatetimeScanner(text, load_datetime_template(format, context)).build_date();
+      });
   builder.add_stable_function(
       "to_timestamp", {kText, kText}, kTimestamptz,
       [](std::string_view text, std::string_view format, FunctionContext& context) {
-        return DatetimeScanner(text, format).build_timestamp(context.time_zone);
+        return DatetimeScanner(text, load_datetime_template(format, context))
+            .build_timestamp(context.time_zone);
       });
 }
 

@@ -60,8 +60,7 @@ std::vector<TemplatePart> split_template(std::string_view text,
   return parts;
 }
 
-std::vector<DatetimeField> split_datetime_template(std::string_view text) {
-  std::vector<DatetimeField> fields;
+DatetimeTemplate::DatetimeTemplate(std::string_view source) : text(source) {
   bool is_unpadded = false;
   for (const TemplatePart& part : split_template(text, kDatetimeKeywords, kCapitalizedKeywords)) {
     if (part.keyword == "FM" || part.keyword == "TM") {
@@ -72,7 +71,14 @@ std::vector<DatetimeField> split_datetime_template(std::string_view text) {
       fields.push_back({part, std::exchange(is_unpadded, false), {}});
     }
   }
-  return fields;
+}
+
+std::span<const DatetimeField> load_datetime_template(std::string_view text,
+                                                      FunctionContext& context) {
+  auto& cached = context.datetime_template;
+  if (cached == nullptr || cached->text != text)
+    cached = std::make_shared<const DatetimeTemplate>(text);
+  return cached->fields;
 }
 
 std::string imitate_case(std::string_view word, std::string_view model) {

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/functions/function.h"
+
 // The templates of to_char, to_date, to_timestamp and to_number.
 namespace tessera {
 
@@ -36,8 +38,20 @@ struct DatetimeField : TemplatePart {
   std::string_view ordinal_suffix;
 };
 
-// Attaches the prefixes and suffixes to their keywords.
-std::vector<DatetimeField> split_datetime_template(std::string_view text);
+// Not movable, because `fields` refers to `text`.
+struct DatetimeTemplate {
+  // Attaches the prefixes and suffixes to their keywords.
+  explicit DatetimeTemplate(std::string_view source);
+  DatetimeTemplate(const DatetimeTemplate&) = delete;
+  DatetimeTemplate& operator=(const DatetimeTemplate&) = delete;
+
+  std::string text;
+  std::vector<DatetimeField> fields;
+};
+
+// The result is valid until the next call.
+std::span<const DatetimeField> load_datetime_template(std::string_view text,
+                                                      FunctionContext& context);
 
 inline constexpr std::string_view kWeekdayNames[] = {"sunday",   "monday", "tuesday", "wednesday",
                                                      "thursday", "friday", "saturday"};

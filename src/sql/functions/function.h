@@ -19,6 +19,8 @@ class RE2;
 namespace tessera {
 
 class EventLoop;
+struct DatetimeTemplate;
+struct JsonPath;
 
 // Everything that a function reads besides its arguments. The base has `time_zone` and
 // `transaction_timestamp`. The fields before `compiled_patterns` are sent to workers.
@@ -35,6 +37,9 @@ struct FunctionContext : FormatContext {
     std::shared_ptr<const re2::RE2> expression;
   };
   std::vector<CompiledPattern> compiled_patterns = {};
+  // The same for the last template and the last jsonpath.
+  std::shared_ptr<const DatetimeTemplate> datetime_template = nullptr;
+  std::pair<Value, std::shared_ptr<const JsonPath>> parsed_json_path = {};
   // The actual types of the current call, if its function has `reads_types`.
   std::span<const TypeId> argument_types = {};
   TypeId result_type = TypeId::kUnknown;

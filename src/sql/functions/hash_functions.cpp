@@ -58,7 +58,9 @@ int64_t hash_text(std::string_view text, int64_t seed) {
 }  // namespace
 
 void register_hash_functions(RegistryBuilder& builder) {
-  builder.add_function("hashtext", {kText}, kInt4, [](std::string_view text) { return static_cast<int32_t>(hash_text(text, 0)); });
+  builder.add_function("hashtext", {kText}, kInt4, [](std::string_view text) {
+    return static_cast<int32_t>(hash_text(text, 0));
+  });
   builder.add_function("hashtextextended", {kText, kInt8}, kInt8, kFunction<hash_text>);
 }
 

@@ -11,9 +11,6 @@ namespace {
 using enum TypeId;
 using Values = std::span<const Value>;
 
-constexpr std::string_view kTypeNames[] = {"null",    "string", "number",
-                                           "boolean", "array",  "object"};
-
 template <typename View>
 constexpr bool kIsBinary = std::is_same_v<View, JsonbView>;
 
@@ -80,8 +77,7 @@ template <typename View>
 View require_type(View document, JsonType type) {
   if (document.get_type() == type) return document;
   throw SqlError(SqlState::kInvalidParameterValue, "expected a JSON {} but got a JSON {}",
-                 kTypeNames[static_cast<size_t>(type)],
-                 kTypeNames[static_cast<size_t>(document.get_type())]);
+                 get_json_type_name(type), get_json_type_name(document.get_type()));
 }
 
 // Returns the array of `convert`(key, item) for the items of `container`, which must have `type`.
@@ -144,12 +140,15 @@ Value convert_to_sql(const std::optional<View>& part, DataType type, const Forma
 
 // A field without a member has its value in `base`, which can be NULL.
 template <typename View>
-Value convert_to_record(View object, TypeId record_type, const Value& base, const FormatContext& context) {
+Value convert_to_record(View object, TypeId record_type, const Value& base,
+                        const FormatContext& context) {
   require_type(object, JsonType::kObject);
   ArrayBuilder record;
   for (const auto& [name, type] : get_record_fields(record_type)) {
     const std::optional<View> member = object.find_member(name);
-    record.append_element(member || base.is_null() ? convert_to_sql(member, type, context) : ArrayView(base).get_element(record.get_size()));
+    record.append_element(member || base.is_null()
+                              ? convert_to_sql(member, type, context)
+                              : ArrayView(base).get_element(record.get_size()));
   }
   return record.build_array();
 }
@@ -158,20 +157,26 @@ Value convert_to_record(View object, TypeId record_type, const Value& base, cons
 template <typename View, bool kReturnsSet>
 Value populate_records(Values arguments, FunctionContext& context) {
   const TypeId type = kReturnsSet ? get_element_type(context.result_type) : context.result_type;
-  if (type == kNone || !is_record_type(type)) throw SqlError(SqlState::kDatatypeMismatch, "first argument must be a row type");
+  if (type == kNone || !is_record_type(type))
+    throw SqlError(SqlState::kDatatypeMismatch, "first argument must be a row type");
   const Value base = arguments.size() > 1 ? arguments.front() : Value();
   if (arguments.back().is_null()) return kReturnsSet ? Value() : base;
-  const auto convert_object = [&](std::string_view, View object) { return convert_to_record(object, type, base, context); };
+  const auto convert_object = [&](std::string_view, View object) {
+    return convert_to_record(object, type, base, context);
+  };
   const View document(arguments.back());
-  return kReturnsSet ? list_items(document, JsonType::kArray, convert_object) : convert_object("", document);
+  return kReturnsSet ? list_items(document, JsonType::kArray, convert_object)
+                     : convert_object("", document);
 }
 
 template <typename View, bool kReturnsSet>
 void add_record_functions(RegistryBuilder& builder, TypeId type, const std::string& prefix) {
   const std::string noun = kReturnsSet ? "recordset" : "record";
   constexpr auto kPopulate = kFunction<populate_records<View, kReturnsSet>>;
-  builder.add_typed_function(prefix + "to_" + noun, {type}, kRecord, kPopulate).returns_set = kReturnsSet;
-  ScalarFunction& function = builder.add_typed_function(prefix + "populate_" + noun, {kAnyElement, type}, kAnyElement, kPopulate);
+  builder.add_typed_function(prefix + "to_" + noun, {type}, kRecord, kPopulate).returns_set =
+      kReturnsSet;
+  ScalarFunction& function = builder.add_typed_function(
+      prefix + "populate_" + noun, {kAnyElement, type}, kAnyElement, kPopulate);
   function.is_strict = false;
   function.returns_set = kReturnsSet;
 }
@@ -208,7 +213,7 @@ void add_access_functions(RegistryBuilder& builder, TypeId type, const std::stri
   add_extractions<View, true>(builder, type, kText, prefix);
   builder.add_set_function(prefix + "object_keys", {type}, kText, kFunction<list_keys<View>>);
   builder.add_function(prefix + "typeof", {type}, kText, [](const Value& document) {
-    return kTypeNames[static_cast<size_t>(View(document).get_type())];
+    return get_json_type_name(View(document).get_type());
   });
   builder.add_function(prefix + "array_length", {type}, kInt4, [](const Value& array) {
     return require_type(View(array), JsonType::kArray).get_size();

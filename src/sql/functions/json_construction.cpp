@@ -141,7 +141,10 @@ class ValueWriter {
       return add_elements(view.get_shape(), element, get_element_type(type), layout);
     writer_.add_container(JsonType::kObject, layout, [&] {
       for (const RecordField& field : get_record_fields(type)) {
-        if (field.name.empty()) throw SqlError(SqlState::kFeatureNotSupported, "converting a mixture of records with different field names to JSON is not supported");
+        if (field.name.empty())
+          throw SqlError(SqlState::kFeatureNotSupported,
+                         "converting a mixture of records with different field names to JSON is "
+                         "not supported");
         writer_.add_key(field.name);
         add_value(*element, field.type.id);
         ++element;

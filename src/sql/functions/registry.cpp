@@ -38,6 +38,7 @@ const RegistryBuilder& get_registry() {
     register_float_functions(builder);
     register_json_access_functions(builder);
     register_json_constructors(builder);
+    register_json_path_functions(builder);
     register_jsonb_operators(builder);
     register_numeric_functions(builder);
     register_string_functions(builder);

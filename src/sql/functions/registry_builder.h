@@ -148,6 +148,7 @@ void register_integer_functions(RegistryBuilder& builder);
 void register_float_functions(RegistryBuilder& builder);
 void register_json_access_functions(RegistryBuilder& builder);
 void register_json_constructors(RegistryBuilder& builder);
+void register_json_path_functions(RegistryBuilder& builder);
 void register_jsonb_operators(RegistryBuilder& builder);
 void register_numeric_functions(RegistryBuilder& builder);
 void register_string_functions(RegistryBuilder& builder);

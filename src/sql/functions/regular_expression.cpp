@@ -63,8 +63,7 @@ string_view consume_escape(string_view& pattern) {
 // For ASCII text it keeps RE2's character classes, which compile much faster than Unicode's.
 std::string translate_pattern(string_view pattern, uint32_t flags) {
   const bool is_ascii_text = (flags & kIsForAsciiText) != 0;
-  const bool is_newline_sensitive = (flags & kIsNewlineSensitive) != 0;
-  std::string result = is_newline_sensitive ? "(?m)" : "";
+  std::string result = (flags & kAnchorsAtNewlines) != 0 ? "(?m)" : "";
   if (pattern.starts_with("***")) throw_unsupported_syntax("***");
   if (pattern.starts_with("(?i)")) {
     result += pattern.substr(0, 4);
@@ -110,7 +109,8 @@ std::string translate_pattern(string_view pattern, uint32_t flags) {
       is_in_brackets = pattern[0] != ']';
     }
     result += pattern.substr(0, size);
-    const bool excludes_newline = is_newline_sensitive && size == 2 && pattern.starts_with("[^");
+    const bool excludes_newline =
+        (flags & kExcludesNewlines) != 0 && size == 2 && pattern.starts_with("[^");
     if (excludes_newline) result += pattern.starts_with("[^-") ? "\\n\\" : "\\n";
     pattern.remove_prefix(size);
   }
@@ -161,7 +161,7 @@ const RE2& compile_pattern(const Value& pattern, uint32_t flags, string_view tex
   RE2::Options options;
   options.set_log_errors(false);
   options.set_literal(is_literal);
-  options.set_dot_nl((flags & kIsNewlineSensitive) == 0);
+  options.set_dot_nl((flags & kExcludesNewlines) == 0);
   options.set_never_capture(!locates_match);
   options.set_longest_match(locates_match && prefers_longest_match(source));
   options.set_case_sensitive((flags & kIgnoresCase) == 0);

@@ -159,11 +159,14 @@ TypeId resolve_result_type(const FunctionSignature& function,
 
 // The types can be cast to each other.
 bool have_same_field_names(TypeId left, TypeId right) {
-  if (is_array_type(left) && is_array_type(right)) return have_same_field_names(get_element_type(left), get_element_type(right));
+  if (is_array_type(left) && is_array_type(right))
+    return have_same_field_names(get_element_type(left), get_element_type(right));
   if (!is_record_type(left) || !is_record_type(right)) return true;
-  return std::ranges::equal(get_record_fields(left), get_record_fields(right), [](const RecordField& first, const RecordField& second) {
-    return first.name == second.name && have_same_field_names(first.type.id, second.type.id);
-  });
+  return std::ranges::equal(get_record_fields(left), get_record_fields(right),
+                            [](const RecordField& first, const RecordField& second) {
+                              return first.name == second.name &&
+                                     have_same_field_names(first.type.id, second.type.id);
+                            });
 }
 
 // In PostgreSQL, each record has its own field names. Here they belong to the type, so a mixture of
@@ -270,7 +273,9 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
                      format_type_name(type.id), format_type_name(common));
     }
   }
-  if (is_defined_type(common) && !std::ranges::all_of(types, [&](DataType type) { return have_same_field_names(type.id, common); })) {
+  if (is_defined_type(common) && !std::ranges::all_of(types, [&](DataType type) {
+        return have_same_field_names(type.id, common);
+      })) {
     return remove_field_names(common);
   }
   return std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;

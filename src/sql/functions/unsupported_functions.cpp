@@ -20,7 +20,7 @@ constexpr std::string_view kFunctionNames =
 constexpr std::string_view kFunctionPrefixes[] = {"has_", "inet_",  "json_", "jsonb_", "lo_",
                                                   "pg_",  "range_", "ts_",   "txid_",  "xml"};
 
-constexpr std::string_view kOperatorSymbols[] = {"@@", "@?", "~<~", "~<=~", "~>~", "~>=~"};
+constexpr std::string_view kOperatorSymbols[] = {"~<~", "~<=~", "~>~", "~>=~"};
 
 bool is_unsupported_function(std::string_view name, std::span<const TypeId> argument_types) {
   const auto has_argument = [&](TypeId type) {

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/parser/parser.h"
 // Last, because of PostgreSQL's macros.
 #include "sql/parser/raw_tree.h"
@@ -76,6 +78,27 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
       return "current_schema";
   }
   throw_unsupported("this SQL value function");
+}
+
+// f(a, VARIADIC ARRAY[b, c]) is f(a, b, c).
+void expand_variadic_argument(ast::Expression& call) {
+  ast::Expression array = std::move(call.arguments.back());
+  call.arguments.pop_back();
+  if (array.kind != Kind::kArray ||
+      std::ranges::count(array.arguments, Kind::kArray, &ast::Expression::kind) > 0) {
+    throw_unsupported("VARIADIC before anything but a one-dimensional ARRAY[...]",
+                      array.position - 1);
+  }
+  std::ranges::move(array.arguments, std::back_inserter(call.arguments));
+}
+
+// With the collation "C", these functions would have to change only ASCII letters.
+void reject_collated_case_conversion(const FuncCall& node, std::string_view name) {
+  if ((name != "lower" && name != "upper" && name != "initcap") || node.args == nullptr) return;
+  const auto* clause = get_if_tagged<CollateClause>(linitial(node.args), T_CollateClause);
+  if (clause != nullptr && get_builtin_name(clause->collname, clause->location) != "default") {
+    throw_unsupported(fmt::format("{}() with a collation", name), clause->location);
+  }
 }
 
 [[noreturn]] void reject_expression(const void* node) {
@@ -260,9 +283,10 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
 }
 
 ast::Expression Converter::convert_function(const FuncCall& node) {
-  if (node.func_variadic) throw_unsupported("VARIADIC", node.location);
   auto result = convert_call(Kind::kFunction, node.args, node.location);
   result.text = get_builtin_name(node.funcname, node.location);
+  if (node.func_variadic) expand_variadic_argument(result);
+  reject_collated_case_conversion(node, result.text);
   if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr ||
       node.agg_order != nullptr) {
     auto clauses = std::make_shared<ast::AggregateClauses>();

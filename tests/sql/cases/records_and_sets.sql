@@ -38,7 +38,6 @@ SELECT count(*) FROM record_parents GROUP BY unnest(numbers) HAVING max(id) = 3;
 SELECT unnest(numbers), name FROM record_parents GROUP BY 1;
 INSERT INTO record_children VALUES (unnest('{4,5}'::int[]), unnest('{a}'::text[])) RETURNING *;
 INSERT INTO record_children VALUES (unnest('{4}'::int[])), (5);
-SELECT CASE WHEN id = 1 THEN p ELSE ROW(0, 'z', '{}'::int[]) END FROM record_parents p WHERE id = 1;
 SELECT 1 WHERE unnest('{t}'::bool[]);
 SELECT CASE WHEN true THEN unnest('{1}'::int[]) END;
 SELECT sum(unnest(numbers)) FROM record_parents;

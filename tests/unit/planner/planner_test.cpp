@@ -179,7 +179,7 @@ TEST_F(Planner, NamesUnsupportedConstructs) {
       {"UPDATE t SET c = 'x' RETURNING (SELECT a)", "correlated"},
       {"SELECT (WITH w AS (SELECT a) SELECT 1 FROM w, w v) FROM t", "correlated WITH"},
       {"SELECT ctid FROM t", "ctid"},
-      {"SELECT generate_series(1, generate_series(1, 3))", "set-returning"},
+      {"SELECT generate_series(1, generate_series(1, count(*)))", "set-returning"},
       {"SELECT * FROM pg_class", "pg_class"},
       {"SELECT * FROM (SELECT * FROM t LIMIT 1) s FOR UPDATE", "FOR UPDATE"},
       {"UPDATE t SET c = pg_sleep(b)::text", "pg_sleep"},

@@ -13,7 +13,9 @@ namespace {
 
 std::string generate_document(int depth) {
   const int kind = *rc::gen::resize(100, rc::gen::inRange(0, depth > 0 ? 3 : 1));
-  if (kind == 0) return *rc::gen::element<std::string>("null", "true", "false", "1", "1.0", "-2", R"("")", R"("a")", R"("ab")", R"("b")");
+  if (kind == 0)
+    return *rc::gen::element<std::string>("null", "true", "false", "1", "1.0", "-2", R"("")",
+                                          R"("a")", R"("ab")", R"("b")");
   std::string text;
   for (int count = *rc::gen::resize(100, rc::gen::inRange(0, 3)); count > 0; --count) {
     if (!text.empty()) text += ',';
@@ -25,10 +27,12 @@ std::string generate_document(int depth) {
 
 Value generate_array() {
   ArrayShape shape(*rc::gen::element(0, 1, 1, 2));
-  for (ArrayDimension& dimension : shape) dimension = {*rc::gen::element(1, 2), *rc::gen::element(0, 1)};
+  for (ArrayDimension& dimension : shape)
+    dimension = {*rc::gen::element(1, 2), *rc::gen::element(0, 1)};
   ArrayBuilder builder;
   while (builder.get_size() < count_array_elements(shape)) {
-    builder.append_element(*rc::gen::element(Value(), Value::from_string(""), Value::from_string("a")));
+    builder.append_element(
+        *rc::gen::element(Value(), Value::from_string(""), Value::from_string("a")));
   }
   return builder.build_array(shape);
 }
@@ -61,16 +65,20 @@ RC_GTEST_PROP(Containers, SubscriptsFindEachElement, (const std::vector<std::str
 }
 
 TEST(Containers, BuilderLimitsTheDepthOfNestedDocuments) {
-  const Value deepest = parse_jsonb_text(std::string(kMaxJsonDepth, '[') + std::string(kMaxJsonDepth, ']'));
+  const Value deepest =
+      parse_jsonb_text(std::string(kMaxJsonDepth, '[') + std::string(kMaxJsonDepth, ']'));
   JsonbBuilder builder;
   builder.begin_container(JsonType::kArray);
   EXPECT_THROW(builder.add_document(JsonbView(deepest)), SqlError);
 }
 
 TEST(DefinedTypes, DefinitionsIdentifyTheirTypes) {
-  const TypeId enum_type = intern_enum_type({"public", "mood", 20000, 20001, {{"sad", -1}, {"ok", 5}}});
-  const TypeId record_type = intern_record_type({{"a", get_array_type(enum_type)}, {"b", {TypeId::kVarchar, 9}}});
-  for (const TypeId type : {enum_type, record_type, get_array_type(enum_type), get_array_type(record_type)}) {
+  const TypeId enum_type =
+      intern_enum_type({"public", "mood", 20000, 20001, {{"sad", -1}, {"ok", 5}}});
+  const TypeId record_type =
+      intern_record_type({{"a", get_array_type(enum_type)}, {"b", {TypeId::kVarchar, 9}}});
+  for (const TypeId type :
+       {enum_type, record_type, get_array_type(enum_type), get_array_type(record_type)}) {
     EXPECT_EQ(decode_type_definition(get_type_oid(type), encode_type_definition(type)), type);
   }
   EXPECT_NE(intern_enum_type({"public", "mood", 20000, 20001, {{"sad", -1}}}), enum_type);
