@@ -61,8 +61,8 @@ class PostgresServer:
             "PGDATABASE": "postgres",
         }
 
-    def open_connection(self) -> psycopg.Connection[Any]:
-        return psycopg.connect(self.uri, autocommit=True)
+    def open_connection(self, **options: Any) -> psycopg.Connection[Any]:
+        return psycopg.connect(self.uri, autocommit=True, **options)
 
 
 @contextmanager

@@ -79,6 +79,7 @@ enum class SqlState : uint32_t {
   kDeadlockDetected = encode_sqlstate("40P01"),
   kInsufficientPrivilege = encode_sqlstate("42501"),
   kSyntaxError = encode_sqlstate("42601"),
+  kInvalidColumnDefinition = encode_sqlstate("42611"),
   kInvalidName = encode_sqlstate("42602"),
   kDuplicateColumn = encode_sqlstate("42701"),
   kAmbiguousColumn = encode_sqlstate("42702"),
