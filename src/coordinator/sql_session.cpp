@@ -346,7 +346,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   } else if (copy != nullptr) {
     tag = {"COPY", co_await copy_from_client(context_, *copy)};
   } else if (compiled->syntax != nullptr) {
-    tag.command = co_await utilities_.run_command(*compiled);
+    tag.command = co_await utilities_.run_command(*compiled, portal.parameters);
   }
   portal.has_started = compiled->syntax != nullptr;
   // The client takes the last CommandComplete of an implicit transaction as its acknowledgement.

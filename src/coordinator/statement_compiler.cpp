@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/enums.h"
+#include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"
 
@@ -33,6 +34,11 @@ const ast::Statement* find_query(const ast::Statement& statement) {
     query = cursor->query.get();
   }
   return query != nullptr && query->is_plannable() ? query : nullptr;
+}
+
+const ast::CreateTableAsStatement* find_table_creation(const CompiledStatement& compiled) {
+  const auto* statement = compiled.find_node<ast::SchemaChangeStatement>();
+  return statement == nullptr ? nullptr : std::get_if<ast::CreateTableAsStatement>(&statement->change->node);
 }
 
 void reject_copied_view(const CompiledStatement& compiled) {
@@ -125,6 +131,12 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
     compiled->parameter_types = compiled->plan->parameter_types;
+  } else if (const auto* create = find_table_creation(*compiled); create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
+    // Its query is planned again when it runs.
+    std::vector<DescriptorPtr> tables;
+    const PlannedStatement planned = co_await plan_query(*create->query, declared_types, policy, tables);
+    compiled->parameter_types = planned.plan->parameter_types;
+    compiled->is_cacheable = false;
   } else {
     compiled->parameter_types = std::move(declared_types);
   }

@@ -15,7 +15,7 @@ class UtilityRunner {
       : session_(session), compiler_(compiler), block_(block), portals_(portals) {}
 
   // Runs a statement that returns no rows, and returns its command tag.
-  Task<std::string_view> run_command(const CompiledStatement& compiled);
+  Task<std::string_view> run_command(const CompiledStatement& compiled, const Row& parameters);
   // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
   // replaces the portal's statement by the prepared one. Does nothing for other statements.
   Task<> prepare_portal(Portal& portal);

@@ -43,6 +43,16 @@ def test_databases_are_separate(shared_cluster: LocalCluster) -> None:
             admin.execute("DROP DATABASE second")
 
 
+def test_create_table_as_takes_parameters(shared_cluster: LocalCluster) -> None:
+    with shared_cluster.open_connection() as connection:
+        connection.execute(
+            "CREATE TEMP TABLE labels AS SELECT n, upper(%s) FROM generate_series(1, %s::int) n",
+            ["label", 2],
+        )
+        rows = connection.execute("SELECT * FROM labels ORDER BY n").fetchall()
+        assert rows == [(1, "LABEL"), (2, "LABEL")]
+
+
 def test_temporary_tables_end_with_their_session_or_coordinator(cluster: LocalCluster) -> None:
     with cluster.open_connection(0) as monitor:
         monitor.execute("CREATE TEMP TABLE scratch AS SELECT 'monitor' AS owner")

@@ -9,6 +9,6 @@ namespace tessera {
 // for another kind of statement.
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
-                                                     const ast::Statement& statement);
+                                                     const CompiledStatement& compiled, const Row& parameters);
 
 }  // namespace tessera
