@@ -38,7 +38,8 @@ const ast::Statement* find_query(const ast::Statement& statement) {
 
 const ast::CreateTableAsStatement* find_table_creation(const CompiledStatement& compiled) {
   const auto* statement = compiled.find_node<ast::SchemaChangeStatement>();
-  return statement == nullptr ? nullptr : std::get_if<ast::CreateTableAsStatement>(&statement->change->node);
+  return statement == nullptr ? nullptr
+                              : std::get_if<ast::CreateTableAsStatement>(&statement->change->node);
 }
 
 void reject_copied_view(const CompiledStatement& compiled) {
@@ -131,10 +132,12 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
     compiled->parameter_types = compiled->plan->parameter_types;
-  } else if (const auto* create = find_table_creation(*compiled); create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
+  } else if (const auto* create = find_table_creation(*compiled);
+             create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
     // Its query is planned again when it runs.
     std::vector<DescriptorPtr> tables;
-    const PlannedStatement planned = co_await plan_query(*create->query, declared_types, policy, tables);
+    const PlannedStatement planned =
+        co_await plan_query(*create->query, declared_types, policy, tables);
     compiled->parameter_types = planned.plan->parameter_types;
     compiled->is_cacheable = false;
   } else {

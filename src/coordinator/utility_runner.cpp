@@ -17,7 +17,8 @@
 
 namespace tessera {
 
-Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled, const Row& parameters) {
+Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
+                                                  const Row& parameters) {
   if (const auto* set = compiled.find_node<ast::SetStatement>()) co_return change_settings(*set);
   if (const auto* set = compiled.find_node<ast::SetTransactionStatement>()) {
     if (!set->is_session_default) block_.warn_outside_block("SET TRANSACTION");
@@ -25,7 +26,8 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
   }
-  if (const auto tag = co_await run_definition(session_, block_, compiled, parameters)) co_return *tag;
+  if (const auto tag = co_await run_definition(session_, block_, compiled, parameters))
+    co_return *tag;
   if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
     block_.warn_outside_block("SET CONSTRAINTS");
     co_await session_.foreign_keys.set_constraints(*set);

@@ -205,7 +205,8 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   const DataType type = bind_column_type(action.column, context);
   const std::optional<ast::Expression>& conversion = action.column.default_value;
   if (conversion && column.is_generated) {
-    throw SqlError(SqlState::kInvalidColumnDefinition, "cannot specify USING when altering type of generated column");
+    throw SqlError(SqlState::kInvalidColumnDefinition,
+                   "cannot specify USING when altering type of generated column");
   }
   if (conversion) {
     validate_conversion(*conversion, type, context, *stored_);

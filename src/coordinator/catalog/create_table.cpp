@@ -95,12 +95,14 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
 }
 
 Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
-                                              const ast::CreateTableAsStatement& statement, std::span<const DataType> parameter_types, const Row& parameters) {
+                                              const ast::CreateTableAsStatement& statement,
+                                              std::span<const DataType> parameter_types,
+                                              const Row& parameters) {
   const ast::Statement& query = *statement.query;
   std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
       query.referenced_tables, SessionCatalog::Source::kCatalog);
-  const PlannedStatement source = plan_statement(query, session.create_binding_context(tables), parameter_types,
-                                                 ParameterPolicy::kDeclaredOnly);
+  const PlannedStatement source = plan_statement(query, session.create_binding_context(tables),
+                                                 parameter_types, ParameterPolicy::kDeclaredOnly);
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
   if (!table) co_return std::nullopt;
   std::vector<std::string> column_names;
@@ -123,7 +125,8 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                    .source = select}};
   session.statement_uses_tables = true;
   const auto execution = session.transaction.start_plan(
-      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan, parameters);
+      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan,
+      parameters);
   RowBatch batch;
   while (co_await execution->read_rows(batch, kNoRowLimit)) {
   }

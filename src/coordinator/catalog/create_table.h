@@ -17,6 +17,8 @@ Task<RelationDescriptor> prepare_relation(SessionContext& session, const ast::Ta
 Task<> create_table(SessionContext& session, ast::CreateTableStatement statement);
 // Returns the number of inserted rows, or nothing if the query did not run.
 Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
-                                              const ast::CreateTableAsStatement& statement, std::span<const DataType> parameter_types, const Row& parameters);
+                                              const ast::CreateTableAsStatement& statement,
+                                              std::span<const DataType> parameter_types,
+                                              const Row& parameters);
 
 }  // namespace tessera

@@ -12,7 +12,8 @@ namespace tessera {
 
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
-                                                     const CompiledStatement& compiled, const Row& parameters) {
+                                                     const CompiledStatement& compiled,
+                                                     const Row& parameters) {
   const ast::Statement& statement = *compiled.syntax;
   const absl::Cleanup cleanup = [&] { session.catalog.clear_definition_types(); };
   if (std::holds_alternative<ast::CreateTableStatement>(statement.node) ||
@@ -34,7 +35,8 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
     co_return "TRUNCATE TABLE";
   }
   if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node)) {
-    session.command_tag = co_await run_schema_change(session, block, *change->change, compiled.parameter_types, parameters);
+    session.command_tag = co_await run_schema_change(session, block, *change->change,
+                                                     compiled.parameter_types, parameters);
     co_return session.command_tag;
   }
   if (const auto* create = std::get_if<ast::CreateIndexStatement>(&statement.node)) {

@@ -9,6 +9,7 @@ namespace tessera {
 // for another kind of statement.
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
-                                                     const CompiledStatement& compiled, const Row& parameters);
+                                                     const CompiledStatement& compiled,
+                                                     const Row& parameters);
 
 }  // namespace tessera

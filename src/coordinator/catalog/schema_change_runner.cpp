@@ -24,8 +24,12 @@ Task<> validate_grant(SessionContext& session, const ast::GrantStatement& statem
 // Runs each kind of statement, and returns its command tag.
 class ChangeRunner {
  public:
-  ChangeRunner(SessionContext& session, const TransactionBlock& block, std::span<const DataType> parameter_types, const Row& parameters)
-      : session_(session), block_(block), parameter_types_(parameter_types), parameters_(parameters) {}
+  ChangeRunner(SessionContext& session, const TransactionBlock& block,
+               std::span<const DataType> parameter_types, const Row& parameters)
+      : session_(session),
+        block_(block),
+        parameter_types_(parameter_types),
+        parameters_(parameters) {}
 
   Task<std::string> operator()(const ast::DropStatement& statement) {
     const ast::ObjectKind kind = statement.objects.front().kind;
@@ -69,7 +73,8 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CreateTableAsStatement& statement) {
     session_.transaction.check_writable("CREATE TABLE AS");
-    const std::optional<uint64_t> row_count = co_await create_table_as(session_, statement, parameter_types_, parameters_);
+    const std::optional<uint64_t> row_count =
+        co_await create_table_as(session_, statement, parameter_types_, parameters_);
     co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
   }
 
@@ -95,7 +100,9 @@ class ChangeRunner {
 }  // namespace
 
 Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
-                                    const ast::SchemaChange& change, std::span<const DataType> parameter_types, const Row& parameters) {
+                                    const ast::SchemaChange& change,
+                                    std::span<const DataType> parameter_types,
+                                    const Row& parameters) {
   ChangeRunner runner(session, block, parameter_types, parameters);
   co_return co_await std::visit(runner, change.node);
 }

@@ -6,6 +6,8 @@ namespace tessera {
 
 // Runs `change` in the session's transaction, and returns its command tag.
 Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
-                                    const ast::SchemaChange& change, std::span<const DataType> parameter_types, const Row& parameters);
+                                    const ast::SchemaChange& change,
+                                    std::span<const DataType> parameter_types,
+                                    const Row& parameters);
 
 }  // namespace tessera

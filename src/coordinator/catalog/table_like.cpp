@@ -2,15 +2,25 @@
 
 #include <absl/strings/str_join.h>
 #include "coordinator/sequences/sequence_ddl.h"
+#include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
 
 using Generation = ast::ColumnDefinition::Generation;
 
-ast::TypeName make_type_name(DataType type) {
-  return *parse_expression("NULL::" + format_type_name(type)).type;
+// Also locks an enum, as if the statement had named it.
+Task<ast::TypeName> make_type_name(SessionContext& session, DataType type) {
+  const TypeId enum_type = find_base_enum(type.id);
+  if (enum_type == TypeId::kNone)
+    co_return *parse_expression("NULL::" + format_type_name(type)).type;
+  const EnumDefinition& definition = get_enum_definition(enum_type);
+  const ast::TableName name{.schema = definition.schema, .name = definition.name, .is_type = true};
+  co_await session.catalog.lock_definition_types({&name, 1});
+  co_return ast::TypeName{
+      .name = name.name, .is_array = type.id != enum_type, .schema = name.schema};
 }
 
 std::vector<ast::Option> list_sequence_options(const SequenceDefinition& sequence) {
@@ -25,9 +35,9 @@ std::vector<ast::Option> list_sequence_options(const SequenceDefinition& sequenc
 Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSource& source,
                                         const ColumnDescriptor& column) {
   const ast::LikeClause& clause = source.clause;
-  ast::ColumnDefinition copy{.name = {column.name},
-                             .type = make_type_name(column.type),
-                             .is_not_null = column.is_not_null};
+  ast::TypeName type = co_await make_type_name(session, column.type);
+  ast::ColumnDefinition copy{
+      .name = {column.name}, .type = std::move(type), .is_not_null = column.is_not_null};
   if (column.identity != ColumnIdentity::kNone) {
     if (!clause.includes_identity) co_return copy;
     copy.generation = column.identity == ColumnIdentity::kAlways ? Generation::kIdentityAlways

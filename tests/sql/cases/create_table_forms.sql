@@ -32,3 +32,15 @@ CREATE TABLE wrong (id int, LIKE originals);
 CREATE TABLE wrong (LIKE missing);
 CREATE TABLE wrong (id int) ON COMMIT DROP;
 DROP TABLE originals, copied, hollow, selected, removed, bare, complete;
+-- Enum columns, with a type outside of search_path.
+CREATE SCHEMA hidden;
+CREATE TYPE hidden.tone AS ENUM ('low', 'high');
+CREATE TABLE tones (tone hidden.tone DEFAULT 'high' CHECK (tone > 'low'), history hidden.tone[]);
+CREATE TABLE like_tones (LIKE tones INCLUDING ALL);
+INSERT INTO like_tones (history) VALUES ('{low}') RETURNING *;
+CREATE TABLE copied_tones AS SELECT *, 'low'::hidden.tone AS other FROM like_tones;
+TABLE copied_tones;
+DROP TABLE tones, like_tones;
+DROP TYPE hidden.tone;
+DROP TABLE copied_tones;
+DROP SCHEMA hidden CASCADE;
