@@ -134,6 +134,8 @@ enum class SqlState : uint32_t {
   // Internal codes, which never reach a client.
   // The plan was made for another version of a relation: plan again.
   kStalePlan = encode_sqlstate("TS001"),
+  // A reference table has too many rows for the workers: run the plan's fallback.
+  kBroadcastTooLarge = encode_sqlstate("TS040"),
   // The receiver is not the shard's primary in the request's epoch, and the request had no effect.
   kNotPrimary = encode_sqlstate("TS002"),
   // The shard is being handed to another primary, and the request had no effect.

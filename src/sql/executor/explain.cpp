@@ -359,6 +359,10 @@ class NodeDescriber {
     columns_ = list_numbered_columns(node.column_count);
     return "Work Table Scan";
   }
+  std::string operator()(const BroadcastScanNode& node) {
+    columns_ = list_numbered_columns(node.column_count);
+    return fmt::format("Scan on Broadcast {}", node.subquery_index + 1);
+  }
   std::string operator()(const CteScanNode& node) {
     columns_ = list_numbered_columns(node.column_count);
     return fmt::format("CTE Scan on CTE {}", node.cte_index + 1);
@@ -476,6 +480,7 @@ std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_
   for (size_t index = 0; index < plan.subqueries.size(); ++index) {
     const Subquery& subquery = plan.subqueries[index];
     append_tree(subquery.is_correlated                 ? "SubPlan"
+                : subquery.kind == Subquery::Kind::kBroadcast ? "Broadcast"
                 : subquery.kind == Subquery::Kind::kIn ? "Set"
                                                        : "InitPlan",
                 index, subquery.root);

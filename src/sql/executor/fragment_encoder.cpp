@@ -259,6 +259,11 @@ class FragmentEncoder {
     encode_expressions(node.tie_keys, *limit.mutable_tie_keys());
   }
 
+  void encode_operation(const BroadcastScanNode& node, Message::Operation& operation) {
+    operation.mutable_broadcast_scan()->set_subquery_index(subqueries_.map_index(node.subquery_index));
+    operation.mutable_broadcast_scan()->set_column_count(node.column_count);
+  }
+
   void encode_operation(const LockNode& node, Message::Operation& operation) {
     Message::Lock& lock = *operation.mutable_lock_rows();
     lock.set_mode(static_cast<uint32_t>(node.policy.mode));

@@ -32,6 +32,8 @@ class PlanFinalizer {
       finalize_node(*plan_.subqueries[index].root, /*is_in_fragment=*/false);
       if (plan_.subqueries[index].is_correlated) {
         repeats_scans_ = true;
+      } else if (plan_.subqueries[index].kind == Subquery::Kind::kBroadcast) {
+        plan_.subquery_order.insert(plan_.subquery_order.begin(), index);
       } else {
         plan_.subquery_order.push_back(index);
       }
@@ -208,6 +210,7 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
+          [](const BroadcastScanNode& scan) { return size_t{scan.column_count}; },
           [](const WorkTableNode& table) { return size_t{table.column_count}; },
           [](const CteScanNode& scan) { return size_t{scan.column_count}; },
           [](const JoinNode& join) { return join.output_columns.size(); },

@@ -360,7 +360,7 @@ using PlanOperation =
                  FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
                  LockNode, UpdateNode, DeleteNode, InsertNode, IndexTaskNode, GlobalEntriesNode,
                  RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
-                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
+                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode, BroadcastScanNode,
                  CteScanNode, WindowNode, ProjectSetNode>;
 
 struct PlanNode;
@@ -390,6 +390,8 @@ struct Subquery {
     kAny,
     // No tree: a join sets the values, for kInSubquery (see JoinKey).
     kJoinKeys,
+    // The values of all rows, for a BroadcastScanNode. It uses no other subquery.
+    kBroadcast,
   };
   Kind kind = Kind::kScalar;
   // Null if nothing runs it.
@@ -421,6 +423,8 @@ struct ResultColumn {
   bool operator==(const ResultColumn&) const = default;
 };
 
+struct StatementPlan;
+
 struct StatementDefinition {
   CommandKind command = CommandKind::kSelect;
   // Outputs exactly `result_columns`.
@@ -430,6 +434,8 @@ struct StatementDefinition {
   std::vector<DataType> parameter_types;
   std::vector<CtePlan> ctes;
   uint32_t variable_count = 0;
+  // With broadcasts: the plan without any, for when one is too large.
+  std::shared_ptr<const StatementPlan> fallback = nullptr;
 };
 
 // Immutable and independent of parameter values and the shard count: any number of executions, on

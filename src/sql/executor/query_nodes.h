@@ -9,7 +9,7 @@
 #include "sql/executor/expression.h"
 
 // The plan nodes of joins, set operations, WITH and window functions (see plan.h). Only JoinNode
-// can be part of a fragment.
+// and BroadcastScanNode can be part of a fragment.
 namespace tessera {
 
 enum class JoinKind : uint8_t {
@@ -78,6 +78,13 @@ struct RecursiveUnionNode {
 
 struct WorkTableNode {
   uint32_t work_table_index = 0;
+  uint32_t column_count = 0;
+};
+
+// The rows of a Subquery::Kind::kBroadcast, in a fragment.
+struct BroadcastScanNode {
+  uint32_t subquery_index = 0;
+  // At least 1.
   uint32_t column_count = 0;
 };
 

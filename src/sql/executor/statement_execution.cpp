@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/broadcast.h"
 #include "sql/executor/cte_store.h"
 #include "sql/executor/global_index_requests.h"
 #include "sql/executor/operator.h"
@@ -138,6 +139,12 @@ std::unique_ptr<StatementExecution> start_statement(std::shared_ptr<const Statem
                                                     ShardDispatcher& dispatcher,
                                                     SessionServices& services,
                                                     const ExecutionOptions& options) {
+  if (plan->fallback) {
+    auto execution = std::make_unique<PlanExecution>(plan, parameters, context, dispatcher, services, options);
+    return add_fallback(std::move(execution), [=, &dispatcher, &services] {
+      return start_statement(plan->fallback, parameters, context, dispatcher, services, options);
+    });
+  }
   return std::make_unique<PlanExecution>(std::move(plan), std::move(parameters), context,
                                          dispatcher, services, options);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/broadcast.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -48,6 +49,8 @@ Task<> SubqueryRunner::run_uncorrelated_subqueries() {
     try {
       if (subquery.kind == Subquery::Kind::kIn) {
         result.values = co_await read_distinct_values(*subquery.root);
+      } else if (subquery.kind == Subquery::Kind::kBroadcast) {
+        result.values = co_await read_broadcast_values(*subquery.root, context_);
       } else {
         result.values.push_back(co_await read_single_value(subquery));
       }

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "sql/planner/rewrites.h"
+#include "sql/planner/broadcasts.h"
 
 namespace tessera {
 namespace {
@@ -18,6 +19,7 @@ enum Rank : uint8_t {
   kOther,
   // The first member without a filter, or a cross product.
   kWholeTable,
+  kBroadcast,
 };
 
 // Moves the bindings within `item` that use columns outside `boundary` to `bindings`.
@@ -206,8 +208,32 @@ int JoinGraph::rank_member(const Member& member) const {
   return !is_query ? kKeyPrefix : has_filter ? kSelective : kOther;
 }
 
+bool JoinGraph::is_worth_broadcasting(const BoundFromItem& item) const {
+  if (!is_reference_table(item)) return false;
+  bool has_distributed_member = false;
+  for (const Member& member : members_) {
+    const auto* table = std::get_if<BoundTable>(&member.item->source);
+    if (table == nullptr || member.kind != JoinKind::kInner || !table->relation->is_hash_distributed()) continue;
+    has_distributed_member = true;
+    std::vector<uint32_t> equated_columns;
+    for (const auto& [expression, columns] : conditions_) {
+      if (absl::c_any_of(columns, [&](const auto& entry) { return item.has_column(entry.first); })) {
+        collect_equated_columns(*expression, *member.item, equated_columns);
+      }
+    }
+    const RelationDescriptor& relation = *table->relation;
+    if (absl::c_any_of(equated_columns, [&](uint32_t column) {
+          return (!relation.primary_key.empty() && relation.primary_key[0] == column) ||
+                 absl::c_any_of(relation.indexes, [&](const auto& index) { return index.keys[0].column == column; });
+        })) {
+      return false;
+    }
+  }
+  return has_distributed_member;
+}
+
 // The first of the remaining members is always eligible, because they are in the order of the text.
-JoinGraph::Member JoinGraph::take_best_member() {
+JoinGraph::Member JoinGraph::take_best_member(bool postpones_references) {
   size_t best_index = 0;
   int best_rank = std::numeric_limits<int>::max();
   for (size_t index = 0; index < members_.size() && members_.size() > 1; ++index) {
@@ -217,7 +243,9 @@ JoinGraph::Member JoinGraph::take_best_member() {
                         [&](const auto& entry) { return is_available(entry.first); })) {
       continue;
     }
-    if (const int rank = rank_member(member); rank < best_rank) {
+    int rank = rank_member(member);
+    if (postpones_references && rank != kSingleRow && is_worth_broadcasting(*member.item)) rank = kBroadcast;
+    if (rank < best_rank) {
       best_rank = rank;
       best_index = index;
     }

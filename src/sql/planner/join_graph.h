@@ -37,7 +37,8 @@ class JoinGraph {
 
   [[nodiscard]] bool has_members() const { return !members_.empty(); }
   // Removes the member that is expected to add the fewest rows to those taken so far.
-  Member take_best_member();
+  // With `postpones_references`, a reference table comes later if it can then be broadcast.
+  Member take_best_member(bool postpones_references = false);
   // Removes the movable conditions whose columns are all in `item`.
   ExpressionList take_item_conditions(const BoundFromItem& item);
   // Removes the movable conditions over the members taken so far.
@@ -52,6 +53,8 @@ class JoinGraph {
   void add_derived_conditions(ExpressionList& conditions);
   ExpressionList take_conditions(absl::FunctionRef<bool(const Condition&)> predicate);
   [[nodiscard]] bool is_available(uint32_t column_index) const;
+  // Whether a distributed member exists, and no member has a key that `item` gives values for.
+  [[nodiscard]] bool is_worth_broadcasting(const BoundFromItem& item) const;
   [[nodiscard]] int rank_member(const Member& member) const;
 
   std::vector<Member> members_;

@@ -4,6 +4,7 @@
 
 #include "sql/binder/select_binder.h"
 #include "sql/executor/restrictions.h"
+#include "sql/planner/broadcasts.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/select_planner.h"
 
@@ -97,8 +98,8 @@ std::vector<uint32_t> define_pairs(JoinDefinition& join, const JoinedRows& left,
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  JoinPlanner(uint32_t column_count, PlanningContext& context)
-      : next_column_(column_count), context_(context) {}
+  JoinPlanner(uint32_t column_count, PlanningContext& context, bool allows_broadcasts)
+      : next_column_(column_count), context_(context), allows_broadcasts_(allows_broadcasts) {}
 
   JoinedRows plan_tree(BoundFromItem& root, ExpressionList conditions,
                        const ColumnSet& used_columns) {
@@ -108,7 +109,7 @@ class JoinPlanner {
       graph.collect_used_columns(columns);
       return columns;
     };
-    BoundFromItem& first_item = *graph.take_best_member().item;
+    BoundFromItem& first_item = *graph.take_best_member(allows_broadcasts_).item;
     ExpressionList filters = graph.take_item_conditions(first_item);
     JoinedRows rows = plan_inner_member(first_item, std::move(filters), list_later_columns());
     while (graph.has_members()) {
@@ -167,9 +168,15 @@ class JoinPlanner {
       return true;
     });
     const ColumnSet right_columns = add_columns(used_columns, member.conditions);
+    const bool is_broadcast = allows_broadcasts_ && member.bindings.empty() && can_broadcast(left.pipeline, item, filters, member.conditions);
     JoinNode node;
     node.kind = member.kind;
     if (member.bindings.empty()) node.keys = take_join_keys(member.conditions, left, item);
+    if (is_broadcast) {
+      JoinedRows right = plan_inner_member(item, std::move(filters), right_columns);
+      right.pipeline = broadcast_rows(std::move(right.pipeline), context_);
+      return finish_join(std::move(node), std::move(left), std::move(right), std::move(member.conditions), used_columns);
+    }
     for (JoinKey& key : node.keys) {
       const uint32_t index = context_.add_key_set();
       key.key_set_index = index;
@@ -210,12 +217,13 @@ class JoinPlanner {
 
   uint32_t next_column_;
   PlanningContext& context_;
+  bool allows_broadcasts_;
 };
 
 }  // namespace
 
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context) {
+                    PlanningContext& context, bool is_reduced) {
   if (auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
     (*join)->has_own_numbering = false;
   }
@@ -226,7 +234,7 @@ Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const Ex
   ColumnSet used_columns;
   for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
   JoinedRows rows =
-      JoinPlanner(column_count, context).plan_tree(root, std::move(conditions), used_columns);
+      JoinPlanner(column_count, context, is_reduced && context.allows_broadcasts).plan_tree(root, std::move(conditions), used_columns);
   for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
   return std::move(rows.pipeline);
 }

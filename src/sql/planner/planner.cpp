@@ -136,17 +136,23 @@ void plan_nested_queries(StatementDefinition& definition, PlanningContext& conte
   for (uint32_t index = 0; index < context.key_set_count; ++index) {
     definition.subqueries.push_back({.kind = Subquery::Kind::kJoinKeys});
   }
+  for (auto& [index, root] : context.broadcasts) {
+    definition.subqueries[index] = {.kind = Subquery::Kind::kBroadcast, .root = std::move(root)};
+  }
 }
 
+// `bind_again` repeats the binding of `statement`. Without it, the plan has no broadcasts.
 std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement statement,
-                                                          const BindingContext& binding_context) {
+                                                          const BindingContext& binding_context, const std::function<BoundStatement()>& bind_again = nullptr) {
   PlanningContext context{.subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count};
+  context.allows_broadcasts = bind_again != nullptr;
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   StatementDefinition definition = plan_command(statement.node, context);
   plan_nested_queries(definition, context);
+  if (!context.broadcasts.empty()) definition.fallback = plan_bound_statement(bind_again(), binding_context);
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
@@ -159,10 +165,12 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement stateme
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy) {
-  BoundStatement bound = bind_statement(statement, context, declared_parameter_types,
-                                        parameter_policy == ParameterPolicy::kInferUndeclared);
+  const auto bind_syntax = [&] {
+    return bind_statement(statement, context, declared_parameter_types, parameter_policy == ParameterPolicy::kInferUndeclared);
+  };
+  BoundStatement bound = bind_syntax();
   const bool is_cacheable = !bound.depends_on_session;
-  return {plan_bound_statement(std::move(bound), context), is_cacheable};
+  return {plan_bound_statement(std::move(bound), context, bind_syntax), is_cacheable};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {

@@ -18,6 +18,9 @@ struct PlanningContext {
   uint32_t variable_count = 0;
   // The key sets of joins are numbered after `subqueries`.
   uint32_t key_set_count = 0;
+  bool allows_broadcasts = false;
+  // Each takes the number of a key set.
+  std::vector<std::pair<uint32_t, PlanNodePtr>> broadcasts;
 
   uint32_t add_key_set() { return subqueries.size() + key_set_count++; }
 };
