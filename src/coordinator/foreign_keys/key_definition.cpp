@@ -33,6 +33,32 @@ std::vector<uint32_t> resolve_columns(const RelationDescriptor& table,
   return columns;
 }
 
+void reject_deferrable_key(const RelationDescriptor& table, const std::vector<uint32_t>& columns) {
+  for (const IndexDescriptor& index : table.indexes) {
+    if (index.is_deferrable() &&
+        std::ranges::is_permutation(index.keys, columns, {}, &IndexKey::column,
+                                    [](uint32_t column) { return std::optional(column); })) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(cannot use a deferrable unique constraint for referenced table "{}")",
+                     table.name);
+    }
+  }
+}
+
+// An action must not assign a generated column.
+void check_generated_columns(const ForeignKey& key, const RelationDescriptor& table) {
+  if (absl::c_none_of(key.columns,
+                      [&](uint32_t index) { return table.columns[index].is_generated; }))
+    return;
+  using enum ReferentialAction;
+  const bool assigns_on_update = key.on_update != kNoAction && key.on_update != kRestrict;
+  if (assigns_on_update || key.on_delete == kSetNull || key.on_delete == kSetDefault) {
+    throw SqlError(SqlState::kSyntaxError,
+                   "invalid {} action for foreign key constraint containing generated column",
+                   assigns_on_update ? "ON UPDATE" : "ON DELETE");
+  }
+}
+
 std::vector<uint32_t> resolve_referenced_columns(const RelationDescriptor& table,
                                                  std::span<const std::string> names) {
   if (names.empty()) {
@@ -46,6 +72,7 @@ std::vector<uint32_t> resolve_referenced_columns(const RelationDescriptor& table
                    "foreign key referenced-columns list must not contain duplicates");
   }
   if (!is_unique_key(table, columns)) {
+    reject_deferrable_key(table, columns);
     throw SqlError(SqlState::kInvalidForeignKey,
                    R"(there is no unique constraint matching given keys for referenced table "{}")",
                    table.name);
@@ -144,6 +171,7 @@ ForeignKey bind_foreign_key(const ast::ForeignKeyConstraint& syntax,
     throw SqlError(SqlState::kInvalidForeignKey,
                    "number of referencing and referenced columns for foreign key disagree");
   }
+  check_generated_columns(key, table);
   check_key_types(key, table, referenced_table);
   return key;
 }

@@ -56,7 +56,13 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
       throw make_undefined_table_error(name);
     }
     if (relation->kind == RelationKind::kView) {
-      throw SqlError(SqlState::kFeatureNotSupported, "LOCK TABLE of a view is not supported");
+      const std::vector<DescriptorPtr> sources =
+          co_await session.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
+      for (const DescriptorPtr& source : sources) {
+        const ast::TableName source_name = make_table_name({source->schema, source->name});
+        if (source->kind == RelationKind::kTable) co_await lock_table(session, source_name, policy);
+      }
+      co_return;
     }
     if (relation->kind != RelationKind::kTable) {
       throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", name.name);

@@ -12,11 +12,13 @@ constexpr size_t kMaxBroadcastByteCount = size_t{1} << 20;
 class BroadcastOperator final : public Operator {
  public:
   BroadcastOperator(const BroadcastScanNode& node, ExecutionContext& context)
-      : column_count_(node.column_count), values_(context.subqueries[node.subquery_index].get_values()) {}
+      : column_count_(node.column_count),
+        values_(context.subqueries[node.subquery_index].get_values()) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     batch.reset_rows(column_count_);
-    for (; values_.size() >= column_count_ && batch.get_row_count() < max_row_count; values_ = values_.subspan(column_count_)) {
+    for (; values_.size() >= column_count_ && batch.get_row_count() < max_row_count;
+         values_ = values_.subspan(column_count_)) {
       std::ranges::copy(values_.first(column_count_), batch.append_row().begin());
     }
     co_return values_.size() >= column_count_;
@@ -43,7 +45,9 @@ class FallbackExecution final : public StatementExecution {
     co_return co_await execution_->read_rows(batch, max_row_count);
   }
 
-  [[nodiscard]] uint64_t get_affected_row_count() const override { return execution_->get_affected_row_count(); }
+  [[nodiscard]] uint64_t get_affected_row_count() const override {
+    return execution_->get_affected_row_count();
+  }
 
  private:
   std::unique_ptr<StatementExecution> execution_;
@@ -64,7 +68,8 @@ Task<Row> read_broadcast_values(const PlanNode& root, ExecutionContext& context)
       std::ranges::move(batch.get_row(index), std::back_inserter(values));
     }
     if (byte_count > kMaxBroadcastByteCount) {
-      throw SqlError(SqlState::kBroadcastTooLarge, "a broadcast exceeds {} bytes", kMaxBroadcastByteCount);
+      throw SqlError(SqlState::kBroadcastTooLarge, "a broadcast exceeds {} bytes",
+                     kMaxBroadcastByteCount);
     }
   }
   co_return values;

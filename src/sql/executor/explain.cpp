@@ -479,10 +479,10 @@ std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_
   };
   for (size_t index = 0; index < plan.subqueries.size(); ++index) {
     const Subquery& subquery = plan.subqueries[index];
-    append_tree(subquery.is_correlated                 ? "SubPlan"
+    append_tree(subquery.is_correlated                        ? "SubPlan"
                 : subquery.kind == Subquery::Kind::kBroadcast ? "Broadcast"
-                : subquery.kind == Subquery::Kind::kIn ? "Set"
-                                                       : "InitPlan",
+                : subquery.kind == Subquery::Kind::kIn        ? "Set"
+                                                              : "InitPlan",
                 index, subquery.root);
   }
   for (size_t index = 0; index < plan.ctes.size(); ++index) {

@@ -66,8 +66,8 @@ class FragmentDecoder {
     }
     std::vector<PlanNodePtr> stack;
     for (const Message::Operation& message : program_.operations()) {
-      const bool is_source =
-          message.has_scan() || message.has_broadcast_scan() || message.has_insert_rows() || message.has_global_entries();
+      const bool is_source = message.has_scan() || message.has_broadcast_scan() ||
+                             message.has_insert_rows() || message.has_global_entries();
       const size_t input_count = is_source ? 0 : message.has_join() ? 2 : 1;
       check_field(stack.size() >= input_count, "order of operations");
       PlanNodePtr node = make_plan_node(decode_operation(message));
@@ -166,7 +166,8 @@ class FragmentDecoder {
                          get_expressions(message.limit().tie_keys())};
       case Message::Operation::kBroadcastScan: {
         const Message::BroadcastScan& scan = message.broadcast_scan();
-        check_field(scan.subquery_index() < program_.subquery_count() && scan.column_count() > 0, "broadcast");
+        check_field(scan.subquery_index() < program_.subquery_count() && scan.column_count() > 0,
+                    "broadcast");
         return BroadcastScanNode{scan.subquery_index(), scan.column_count()};
       }
       case Message::Operation::kLockRows:

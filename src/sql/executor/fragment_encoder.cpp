@@ -260,7 +260,8 @@ class FragmentEncoder {
   }
 
   void encode_operation(const BroadcastScanNode& node, Message::Operation& operation) {
-    operation.mutable_broadcast_scan()->set_subquery_index(subqueries_.map_index(node.subquery_index));
+    operation.mutable_broadcast_scan()->set_subquery_index(
+        subqueries_.map_index(node.subquery_index));
     operation.mutable_broadcast_scan()->set_column_count(node.column_count);
   }
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "sql/executor/conflict_finder.h"
 #include "sql/executor/broadcast.h"
+#include "sql/executor/conflict_finder.h"
 #include "sql/executor/cte_store.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/plan_traversal.h"
@@ -115,7 +115,9 @@ class OperatorFactory {
   OperatorPtr operator()(const WorkTableNode& table) {
     return create_work_table_operator(table, context_);
   }
-  OperatorPtr operator()(const BroadcastScanNode& scan) { return create_broadcast_operator(scan, context_); }
+  OperatorPtr operator()(const BroadcastScanNode& scan) {
+    return create_broadcast_operator(scan, context_);
+  }
   OperatorPtr operator()(const CteScanNode& scan) { return context_.ctes->create_scan(scan); }
   OperatorPtr operator()(const WindowNode& window) {
     return create_window_operator(window, create_input(), context_);

@@ -360,8 +360,8 @@ using PlanOperation =
                  FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
                  LockNode, UpdateNode, DeleteNode, InsertNode, IndexTaskNode, GlobalEntriesNode,
                  RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
-                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode, BroadcastScanNode,
-                 CteScanNode, WindowNode, ProjectSetNode>;
+                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
+                 BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;

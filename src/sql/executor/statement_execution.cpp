@@ -140,7 +140,8 @@ std::unique_ptr<StatementExecution> start_statement(std::shared_ptr<const Statem
                                                     SessionServices& services,
                                                     const ExecutionOptions& options) {
   if (plan->fallback) {
-    auto execution = std::make_unique<PlanExecution>(plan, parameters, context, dispatcher, services, options);
+    auto execution =
+        std::make_unique<PlanExecution>(plan, parameters, context, dispatcher, services, options);
     return add_fallback(std::move(execution), [=, &dispatcher, &services] {
       return start_statement(plan->fallback, parameters, context, dispatcher, services, options);
     });

@@ -25,17 +25,21 @@ bool is_reference_table(const BoundFromItem& item) {
 
 bool can_broadcast(const Pipeline& left, const BoundFromItem& item, const ExpressionList& filters,
                    const ExpressionList& conditions) {
-  if (!is_reference_table(item) || left.get_location() != Pipeline::Location::kSeveralShards) return false;
+  if (!is_reference_table(item) || left.get_location() != Pipeline::Location::kSeveralShards)
+    return false;
   // Listed keys select few rows, for which lookups are cheaper.
   const ScanNode& scan = *find_scan(left.get_root());
   return !is_equality(find_restriction(scan, scan.relation->placement.distribution_column)) &&
          absl::c_all_of(filters, can_evaluate_first) &&
-         absl::c_none_of(conditions, [](const ExpressionPtr& condition) { return needs_coordinator(*condition); });
+         absl::c_none_of(conditions, [](const ExpressionPtr& condition) {
+           return needs_coordinator(*condition);
+         });
 }
 
 Pipeline broadcast_rows(Pipeline rows, PlanningContext& context) {
   // The number of values must tell the number of rows.
-  if (count_output_columns(rows.get_root()) == 0) rows.add_operator(ProjectNode{{make_constant(Value(), TypeId::kBool)}});
+  if (count_output_columns(rows.get_root()) == 0)
+    rows.add_operator(ProjectNode{{make_constant(Value(), TypeId::kBool)}});
   const BroadcastScanNode scan{context.add_key_set(), count_output_columns(rows.get_root())};
   context.broadcasts.emplace_back(scan.subquery_index, rows.take_root());
   return Pipeline(scan);

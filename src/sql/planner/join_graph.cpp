@@ -4,8 +4,8 @@
 
 #include <limits>
 
-#include "sql/planner/rewrites.h"
 #include "sql/planner/broadcasts.h"
+#include "sql/planner/rewrites.h"
 
 namespace tessera {
 namespace {
@@ -213,18 +213,22 @@ bool JoinGraph::is_worth_broadcasting(const BoundFromItem& item) const {
   bool has_distributed_member = false;
   for (const Member& member : members_) {
     const auto* table = std::get_if<BoundTable>(&member.item->source);
-    if (table == nullptr || member.kind != JoinKind::kInner || !table->relation->is_hash_distributed()) continue;
+    if (table == nullptr || member.kind != JoinKind::kInner ||
+        !table->relation->is_hash_distributed())
+      continue;
     has_distributed_member = true;
     std::vector<uint32_t> equated_columns;
     for (const auto& [expression, columns] : conditions_) {
-      if (absl::c_any_of(columns, [&](const auto& entry) { return item.has_column(entry.first); })) {
+      if (absl::c_any_of(columns,
+                         [&](const auto& entry) { return item.has_column(entry.first); })) {
         collect_equated_columns(*expression, *member.item, equated_columns);
       }
     }
     const RelationDescriptor& relation = *table->relation;
     if (absl::c_any_of(equated_columns, [&](uint32_t column) {
           return (!relation.primary_key.empty() && relation.primary_key[0] == column) ||
-                 absl::c_any_of(relation.indexes, [&](const auto& index) { return index.keys[0].column == column; });
+                 absl::c_any_of(relation.indexes,
+                                [&](const auto& index) { return index.keys[0].column == column; });
         })) {
       return false;
     }
@@ -244,7 +248,8 @@ JoinGraph::Member JoinGraph::take_best_member(bool postpones_references) {
       continue;
     }
     int rank = rank_member(member);
-    if (postpones_references && rank != kSingleRow && is_worth_broadcasting(*member.item)) rank = kBroadcast;
+    if (postpones_references && rank != kSingleRow && is_worth_broadcasting(*member.item))
+      rank = kBroadcast;
     if (rank < best_rank) {
       best_rank = rank;
       best_index = index;

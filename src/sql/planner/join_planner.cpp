@@ -168,14 +168,16 @@ class JoinPlanner {
       return true;
     });
     const ColumnSet right_columns = add_columns(used_columns, member.conditions);
-    const bool is_broadcast = allows_broadcasts_ && member.bindings.empty() && can_broadcast(left.pipeline, item, filters, member.conditions);
+    const bool is_broadcast = allows_broadcasts_ && member.bindings.empty() &&
+                              can_broadcast(left.pipeline, item, filters, member.conditions);
     JoinNode node;
     node.kind = member.kind;
     if (member.bindings.empty()) node.keys = take_join_keys(member.conditions, left, item);
     if (is_broadcast) {
       JoinedRows right = plan_inner_member(item, std::move(filters), right_columns);
       right.pipeline = broadcast_rows(std::move(right.pipeline), context_);
-      return finish_join(std::move(node), std::move(left), std::move(right), std::move(member.conditions), used_columns);
+      return finish_join(std::move(node), std::move(left), std::move(right),
+                         std::move(member.conditions), used_columns);
     }
     for (JoinKey& key : node.keys) {
       const uint32_t index = context_.add_key_set();
@@ -233,8 +235,8 @@ Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const Ex
   append_conjuncts(condition, conditions);
   ColumnSet used_columns;
   for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
-  JoinedRows rows =
-      JoinPlanner(column_count, context, is_reduced && context.allows_broadcasts).plan_tree(root, std::move(conditions), used_columns);
+  JoinedRows rows = JoinPlanner(column_count, context, is_reduced && context.allows_broadcasts)
+                        .plan_tree(root, std::move(conditions), used_columns);
   for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
   return std::move(rows.pipeline);
 }

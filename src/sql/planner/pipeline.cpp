@@ -77,7 +77,8 @@ bool Pipeline::is_colocated(const JoinNode& join, const Pipeline& right) const {
 }
 
 Pipeline Pipeline::join_rows(JoinNode join, Pipeline left, Pipeline right) {
-  if (!std::holds_alternative<BroadcastScanNode>(right.root_->operation) && !left.is_colocated(join, right)) {
+  if (!std::holds_alternative<BroadcastScanNode>(right.root_->operation) &&
+      !left.is_colocated(join, right)) {
     left.gather_rows();
     right.gather_rows();
   }

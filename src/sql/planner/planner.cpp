@@ -142,8 +142,9 @@ void plan_nested_queries(StatementDefinition& definition, PlanningContext& conte
 }
 
 // `bind_again` repeats the binding of `statement`. Without it, the plan has no broadcasts.
-std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement statement,
-                                                          const BindingContext& binding_context, const std::function<BoundStatement()>& bind_again = nullptr) {
+std::shared_ptr<const StatementPlan> plan_bound_statement(
+    BoundStatement statement, const BindingContext& binding_context,
+    const std::function<BoundStatement()>& bind_again = nullptr) {
   PlanningContext context{.subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count};
@@ -152,7 +153,8 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(BoundStatement stateme
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   StatementDefinition definition = plan_command(statement.node, context);
   plan_nested_queries(definition, context);
-  if (!context.broadcasts.empty()) definition.fallback = plan_bound_statement(bind_again(), binding_context);
+  if (!context.broadcasts.empty())
+    definition.fallback = plan_bound_statement(bind_again(), binding_context);
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
@@ -166,7 +168,8 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy) {
   const auto bind_syntax = [&] {
-    return bind_statement(statement, context, declared_parameter_types, parameter_policy == ParameterPolicy::kInferUndeclared);
+    return bind_statement(statement, context, declared_parameter_types,
+                          parameter_policy == ParameterPolicy::kInferUndeclared);
   };
   BoundStatement bound = bind_syntax();
   const bool is_cacheable = !bound.depends_on_session;

@@ -133,7 +133,9 @@ class SelectPlanner {
     }
     if (is_join || has_subquery_test(select.where, context)) {
       return plan_joins(std::move(select.source), std::exchange(select.where, nullptr),
-                        list_source_uses(select), context, /*is_reduced=*/select.grouping || select.is_distinct || (select.limit && !select.order_by.empty()));
+                        list_source_uses(select), context,
+                        /*is_reduced=*/select.grouping || select.is_distinct ||
+                            (select.limit && !select.order_by.empty()));
     }
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = std::move(select.where);

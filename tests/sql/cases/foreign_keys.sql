@@ -13,6 +13,8 @@ CREATE TABLE fk_bad (a int REFERENCES fk_bad);
 CREATE TABLE fk_bad (a int REFERENCES fk_parent NOT DEFERRABLE INITIALLY DEFERRED);
 CREATE TABLE fk_bad (a int, b int, FOREIGN KEY (a) REFERENCES fk_parent ON DELETE SET NULL (b));
 CREATE TABLE fk_bad (a int CONSTRAINT k REFERENCES fk_parent CONSTRAINT k REFERENCES fk_parent);
+CREATE TABLE fk_bad (a int UNIQUE DEFERRABLE REFERENCES fk_bad (a));
+CREATE TABLE fk_bad (a int GENERATED ALWAYS AS (1) STORED REFERENCES fk_parent ON UPDATE CASCADE);
 
 CREATE TABLE fk_child (id int PRIMARY KEY, parent bigint REFERENCES fk_parent);
 SELECT create_distributed_table('fk_child', 'id') \g /dev/null
