@@ -13,11 +13,13 @@ using testing::HasSubstr;
 // Returns the operators from `node` down, such as "Gather Project Scan".
 std::string format_shape(const PlanNode& node) {
   static constexpr std::string_view kNames[] = {
-      "Values",       "Series",         "Virtual",    "Copy",        "Scan",          "Filter",
-      "Project",      "Aggregate",      "Distinct",   "Sort",        "Limit",         "Lock",
-      "Update",       "Delete",         "Insert",     "IndexTask",   "GlobalEntries", "Relocate",
-      "Gather",       "RoutedInsert",   "RoutedLock", "KeyedGather", "Join",          "LateralJoin",
-      "SetOperation", "RecursiveUnion", "WorkTable",  "CteScan",     "Window",        "ProjectSet"};
+      "Values",         "Series",        "Virtual",       "Copy",        "Scan",
+      "Filter",         "Project",       "Aggregate",     "Distinct",    "Sort",
+      "Limit",          "Lock",          "Update",        "Delete",      "Insert",
+      "IndexTask",      "GlobalEntries", "Relocate",      "Gather",      "RoutedInsert",
+      "RoutedLock",     "KeyedGather",   "Join",          "LateralJoin", "SetOperation",
+      "RecursiveUnion", "WorkTable",     "BroadcastScan", "CteScan",     "Window",
+      "ProjectSet"};
   static_assert(std::size(kNames) == std::variant_size_v<PlanOperation>);
   const std::string name(kNames[node.operation.index()]);
   return node.inputs.empty() ? name : name + " " + format_shape(*node.inputs[0]);
