@@ -17,6 +17,9 @@ constexpr double kCatchUpSpeedFraction = 0.75;
 constexpr double kLimitRecoveryFactor = 1.25;
 // Covers the time from the last chunk to the first acknowledged entry.
 constexpr Seconds kMinRemainingCopyTime = 5s;
+// If the copy takes longer than estimated, the backlog still grows at this fraction of its average
+// rate. It then reaches the hard limit of twice its memory only after 16 times as long.
+constexpr double kMinGrowthFraction = 0.25;
 // An estimate from a smaller fraction of the copy would be mostly noise.
 constexpr double kMinCopyProgress = 0.01;
 // Both bound the pause of one writer.
@@ -82,9 +85,11 @@ double CatchUpTracker::compute_rate_limit(const Receiver& receiver, TimePoint no
     const double progress = std::max(receiver.copy_progress, kMinCopyProgress);
     remaining_time += Seconds(now - receiver.copy_start_time) * (1 - progress) / progress;
   }
-  const double memory_limit = static_cast<double>(free_byte_count) /
+  const double average_growth = static_cast<double>(log_.get_last_index() - receiver.needed_index) /
+      Seconds(now - receiver.copy_start_time + kWindowDuration).count();
+  const double memory_limit = std::max(static_cast<double>(free_byte_count) /
                               static_cast<double>(log_.get_average_entry_size()) /
-                              remaining_time.count();
+                              remaining_time.count(), average_growth * kMinGrowthFraction);
   return receiver.rate_limit > 0 ? std::min(receiver.rate_limit, memory_limit) : memory_limit;
 }
 
@@ -133,7 +138,13 @@ void CatchUpTracker::charge_entry(TimePoint now) {
 }
 
 Duration CatchUpTracker::get_write_delay(TimePoint now) const {
-  return std::max(next_entry_time_, now) - now;
+  return std::max({next_entry_time_, last_slot_time_, now}) - now;
+}
+
+Duration CatchUpTracker::reserve_write_slot(TimePoint now) {
+  last_slot_time_ = std::clamp(std::max(next_entry_time_, last_slot_time_ + entry_interval_), now,
+                               now + kMaxWriteDelay);
+  return last_slot_time_ - now;
 }
 
 }  // namespace tessera

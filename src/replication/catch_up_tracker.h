@@ -50,9 +50,10 @@ class CatchUpTracker {
   [[nodiscard]] bool is_lag_small(NodeId node_id, LogIndex match_index) const;
 
   [[nodiscard]] bool is_limiting() const { return entry_interval_ > Duration::zero(); }
-  // These two require is_limiting.
+  // These three require is_limiting.
   void charge_entry(TimePoint now);
   [[nodiscard]] Duration get_write_delay(TimePoint now) const;
+  Duration reserve_write_slot(TimePoint now);
 
  private:
   struct Position {
@@ -84,6 +85,7 @@ class CatchUpTracker {
   // The average time between two entries that the limit allows, or 0.
   Duration entry_interval_{};
   TimePoint next_entry_time_ = TimePoint::min();
+  TimePoint last_slot_time_ = TimePoint::min();
 };
 
 }  // namespace tessera

@@ -29,6 +29,8 @@ class Replica {
   virtual bool has_lease(Timestamp timestamp) = 0;
   // Returns how long a new transaction must wait so that a move's target catches up; normally 0.
   virtual Duration get_write_delay() = 0;
+  // The same for a transaction that will wait. Those resume one at a time, so commits never pause.
+  virtual Duration reserve_write_slot() = 0;
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes

@@ -48,6 +48,10 @@ Duration ShardReplica::get_write_delay() {
                                          : Duration::zero();
 }
 
+Duration ShardReplica::reserve_write_slot() {
+  return catch_up_tracker_.reserve_write_slot(loop_.get_time());
+}
+
 LogIndex ShardReplica::append_entry(std::string payload) {
   TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
   TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",

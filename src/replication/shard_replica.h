@@ -32,6 +32,7 @@ class ShardReplica final : public Replica {
   LogIndex append_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
   Duration get_write_delay() override;
+  Duration reserve_write_slot() override;
 
   // ---- Durable state (shard_replica_storage.cpp) ----
 

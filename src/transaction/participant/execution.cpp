@@ -77,7 +77,7 @@ void Execution::check_draining(const Target& target) const {
 }
 
 Task<> Execution::delay_writer(const Target& target) {
-  const Duration delay = target.primary->get_write_delay();
+  const Duration delay = target.primary->reserve_write_slot();
   if (delay == Duration::zero() || target.primary->is_draining()) co_return;
   co_await wait_on_queue(target.primary->get_drain_queue(), environment_.loop.get_time() + delay);
   check_target(target);

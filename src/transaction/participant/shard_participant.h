@@ -62,6 +62,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Notified when a drain starts.
   WaitQueue& get_drain_queue() { return drain_started_; }
   Duration get_write_delay() { return replica_.get_write_delay(); }
+  Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 
   // A read at a settled snapshot continues after the primary has stopped. If the replica's rows are
   // then deleted, it continues on `rows`, a snapshot of them.

@@ -67,6 +67,17 @@ TEST(CatchUpTracker, ConvergesForATargetThatStallsForCompactions) {
   EXPECT_GT(result.write_rate, 0.5 * 2400);
 }
 
+TEST(CatchUpTracker, SpacesOutTheWritersThatWait) {
+  LogMemoryUsage usage;
+  const ShardLog log(usage);
+  CatchUpTracker tracker(log);
+  const TimePoint now(1h);
+  tracker.record_copy(kReceiver, 0, 0, 1, now);
+  // 5,000 entries of one byte in the remaining 5 s.
+  tracker.handle_tick(now, 5000, [](NodeId) { return true; });
+  for (int index = 0; index < 100; ++index) EXPECT_EQ(tracker.reserve_write_slot(now), index * 1ms);
+}
+
 TEST(CatchUpTracker, DoesNotLimitWritersForAFastTargetOrAnOrdinaryMember) {
   EXPECT_NEAR(run_catch_up(12000, /*is_move_target=*/true).write_rate, kOfferedRate, 1);
   EXPECT_NEAR(run_catch_up(7000, /*is_move_target=*/false).write_rate, kOfferedRate, 1);
