@@ -55,9 +55,9 @@ std::string wait_for_replicas(const std::vector<std::string>& controller_address
   while (true) {
     const auto status = fetch_controller_status(controller_addresses, cluster_name);
     std::string condition = describe_unavailability(status);
-    if (condition.empty() && status && !status->lagging_workers().empty()) {
-      condition = fmt::format("these workers are down or have not caught up: {}",
-                              fmt::join(status->lagging_workers(), ", "));
+    if (condition.empty() && status && !status->lagging_nodes().empty()) {
+      condition = fmt::format("these nodes are down or have not caught up: {}",
+                              fmt::join(status->lagging_nodes(), ", "));
     }
     if (condition.empty() || std::chrono::steady_clock::now() >= deadline) return condition;
     std::this_thread::sleep_for(kPollInterval);

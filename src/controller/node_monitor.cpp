@@ -186,17 +186,21 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     return !state.shards.empty() && !node.is_removed() && is_responsive(node) &&
            has_reported_on(node, state.failover_version);
   };
-  for (const auto& [id, node] : state.nodes) {
-    if (is_ready(node)) response.add_ready_nodes(node.name());
-  }
   std::set<NodeId> lagging_ids;
+  for (const auto& [id, node] : state.nodes) {
+    if (is_ready(node)) {
+      response.add_ready_nodes(node.name());
+    } else if (node.is_alive()) {
+      lagging_ids.insert(id);
+    }
+  }
   for (const proto::ClusterShardRecord& shard : state.shards) {
     for (const NodeId id : get_old_replicas(shard)) {
       const proto::ClusterNodeRecord& node = state.nodes.at(id);
       if (!is_ready(node) || !is_caught_up(node, shard.id(), 0s)) lagging_ids.insert(id);
     }
   }
-  for (const NodeId id : lagging_ids) response.add_lagging_workers(state.nodes.at(id).name());
+  for (const NodeId id : lagging_ids) response.add_lagging_nodes(state.nodes.at(id).name());
   response.set_serving_shard_count(
       std::ranges::count_if(state.shards, [&](const proto::ClusterShardRecord& shard) {
         const proto::ClusterNodeRecord& primary = state.nodes.at(shard.primary());

@@ -22,7 +22,8 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   load_time_zone_names();
   auto& rpc_server = components_->rpc_server;
   auto& cluster_client = components_->cluster_client;
-  rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
+  rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name,
+                                 options.node.batch_interval);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {

@@ -86,10 +86,11 @@ double CatchUpTracker::compute_rate_limit(const Receiver& receiver, TimePoint no
     remaining_time += Seconds(now - receiver.copy_start_time) * (1 - progress) / progress;
   }
   const double average_growth = static_cast<double>(log_.get_last_index() - receiver.needed_index) /
-      Seconds(now - receiver.copy_start_time + kWindowDuration).count();
-  const double memory_limit = std::max(static_cast<double>(free_byte_count) /
-                              static_cast<double>(log_.get_average_entry_size()) /
-                              remaining_time.count(), average_growth * kMinGrowthFraction);
+                                Seconds(now - receiver.copy_start_time + kWindowDuration).count();
+  const double memory_limit =
+      std::max(static_cast<double>(free_byte_count) /
+                   static_cast<double>(log_.get_average_entry_size()) / remaining_time.count(),
+               average_growth * kMinGrowthFraction);
   return receiver.rate_limit > 0 ? std::min(receiver.rate_limit, memory_limit) : memory_limit;
 }
 

@@ -192,6 +192,10 @@ void RpcConnection::finish_call(uint64_t request_id, RpcStatus status, std::stri
 void RpcConnection::schedule_flush() {
   if (is_flush_scheduled_ || is_write_blocked_ || !is_established_ || is_closed_) return;
   is_flush_scheduled_ = true;
+  if (batch_interval_ > 0ns && loop_.get_time() < next_flush_time_) {
+    flush_timer_id_ = loop_.start_timer(next_flush_time_, [this] { flush_output(); });
+    return;
+  }
   // Deferring twice lets the messages of other deferred callbacks join this write.
   loop_.defer_callback([this] {
     if (!is_closed_) loop_.defer_callback([this] { flush_output(); });
@@ -202,6 +206,11 @@ void RpcConnection::flush_output() {
   is_flush_scheduled_ = false;
   if (is_closed_) return;
   if (!output_.write_to_stream(*stream_)) return close_connection(std::string(kClosedByPeer));
+  if (batch_interval_ > 0ns) {
+    // Aligned, so that one wakeup flushes all of the loop's connections.
+    const TimePoint now = loop_.get_time();
+    next_flush_time_ = now - now.time_since_epoch() % batch_interval_ + batch_interval_;
+  }
   has_written_in_interval_ = true;
   is_write_blocked_ = !output_.is_empty();
   output_.release_memory(kMaxIdleBufferCapacity);
@@ -212,6 +221,7 @@ void RpcConnection::close_connection(std::string reason) {
   stream_.reset();
   loop_.cancel_timer(handshake_timer_id_);
   loop_.cancel_timer(read_timer_id_);
+  loop_.cancel_timer(flush_timer_id_);
   // Deferred callbacks run in FIFO order, so a scheduled flush precedes the destruction.
   loop_.defer_callback([this, reason = std::move(reason)] {
     fail_pending_calls(reason);

@@ -35,8 +35,9 @@ class RpcConnectionOwner {
 // One connection with its buffers and pending calls. Private to src/rpc.
 class RpcConnection : private StreamObserver {
  public:
-  RpcConnection(RpcConnectionOwner& owner, EventLoop& loop, ConnectionId id)
-      : owner_(owner), loop_(loop), id_(id) {}
+  RpcConnection(RpcConnectionOwner& owner, EventLoop& loop, ConnectionId id,
+                Duration batch_interval)
+      : owner_(owner), loop_(loop), id_(id), batch_interval_(batch_interval) {}
 
   // Connects after `delay`. Frames are queued until the other side accepts `handshake`.
   void start_outgoing(std::string address, const RpcMessage& handshake, Duration delay);
@@ -84,6 +85,7 @@ class RpcConnection : private StreamObserver {
   RpcConnectionOwner& owner_;
   EventLoop& loop_;
   const ConnectionId id_;
+  const Duration batch_interval_;
   std::string address_;
   std::unique_ptr<Stream> stream_;
   ByteQueue input_;
@@ -92,6 +94,8 @@ class RpcConnection : private StreamObserver {
   uint64_t next_request_id_ = 1;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
+  TimerId flush_timer_id_ = 0;
+  TimePoint next_flush_time_ = TimePoint::min();
   int silent_interval_count_ = 0;
   bool is_incoming_ = false;
   bool is_established_ = false;

@@ -179,8 +179,10 @@ class RpcServer {
 
 // Listens on `listen_address` ("host:port"), or only makes outgoing connections if it is empty.
 // Connections between nodes with different values of `cluster_name` are refused. Throws
-// std::runtime_error, naming the address and the cause, if the port cannot be bound.
+// std::runtime_error, naming the address and the cause, if the port cannot be bound. Each
+// connection writes at most once per `batch_interval`.
 std::unique_ptr<RpcServer> create_rpc_server(Runtime& runtime, const std::string& listen_address,
-                                             const std::string& cluster_name);
+                                             const std::string& cluster_name,
+                                             Duration batch_interval = {});
 
 }  // namespace tessera

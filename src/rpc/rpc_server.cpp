@@ -22,10 +22,12 @@ constexpr Duration kRefusalLogInterval = 5s;
 // Accepts connections on loop 0, verifies their handshakes and passes each to the loop it names.
 class StreamRpcServer : public RpcServer {
  public:
-  StreamRpcServer(Runtime& runtime, const std::string& listen_address, std::string cluster_name)
+  StreamRpcServer(Runtime& runtime, const std::string& listen_address, std::string cluster_name,
+                  Duration batch_interval)
       : loop_(runtime.get_loop(0)), cluster_name_(std::move(cluster_name)) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
-      nodes_.push_back(std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_));
+      nodes_.push_back(
+          std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_, batch_interval));
     }
     if (listen_address.empty()) return;
     listener_ = loop_.get_network().create_listener(
@@ -128,8 +130,9 @@ class StreamRpcServer : public RpcServer {
 }  // namespace
 
 std::unique_ptr<RpcServer> create_rpc_server(Runtime& runtime, const std::string& listen_address,
-                                             const std::string& cluster_name) {
-  return std::make_unique<StreamRpcServer>(runtime, listen_address, cluster_name);
+                                             const std::string& cluster_name,
+                                             Duration batch_interval) {
+  return std::make_unique<StreamRpcServer>(runtime, listen_address, cluster_name, batch_interval);
 }
 
 }  // namespace tessera

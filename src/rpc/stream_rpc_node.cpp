@@ -61,8 +61,11 @@ class StreamRpcNode::Peer : public RpcPeer {
   TimePoint next_attempt_time_;
 };
 
-StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name)
-    : loop_(loop), cluster_name_(std::move(cluster_name)), read_buffer_(kReadBufferSize) {}
+StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name, Duration batch_interval)
+    : loop_(loop),
+      cluster_name_(std::move(cluster_name)),
+      batch_interval_(batch_interval),
+      read_buffer_(kReadBufferSize) {}
 
 StreamRpcNode::~StreamRpcNode() { loop_.cancel_timer(keepalive_timer_id_); }
 
@@ -135,7 +138,7 @@ RpcConnection& StreamRpcNode::create_connection() {
   const ConnectionId connection_id = next_connection_id_++;
   RpcConnectionOwner& owner = *this;
   return *(connections_[connection_id] =
-               std::make_unique<RpcConnection>(owner, loop_, connection_id));
+               std::make_unique<RpcConnection>(owner, loop_, connection_id, batch_interval_));
 }
 
 RpcConnection* StreamRpcNode::find_open_connection(ConnectionId connection_id) {

@@ -18,7 +18,7 @@ namespace tessera {
 // The RpcNode of one event loop, over Streams. Private to src/rpc.
 class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
  public:
-  StreamRpcNode(EventLoop& loop, std::string cluster_name);
+  StreamRpcNode(EventLoop& loop, std::string cluster_name, Duration batch_interval);
   ~StreamRpcNode() override;
 
   RpcPeer& get_peer(const std::string& address, uint32_t loop_index) override;
@@ -48,6 +48,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
 
   EventLoop& loop_;
   const std::string cluster_name_;
+  const Duration batch_interval_;
   std::vector<char> read_buffer_;
   // These two have stable addresses, because a running handler can register another.
   absl::node_hash_map<MethodId, RawHandler> handlers_;
