@@ -311,7 +311,6 @@ class FragmentDecoder {
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
             .returning = get_expressions(write.returning()),
-            .is_relocating = write.is_relocating(),
             .indexes = decode_indexes(write)};
   }
 

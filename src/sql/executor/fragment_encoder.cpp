@@ -275,7 +275,6 @@ class FragmentEncoder {
   void encode_operation(const UpdateNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_update_rows();
     encode_assignments(node.assignments, write);
-    write.set_is_relocating(node.is_relocating);
     encode_indexes(node.indexes, write);
     encode_write(node.check_constraints, node.returning, write);
   }

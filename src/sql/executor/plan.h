@@ -257,15 +257,14 @@ struct ConflictAction {
 
 struct EscrowUpdate;
 
-// The root of a fragment. The input is a Scan, whose rows it locks.
+// The root of a fragment. The input is a Scan, whose rows it locks. A row whose new value belongs
+// to another shard is only deleted, which requires a RelocateNode.
 struct UpdateNode {
   std::vector<Assignment> assignments;
   ExpressionList check_constraints;
   ExpressionList returning;
   // The worker sets it to the result of analyze_escrow_update.
   std::shared_ptr<const EscrowUpdate> escrow = nullptr;
-  // A row whose new value belongs to another shard is only deleted. Requires a RelocateNode.
-  bool is_relocating = false;
   IndexList indexes{};
 };
 

@@ -18,7 +18,6 @@ PlanNodePtr prepare_relocation(const std::shared_ptr<const RelationDescriptor>& 
   root->inputs.emplace_back();
   root->inputs.push_back(make_plan_node(
       RoutedInsertNode{.relation = relation, .check_constraints = update.check_constraints}));
-  update.is_relocating = true;
   uint32_t index = 0;
   for (const ColumnDescriptor& column : relation->columns)
     update.returning.push_back(make_column(index++, column.type));
