@@ -49,13 +49,14 @@ def list_steps(row_count: int) -> list[Step]:
              row_count),
         Step("insert all, colocated", f"INSERT INTO bench_owned SELECT n, 0 {rows}", row_count),
         Step("cascade all, colocated", "DELETE FROM bench_owners", row_count),
-        Step("validate all", "ALTER TABLE bench_plain ADD FOREIGN KEY (id) REFERENCES bench_parents",
-             -1),
+        Step("validate all",
+             "ALTER TABLE bench_plain ADD FOREIGN KEY (id) REFERENCES bench_parents", -1),
         Step("join, undistributed table", join.format("bench_local"), 10),
         Step("join, reference table", join.format("bench_reference"), 10),
         Step("update 1, REPEATABLE READ", update, 1, psycopg.IsolationLevel.REPEATABLE_READ),
         Step("update 1, SERIALIZABLE", update, 1, psycopg.IsolationLevel.SERIALIZABLE),
-        Step("advisory lock and unlock", "SELECT pg_advisory_lock(%(n)s), pg_advisory_unlock(%(n)s)"),
+        Step("advisory lock and unlock",
+             "SELECT pg_advisory_lock(%(n)s), pg_advisory_unlock(%(n)s)"),
     ]
 
 

@@ -1,4 +1,4 @@
-"""Behavior whose timing or victim differs from PostgreSQL's, so that scenarios cannot compare it."""
+"""Behavior whose timing or victim differs from PostgreSQL's, which scenarios cannot compare."""
 
 from collections.abc import Iterator
 from contextlib import ExitStack
