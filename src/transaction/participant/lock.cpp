@@ -5,8 +5,6 @@
 
 #include "transaction/participant/shard_transaction.h"
 
-#include "transaction/participant/shard_transaction.h"
-
 namespace tessera {
 namespace {
 
