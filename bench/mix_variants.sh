@@ -14,6 +14,8 @@ run_mix() {
         END { print label ": " result ", " $0 }'
 }
 
+# The first run after a load is slower, whatever its protocol.
+run_mix warm-up "$@"
 run_mix prepared --protocol=prepared "$@"
 run_mix simple --protocol=simple "$@"
 run_mix "no report" --rate="$rate" "$@"

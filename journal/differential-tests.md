@@ -16,13 +16,22 @@ The resulting scenario is then replayed on both servers like a handwritten one.
 
 ## Findings
 
-The first 800,000 statements had no wrong answer from Tessera, and 3 seeds with a difference:
+The first 870,000 statements had no wrong answer from Tessera, and 3 seeds with a difference:
 
 - Two, and one more in an earlier run, were PostgreSQL 15's. With `WHERE a = 3 GROUP BY CUBE (k, a) ORDER BY a`,
   or two keys that are the same column, it omits the sort by a key that a grouping set has made NULL, and
   returns rows that violate the `ORDER BY`. The generator now makes such keys distinct expressions.
 - One was the generator's: a deliberate mistake had replaced a window's last sort key, so the result was
   not determined.
+
+The next run compared 1,000,456 statements with no difference: 975,097 results and 25,359 errors, with
+`TESSERA_QUERY_COUNT=125000` and the first seeds 3000000 and 4000000. It skipped another 5,588, which are
+full joins that PostgreSQL cannot plan or correlated `WITH` queries with several references. Tables have
+under 20 rows, so spilling and the join's method changes are covered only by their own tests.
+
+sqlsmith ran 30,000 statements with no crash or internal error, of which 11,802 succeeded. Most others
+call a type's input function by name (42883), which `pg_proc` lists, or use unsupported SQL. The test
+removes `TABLESAMPLE`, which three quarters of the statements have.
 
 The interleavings found two differences in which Tessera waits and PostgreSQL fails at once. Both are
 listed in [sql.md](../docs/sql.md), and the generator avoids them: an `UPDATE` whose new row violates a

@@ -30,6 +30,25 @@ Only this design was built; the alternatives were reasoned about and not measure
 - **The budget is per statement.** An operator spills when the statement is over it and the operator has
   a sixteenth of it; without that floor, one large operator would make the others write single rows.
 
+## Measurements
+
+Medians of three alternating runs in ms, on 1 million rows with a 32-byte text, at a load average of about
+70 on 32 cores. PostgreSQL 15 has its default parallel workers, and its `work_mem` is per operator and process.
+
+| Query | `256MB` | PostgreSQL | `4MB` | PostgreSQL |
+|---|---|---|---|---|
+| Sort by the text | 844 | 723 | 1,882 | 471 |
+| `GROUP BY` the text | 537 | 1,350 | 1,561 | 1,001 |
+| Self-join, not colocated | 1,063 | 588 | 1,352 | 460 |
+| `count(DISTINCT)` | 997 | 788 | 2,870 | 943 |
+| `EXCEPT` | 1,060 | 1,541 | 2,276 | 1,560 |
+| `ROLLUP` of two keys | 154 | 421 | 144 | 758 |
+
+The worst gaps of an earlier run were the sort in memory (1,655 ms) and the spilled `count(DISTINCT)`
+(4,822 ms). Sort entries now hold the first 8 bytes of the key, and spilled `DISTINCT` rows are only sorted
+back where the order matters. The spilled sort did not gain (1,759 before); a likely cause is that each
+16 KiB block waits for a pool thread, with no read-ahead.
+
 ## Long calls
 
 `repeat('a', 100000) LIKE '%' || repeat('a', 30000) || 'b%'` blocked a worker's loop for 2.0 s, and

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/executor/distinct_operator.h"
 #include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_set.h"
@@ -231,7 +232,7 @@ class AggregateOperator final : public Operator {
     const DistinctNode distinct{list_columns(0, 1 + argument_count)};
     OperatorPtr inputs = create_spool_operator(accumulator.distinct_inputs->get_spool(),
                                                accumulator.inputs.size(), context_);
-    inputs = create_distinct_operator(distinct, std::move(inputs), context_);
+    inputs = create_unordered_distinct_operator(distinct, std::move(inputs), context_);
     std::vector<SortKey> sort_keys;
     if (is_order_visible(*call.function)) {
       for (const ExpressionPtr& key : distinct.keys) sort_keys.push_back({.expression = key});

@@ -1,6 +1,7 @@
+#include "sql/executor/distinct_operator.h"
+
 #include <utility>
 
-#include "sql/executor/operator.h"
 #include "sql/executor/row_set.h"
 #include "sql/executor/row_spool.h"
 
@@ -12,8 +13,10 @@ namespace {
 // removed in each partition, and a sort restores the input order.
 class DistinctOperator final : public Operator {
  public:
-  DistinctOperator(const DistinctNode& node, OperatorPtr input, ExecutionContext& context)
+  DistinctOperator(const DistinctNode& node, bool keeps_order, OperatorPtr input,
+                   ExecutionContext& context)
       : keys_(node.keys),
+        keeps_order_(keeps_order),
         input_(std::move(input)),
         context_(context),
         key_values_(keys_.size()),
@@ -59,18 +62,19 @@ class DistinctOperator final : public Operator {
     spilled_keys_.keys = list_columns(column_count, keys_.size());
     input_order_.expression = make_column(ordinal_index, TypeId::kInt8);
     const auto open_partition = [this, ordinal_index](size_t index) {
-      return create_distinct_operator(
+      return create_unordered_distinct_operator(
           spilled_keys_,
           create_spool_operator(partitions_->take_partition(index), ordinal_index + 1, context_),
           context_);
     };
     OperatorPtr rows =
         create_concatenation_operator(RowPartitions::kCount, open_partition, context_);
-    rows = create_sort_operator({&input_order_, 1}, std::move(rows), context_);
+    if (keeps_order_) rows = create_sort_operator({&input_order_, 1}, std::move(rows), context_);
     spilled_rows_ = create_project_operator(input_columns_, std::move(rows), context_);
   }
 
   const ExpressionList& keys_;
+  const bool keeps_order_;
   OperatorPtr input_;
   ExecutionContext& context_;
   Row key_values_;
@@ -90,7 +94,12 @@ class DistinctOperator final : public Operator {
 
 OperatorPtr create_distinct_operator(const DistinctNode& node, OperatorPtr input,
                                      ExecutionContext& context) {
-  return std::make_unique<DistinctOperator>(node, std::move(input), context);
+  return std::make_unique<DistinctOperator>(node, /*keeps_order=*/true, std::move(input), context);
+}
+
+OperatorPtr create_unordered_distinct_operator(const DistinctNode& node, OperatorPtr input,
+                                               ExecutionContext& context) {
+  return std::make_unique<DistinctOperator>(node, /*keeps_order=*/false, std::move(input), context);
 }
 
 }  // namespace tessera

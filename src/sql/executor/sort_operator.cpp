@@ -1,8 +1,9 @@
 #include <absl/container/inlined_vector.h>
+#include <boost/endian/conversion.hpp>
 
 #include <algorithm>
+#include <array>
 #include <limits>
-#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -16,6 +17,20 @@ namespace {
 
 // Rows are sorted in runs of this size and merged, so that no step blocks the event loop for long.
 constexpr size_t kRunRowCount = 4096;
+
+// Returns a number that is smaller for a `value` that `key` puts earlier, or else equal.
+uint64_t abbreviate_key(const SortKey& key, const Value& value) {
+  if (value.is_null()) return key.is_nulls_first ? 0 : std::numeric_limits<uint64_t>::max();
+  uint64_t prefix = 0;
+  if (value.get_kind() == ValueKind::kInteger) {
+    prefix = static_cast<uint64_t>(value.get_integer()) ^ uint64_t { 1 } << 63;
+  } else if (value.get_kind() == ValueKind::kString) {
+    std::array<unsigned char, sizeof(prefix)> bytes{};
+    std::ranges::copy(value.get_string().substr(0, bytes.size()), bytes.begin());
+    prefix = boost::endian::load_big_u64(bytes.data());
+  }
+  return key.is_descending ? ~prefix : prefix;
+}
 
 // Rows that exceed the memory budget go to a file as longer runs, which a MergeOperator reads.
 class SortOperator final : public Operator {
@@ -57,6 +72,12 @@ class SortOperator final : public Operator {
   void set_row_limit(uint64_t row_count) override { row_limit_ = row_count; }
 
  private:
+  // A stored row. Most comparisons end at the abbreviation of its first key, without a cache miss.
+  struct Entry {
+    uint64_t prefix;
+    size_t index;
+  };
+
   // A sorted range of `order_`.
   struct Run {
     size_t next;
@@ -70,14 +91,24 @@ class SortOperator final : public Operator {
   }
 
   [[nodiscard]] auto get_row_comparator() const {
-    return [this](size_t left, size_t right) { return is_ordered_before(left, right); };
+    return [this](const Entry& left, const Entry& right) {
+      return left.prefix != right.prefix ? left.prefix < right.prefix
+                                         : is_ordered_before(left.index, right.index);
+    };
   }
 
   // Puts the run with the first row on top of the heap.
   [[nodiscard]] auto get_run_comparator() const {
     return [this](const Run& left, const Run& right) {
-      return is_ordered_before(order_[right.next], order_[left.next]);
+      return get_row_comparator()(order_[right.next], order_[left.next]);
     };
+  }
+
+  void append_entries(size_t end_index) {
+    for (size_t index = order_.size(); index < end_index; ++index) {
+      order_.push_back(
+          {keys_.empty() ? 0 : abbreviate_key(keys_[0], rows_.get_row(index)[0]), index});
+    }
   }
 
   void store_rows(RowBatch& batch, size_t& row_index) {
@@ -96,7 +127,7 @@ class SortOperator final : public Operator {
         continue;
       }
       std::ranges::move(input_row, row.subspan(keys_.size()).begin());
-      memory_.reserve_bytes(get_row_memory_size(row) + sizeof(size_t));
+      memory_.reserve_bytes(get_row_memory_size(row) + sizeof(Entry));
     }
     if (rows_.get_row_count() >= kBatchRowCount && rows_.get_row_count() / 2 >= row_limit_) {
       discard_rows_beyond_limit();
@@ -105,19 +136,19 @@ class SortOperator final : public Operator {
 
   // Top-N in amortized linear time: runs whenever the stored rows have doubled.
   void discard_rows_beyond_limit() {
-    order_.resize(rows_.get_row_count());
-    std::iota(order_.begin(), order_.end(), 0);
+    append_entries(rows_.get_row_count());
     const auto last_kept = order_.begin() + row_limit_ - 1;
     std::nth_element(order_.begin(), last_kept, order_.end(), get_row_comparator());
     std::vector<bool> is_kept(order_.size());
-    std::for_each(order_.begin(), last_kept + 1, [&](size_t index) { is_kept[index] = true; });
+    std::for_each(order_.begin(), last_kept + 1,
+                  [&](const Entry& entry) { is_kept[entry.index] = true; });
     size_t kept_count = 0;
     for (size_t index = 0; index < is_kept.size(); ++index) {
-      if (index == *last_kept) cutoff_index_ = kept_count;
+      if (index == last_kept->index) cutoff_index_ = kept_count;
       if (is_kept[index]) {
         rows_.move_row(index, kept_count++);
       } else {
-        memory_.release_bytes(get_row_memory_size(rows_.get_row(index)) + sizeof(size_t));
+        memory_.release_bytes(get_row_memory_size(rows_.get_row(index)) + sizeof(Entry));
         std::ranges::fill(rows_.get_row(index), Value());
       }
     }
@@ -130,8 +161,7 @@ class SortOperator final : public Operator {
     const size_t start = order_.size();
     const size_t end = std::min(start + kRunRowCount, rows_.get_row_count());
     if (start == end) return false;
-    order_.resize(end);
-    std::iota(order_.begin() + start, order_.end(), start);
+    append_entries(end);
     std::sort(order_.begin() + start, order_.end(), get_row_comparator());
     runs_.push_back({start, end});
     std::ranges::push_heap(runs_, get_run_comparator());
@@ -141,7 +171,7 @@ class SortOperator final : public Operator {
   std::span<Value> take_first_row() {
     std::ranges::pop_heap(runs_, get_run_comparator());
     Run& run = runs_.back();
-    const std::span<Value> row = rows_.get_row(order_[run.next++]);
+    const std::span<Value> row = rows_.get_row(order_[run.next++].index);
     if (run.next == run.end) {
       runs_.pop_back();
     } else {
@@ -181,7 +211,7 @@ class SortOperator final : public Operator {
   RowBatch rows_;
   // The stored row that no row within `row_limit_` follows, once known.
   std::optional<size_t> cutoff_index_;
-  absl::InlinedVector<size_t, 16> order_;
+  absl::InlinedVector<Entry, 16> order_;
   absl::InlinedVector<Run, 1> runs_;
   std::shared_ptr<SpillFile> file_;
   std::vector<RowSpoolPtr> spilled_runs_;

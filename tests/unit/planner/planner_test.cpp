@@ -178,7 +178,8 @@ TEST_F(Planner, BoundsTheDepthOfPlans) {
 TEST_F(Planner, NamesUnsupportedConstructs) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"SELECT (SELECT sum(a)) FROM t", "enclosing query"},
-      {"UPDATE t SET c = 'x' RETURNING (SELECT a)", "correlated"},
+      {"INSERT INTO t VALUES (1, 1) ON CONFLICT (a, b) DO UPDATE SET c = (SELECT t.c)",
+       "correlated"},
       {"SELECT (WITH w AS (SELECT a) SELECT 1 FROM w, w v) FROM t", "correlated WITH"},
       {"SELECT ctid FROM t", "ctid"},
       {"SELECT generate_series(1, generate_series(1, count(*)))", "set-returning"},
