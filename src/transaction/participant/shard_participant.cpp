@@ -14,7 +14,6 @@ constexpr size_t kChunkRowCount = 2048;
 constexpr size_t kMaxChunksInFlight = 8;
 
 constexpr Duration kLeasePollInterval = 1ms;
-constexpr Duration kMaxAppendDelay = 2ms;
 
 // Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
@@ -155,7 +154,6 @@ Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
                                         Timestamp timestamp, std::string write_set,
                                         bool has_increments, const proto::Vote* vote) {
-  environment_.run_deferred_appends();
   proto::ShardEntry& entry = environment_.entry_buffer;
   entry.Clear();
   entry.set_kind(kind);
@@ -165,24 +163,6 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   entry.set_has_increments(has_increments);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
   return replica_.append_entry(entry.SerializeAsString());
-}
-
-void ShardParticipant::defer_commit_entry(TransactionId id, Timestamp commit_timestamp) {
-  environment_.deferred_appends.emplace_back([self = shared_from_this(), id, commit_timestamp] {
-    if (self->is_stopped_) return;
-    proto::ShardEntry entry;
-    entry.set_kind(proto::ShardEntry::COMMIT_PREPARED);
-    entry.set_transaction_id(id);
-    entry.set_timestamp(commit_timestamp);
-    self->replica_.append_entry(entry.SerializeAsString());
-  });
-  if (is_draining_) return environment_.run_deferred_appends();
-  if (std::exchange(environment_.has_append_timer, true)) return;
-  EventLoop& loop = environment_.loop;
-  loop.start_timer(loop.get_time() + kMaxAppendDelay, [&environment = environment_] {
-    environment.has_append_timer = false;
-    environment.run_deferred_appends();
-  });
 }
 
 Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {
@@ -327,7 +307,7 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
     environment_.loop.spawn_task(apply_outcome(transaction.shared_from_this(), commit_timestamp));
   } else {
     // If this entry is lost, so is every later one, and the next primary asks the home shard.
-    defer_commit_entry(transaction.id, commit_timestamp);
+    append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, commit_timestamp);
     state_.apply_commit_early(transaction.id, commit_timestamp);
     end_committed_transaction(transaction, commit_timestamp);
   }

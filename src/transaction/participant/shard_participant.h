@@ -129,8 +129,6 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
                         const proto::Vote* vote = nullptr);
   // Throws 40001 if it aborts the transaction.
   void abort_if_fenced(ShardTransaction& transaction);
-  // Appends COMMIT_PREPARED before the next entry of this event loop, or after a short delay.
-  void defer_commit_entry(TransactionId id, Timestamp commit_timestamp);
   // Returns false if the primary stopped first.
   Task<bool> wait_until_applied(LogIndex index);
   // Returns the timestamp of the last entry, which carries `vote`.

@@ -34,7 +34,6 @@ Duration ShardParticipant::get_oldest_transaction_age() const {
 void ShardParticipant::set_draining(bool is_draining) {
   is_draining_ = is_draining;
   if (!is_draining) return;
-  environment_.run_deferred_appends();
   drain_started_.notify_all();
   for (const auto& [id, transaction] : locks_.get_transactions()) {
     for (LockWaiter* waiter : transaction->waiters) waiter->wakeup.notify_all();

@@ -21,10 +21,6 @@ struct ShardEnvironment {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();
   }
-  void run_deferred_appends() {
-    for (Callback& append : deferred_appends) append();
-    deferred_appends.clear();
-  }
 
   EventLoop& loop;
   MvccStore& store;
@@ -35,10 +31,6 @@ struct ShardEnvironment {
   // The chunks of large transactions that are in flight, on all shards.
   size_t chunk_count = 0;
   WaitQueue chunk_finished;
-  // Entries that nobody waits for. They precede the next entry of any shard, and so share its
-  // messages and its sync.
-  std::vector<Callback> deferred_appends;
-  bool has_append_timer = false;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
