@@ -6,10 +6,12 @@ import resource
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
-from typing import Any
 
 import psycopg
+from psycopg import pq
+from psycopg.conninfo import make_conninfo
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
 from local_cluster import LocalCluster  # noqa: E402
@@ -20,12 +22,18 @@ def read_resident_megabytes(pid: int) -> float:
     return page_count * resource.getpagesize() / 1e6
 
 
-def open_used_connection(parameters: dict[str, Any], row_id: int) -> psycopg.Connection[Any]:
-    """Returns a connection that has prepared two statements and committed a transaction."""
-    connection = psycopg.connect(**parameters, prepare_threshold=0)
-    connection.execute("INSERT INTO idle_rows VALUES (%s)", [row_id])
-    connection.execute("SELECT id FROM idle_rows WHERE id = %s", [row_id])
-    connection.commit()
+# psycopg's own connections wait with select(), which cannot handle this many descriptors.
+def open_used_connection(connection_string: str, row_id: int) -> pq.abc.PGconn:
+    """Returns a connection that has prepared and run an insert and a query."""
+    connection = pq.PGconn.connect(connection_string.encode())
+    for name, text in (
+        (b"insert", b"INSERT INTO idle_rows VALUES ($1)"),
+        (b"select", b"SELECT id FROM idle_rows WHERE id = $1"),
+    ):
+        connection.prepare(name, text)
+        result = connection.exec_prepared(name, [str(row_id).encode()])
+        if result.command_tuples != 1:
+            sys.exit(f"connection {row_id} failed: {connection.error_message.decode()}")
     return connection
 
 
@@ -39,15 +47,14 @@ def main() -> None:
         cluster = LocalCluster(Path(directory))
         try:
             cluster.start_nodes()
-            parameters = cluster.get_connection_parameters()
-            with psycopg.connect(**parameters) as connection:
+            connection_string = make_conninfo(**cluster.get_connection_parameters())
+            with psycopg.connect(connection_string) as connection:
                 connection.execute("CREATE TABLE idle_rows (id int PRIMARY KEY)")
             pid = cluster.get_nodes("coordinator")[0]["pid"]
             initial_size = read_resident_megabytes(pid)
             with ThreadPoolExecutor(4) as pool:
-                connections = list(pool.map(
-                    lambda row_id: open_used_connection(parameters, row_id), range(connection_count)
-                ))
+                open_connection = partial(open_used_connection, connection_string)
+                connections = list(pool.map(open_connection, range(connection_count)))
             print(f"{initial_size:.0f} MB resident without connections,"
                   f" {read_resident_megabytes(pid):.0f} MB with {len(connections)}")
         finally:

@@ -14,7 +14,7 @@ namespace tessera {
 // them.
 class AdmissionQueue {
  public:
-  static constexpr size_t kMaxCountPerIteration = 64;
+  static constexpr size_t kMaxCountPerIteration = 256;
   static constexpr Duration kTimeout = 1s;
 
   // `role` names the node in errors.
