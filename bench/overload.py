@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -37,7 +38,7 @@ def measure_mix(client_count: int, bench_flags: list[str]) -> str:
 
 
 @contextmanager
-def run_hot_row_clients(connection: psycopg.Connection[tuple[int]], count: int) -> Iterator[None]:
+def run_hot_row_clients(connection: psycopg.Connection[Any], count: int) -> Iterator[None]:
     """Enters the context once 90% of the `count` clients wait for the row's lock."""
     connection.execute(
         "DROP TABLE IF EXISTS overload_rows;"
@@ -64,8 +65,8 @@ def run_hot_row_clients(connection: psycopg.Connection[tuple[int]], count: int) 
     connection.execute("DROP TABLE overload_rows")
 
 
-def read_value(connection: psycopg.Connection[tuple[int]], select_list: str) -> int:
-    return connection.execute(f"SELECT {select_list}").fetchall()[0][0]
+def read_value(connection: psycopg.Connection[Any], select_list: str) -> int:
+    return int(connection.execute(f"SELECT {select_list}").fetchall()[0][0])
 
 
 def main() -> None:

@@ -276,7 +276,8 @@ TEST_F(Escrow, ExclusiveFallbackSeesAnIncrementThatWasPreparedDuringItsScan) {
   // One of the two home shards differs from the shard of the table.
   for (const auto& home :
        {cluster_.accounts[0], cluster_.find_remote_account(cluster_.accounts[0])}) {
-    SqlClient& client = begin_with(make_deposit(home) + make_increment("100"));
+    SqlClient& client = begin_with("SET tessera.parallel_commit = off;" + make_deposit(home) +
+                                   make_increment("100"));
     SimulatedProcess& coordinator = cluster_.coordinators[0].process;
     cluster_.intercept_request<proto::CommitRequest>(
         [&] { cluster_.simulator.schedule_event(0ms, [&] { coordinator.pause_process(); }); });

@@ -3,7 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
+#include "replication/replication.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "transaction/log_entries.pb.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -262,8 +267,13 @@ TEST_P(EarlyRelease, RecoverySettlesAConditionalVoteAfterItsPredecessor) {
 // The home shard's primary has applied both commits and replicated neither.
 TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
   start_commit();
-  start_and_settle(successor, "BEGIN;" + make_deposit(home) + make_deposit(find_third_account()));
+  start_and_settle(successor, "BEGIN;" + make_deposit(find_third_account()) + make_deposit(home));
   const Reply second_commit = start_and_settle(successor, "COMMIT");
+  // The successor's home shard knows its outcome, and the predecessor's is delayed.
+  cluster.tap.add_listener([this, delayed_count = 0](const TappedFrame& frame) mutable {
+    if (frame.is_request<proto::VoteRequest>() && ++delayed_count <= 5)
+      cluster.tap.stall_frame(1ms);
+  });
   cluster.intercept_request<proto::FinishRequest>([&] {
     for (SimulatedProcess* follower : home.followers)
       cluster.simulator.block_link(*home.primary, *follower);
@@ -272,7 +282,35 @@ TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
   ASSERT_EQ(cluster.wait_for_reply(second_commit), "");
   cluster.simulator.run_for(kSettleDuration);
   home.primary->crash_process({.is_silent = true});
+  const auto old_entry_count = std::ssize(cluster.monitor.get_committed_ids());
   EXPECT_EQ(cluster.run_with_retries(make_deposit(home) + make_balance_query(home)), "3");
+  EXPECT_EQ(cluster.monitor.get_committed_ids().at(old_entry_count).second, std::stoull(id));
+}
+
+TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
+  start_commit();
+  const auto timestamps = std::make_shared<std::map<proto::Verdict::Status, Timestamp>>();
+  cluster.tap.add_listener([this, timestamps](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::ReplicationRequest>();
+    if (!request) return;
+    for (const proto::ShardAppend& append : request->appends()) {
+      for (const proto::LogEntry& log_entry : append.entries()) {
+        proto::ShardEntry entry;
+        if (append.shard_id() != participant.shard_id ||
+            !entry.ParseFromString(log_entry.payload()))
+          continue;
+        (*timestamps)[entry.has_vote() ? proto::Verdict::VOTED : proto::Verdict::COMMITTED] =
+            entry.timestamp();
+      }
+    }
+  });
+  participant.primary->shift_wall_clock(60s);
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  coordinator.pause_process();
+  ASSERT_EQ(read_balance(home), "1");
+  ASSERT_EQ(read_balance(participant), "1");
+  cluster.simulator.run_for(kSettleDuration);
+  EXPECT_EQ(timestamps->at(proto::Verdict::COMMITTED), timestamps->at(proto::Verdict::VOTED) + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Predecessor, EarlyRelease, testing::Bool(),

@@ -216,9 +216,11 @@ TEST(Scenario, StalledWriteOfAnEndedTransactionKeepsNoLock) {
 }
 
 TEST(Scenario, TransactionThatLostItsLocksOnAParticipantCannotContinue) {
-  for (const bool has_later_statement : {false, true}) {
+  for (const auto& [has_later_statement, is_parallel] :
+       {std::pair(false, false), {false, true}, {true, true}}) {
     ScenarioCluster cluster({.replica_count = 1});
     SqlClient& client = open_client(cluster);
+    cluster.run_query(client, fmt::format("SET tessera.parallel_commit = {}", is_parallel));
     const Account& participant = cluster.find_remote_account(cluster.accounts[0]);
     cluster.run_query(client,
                       "BEGIN;" + make_deposit(cluster.accounts[0]) + make_deposit(participant));

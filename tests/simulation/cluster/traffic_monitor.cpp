@@ -38,6 +38,7 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_
   proto::ShardEntry entry;
   if (!entry.ParseFromString(log_entry.payload())) return;
   const std::pair key(shard_id, entry.transaction_id());
+  if (entry.kind() == proto::ShardEntry::COMMIT_PREPARED) committed_ids_.push_back(key);
   switch (entry.kind()) {
     case proto::ShardEntry::FENCE:
       ++path_counts_["fence"];

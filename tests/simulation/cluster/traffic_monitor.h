@@ -26,7 +26,13 @@ class TrafficMonitor {
     return oldest_snapshots_;
   }
 
+  // The shard and transaction of each COMMIT_PREPARED entry, in the order of first sending.
+  [[nodiscard]] const std::vector<std::pair<ShardId, TransactionId>>& get_committed_ids() const {
+    return committed_ids_;
+  }
+
  private:
+  std::vector<std::pair<ShardId, TransactionId>> committed_ids_;
   void inspect_frame(const TappedFrame& frame);
   void inspect_entry(ShardId shard_id, const proto::LogEntry& log_entry);
 
