@@ -89,3 +89,10 @@ seeds caught eight within 29 seeds. The chunk timestamps and the second read of 
 directed schedules. The first attempt at the chunk test passed without the protection: the versions
 were written out of order, but the older one was in the write buffer and hid the newer, wrong one
 until the next flush.
+
+## After the parallel commit
+
+With the changes of commit-protocol.md and hot-rows.md and a row cache, on the same kind of machine,
+the skewed mix with escrow runs at 117,370 / 119,120 / 121,089 tps with 512 clients and a checkout p99 of
+16 to 18 ms. One listing reaches 23,107 / 21,527 / 22,859 commits/s at a p99 of 13 to 16 ms with 192
+clients, and 24,000 to 27,000 at 17 to 23 ms with 256. The escrow code itself did not change.

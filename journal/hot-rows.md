@@ -1,0 +1,128 @@
+# Hot rows without escrow, and overload
+
+## Problem
+
+The hottest listing is in 1.26% of the mix, so its lock caps the cluster at 79 / hold time. The skewed
+mix ran at 21,000 tps, and 52,000 needs a hold time of 1.5 ms.
+
+Unless stated, figures are three runs of 2.5 to 3 s on an idle 32-core AMD EPYC virtual machine, with
+the servers on 16 cores and 200,000 buyers. Temporary switches selected the variants in one running
+cluster. Every audit was exact.
+
+## Where the time went
+
+Timestamps from a temporary patch, for checkouts that had waited for the listing. Means in µs.
+
+| Step | Hops | At first, 21,000 tps | At the end, 54,000 tps |
+|---|---|---|---|
+| Lock granted, `UPDATE` answered, `INSERT` sent | 3 | 289 | 290 |
+| `INSERT` answered, seller's `UPDATE` sent | 4 | 360 | 419 |
+| That answered, `COMMIT` at the coordinator | 4 | 346 | 430 |
+| `PREPARE` arrives | 1 | 114 | 145, **released** |
+| Logged on a majority | 2 and a sync | 972 | |
+| Votes return, decision arrives | 2 | 187 | |
+| Logged on a majority | 2 and a sync | 849, **released** | |
+| Total | | 3,117 | 1,284 |
+
+Executing a statement takes 12 to 20 µs, and so does passing the lock on, so neither was worth
+changing. The two replicated syncs were 58%. The floor for an interactive checkout is the first 12 hops.
+
+## Each step by itself
+
+| Variant | Skewed mix | Transfers, 32 clients |
+|---|---|---|
+| At first | 21,322 / 21,342 / 22,470 (32 clients) | 2,433 / 2,701 / 2,392 |
+| Only early release within the home shard's log | 21,760 / 23,015 / 22,745 (32) | |
+| Only the parallel round | 24,170 / 24,699 / 25,322 (32) | 3,495 / 3,618 / 3,327 |
+| The parallel round and release at the vote | 36,582 / 41,160 / 41,927 (64) | 5,330 / 5,094 / 5,433 |
+| And lock holders first in hot queues | | 5,794 / 5,988 / 5,491 |
+| And the first deadlock probe at once | | 5,772 / 6,345 / 5,944 |
+| The same, after the row cache was added | 46,691 / 47,888 / 46,879 (80) | 5,881 / 6,251 / 6,315 |
+| **And conditional votes** | 55,084 / 54,270 / 55,260 (80) | 10,884 / 10,793 / 11,087 |
+| And a holder's coordinator polls instead of sleeping | 55,592 / 56,273 / 56,287 (80) | |
+| And its workers poll too | 55,976 / 56,957 / 55,392 (80) | |
+
+The skewed runs of the fourth row also had the two changes below it. With 32 clients, the faster
+variants are limited by the clients and not by the lock.
+
+With 1,000,000 buyers, the skewed mix reached only 47,877 / 48,794 / 48,156 tps (88 clients, p99 8 to
+10 ms), which misses 52,000. Those runs came 5 s after the load, with a cold row cache and with the
+deferred entries of commit-protocol.md. I have not separated these causes from the data size.
+
+The network was varied in the deterministic simulation (`hot_row_benchmark`), where code takes no
+time and clients are 0.2 ms from their coordinator. Cells are commits/s at round trips of 0.2, 1 and
+4 ms between nodes.
+
+| Variant | One listing | Transfers | One row, autocommit |
+|---|---|---|---|
+| At first | 178, 119, 39 | 2,135, 904, 264 | 851, 561, 221 |
+| Only early release within the home shard's log | 258, 146, 47 | 2,498, 1,028, 296 | 14,534, 9,397, 3,641 |
+| Only the parallel round | 238, 148, 47 | 2,654, 1,212, 352 | 851, 561, 221 |
+| Both | 393, 248, 79 | 3,142, 1,810, 550 | 14,534, 9,397, 3,641 |
+| And lock holders first | 393, 248, 79 | 3,235, 2,052, 680 | The same |
+| And the first probe at once | 393, 248, 79 | 3,206, 2,035, 675 | The same |
+| And conditional votes, with 1,000 sellers instead of 100,000 | 758, 270, 79 | 3,018, 1,687, 558 | 27,660, 11,620, 3,655 |
+
+The last row's transfers and autocommit figures are not comparable with the others, because the
+table and the replication code had changed. At 4 ms, a listing's 79/s is three round trips, the floor.
+
+## Decisions
+
+- **Holding back every dependent answer gains nothing for interactive transactions.** The successor's
+  `UPDATE` would wait as long as before. But the answer to a checkout's `UPDATE` is a row count and two
+  columns that no checkout changes. So an answer is held only if it differs between the two outcomes.
+- **Release within the home log alone moved the queue to the seller's row**, which the same
+  transactions lock, and whose lock lasted until the second phase. Releasing at the vote frees both.
+  It makes aborts cascade, which is acceptable because a voted transaction aborts only after a fault.
+- **A row lock is also a mutex.** A successor could reach another shard before its predecessor's
+  `PREPARE`, and miss a write there. Releasing only after all shards had acknowledged the request would
+  add two hops. Requests carry the predecessors' ids instead, transitively, pruned at each commit.
+- **Conditional votes.** With the successor waiting to log its vote, the trace showed a cycle of
+  1.8 ms, of which 0.45 ms was that wait. Logging at once needs three more rules: an abort voids the
+  dependent votes, a commit raises their timestamps, and a new primary restores and finishes them in order.
+- **A wrong shortcut.** A successor first preferred the stored version if that had a higher timestamp
+  than the provisional one. With conditional votes, an older holder's commit can exceed a newer holder's
+  vote, so that would have lost an update. It was removed before conditional votes first ran.
+- **Lock holders first** cut the deadlocks of a transfer run from about 70 to about 4. It starts only
+  after 16 waits, so that a few sessions see PostgreSQL's order. With so few deadlocks left, the
+  immediate probe is within the noise.
+- **Polling** gained 2% for about a core per hot row, and was not kept.
+- **Not built:** preparing while the client thinks, and sending the vote with a pipeline's last
+  statement. The first would overlap a sync that is no longer in the hold time. The second would save
+  2 of a pipelined checkout's 6 hops, but the main job's checkout needs its first result and cannot be
+  pipelined.
+
+## Overload
+
+Each connection runs one statement at a time, so queues were bounded, but they sat in socket buffers,
+where nothing could refuse a request or let a lock holder pass. A limit on concurrent statements was
+rejected on paper: 1,000 waiters for one row would occupy it. Instead, a loop starts a limited number of
+new transactions per iteration. Uniform mix, 1,000,000 buyers:
+
+| Limit per iteration | 512 clients | 2,048 clients | 512 clients beside 1,000 waiters |
+|---|---|---|---|
+| None | | 132,440 / 121,441 / 132,924; p99 54-55 ms | |
+| 64 | 120,404 / 119,828 / 126,784; p99 14-15 ms | 116,426 / 117,556 / 108,730; p99 72-84 ms | 111,704 / 118,804 / 126,418; p99 14-15 ms |
+
+The limit of 64 cost about 10% at 2,048 clients, presumably through smaller batches, so it is now 256.
+That value has not been measured. No run waited long enough to be refused; a unit test covers that.
+
+10,000 idle connections with two prepared statements each raise a coordinator from 49 to 103 MB.
+
+A first comparison suggested that the limit gained 20% at 512 clients. That was the position of the run
+after the load again (commit-protocol.md); a second one in the order A B B A showed no clear difference.
+
+With each write asking for its id first (`--request-ids`, 512 clients), against 109,355 / 116,156 /
+117,652 tps for a `SELECT 1` in the same position: 97,805 / 112,704 / 121,782 when the call names the
+home shard, and 90,570 / 92,108 / 97,710 when it does not, which makes every write a multi-shard commit.
+
+## Testing
+
+Of 23 new mutations, random seeds and the first directed tests caught 21. The two others concern
+versions that recovery writes out of order, which later reads did not reveal, so their tests inspect
+the log. Two older mutations went undetected because their scenarios now committed in
+parallel; those scenarios select the sequential form.
+
+`Cutover.RedirectsTheWaitersOfAHotRow` failed after early release: its 500 autocommit clients no longer
+queued, and wrote 90,000 times a second, more than the simulated target could apply. They now lock the
+row with `FOR UPDATE`, which restores the queue that the test is about.
