@@ -83,6 +83,11 @@ so it cannot make a writer the victim of a deadlock.
 - Generated statements, compared with PostgreSQL, showed that upserts often move a row to another
   shard. That had been refused, and is now implemented.
 - The first `DELETE` hook skipped the changes that foreign keys need. Their tests caught it.
+- The backfill's snapshot round covered no shard, so it reused the session's last timestamp. A batch
+  that got 40001 from a moved row failed the same way in each retry, until 72000 ended the build. The
+  simulation missed it; `test_indexes.py` found it.
+- Removing the wait for prepared writers in `fix_snapshot` fails only one simulation seed in about 500,
+  too few for the default run, so that mutation is not in `mutations.toml`.
 - `WITH TIES` was added after the per-shard limit and lost tied rows. It was found by reading the
   planner; no test combined the two.
 

@@ -133,11 +133,11 @@ def test_concurrent_changes_of_indexes_fail_no_writer(
 ) -> None:
     writer_count = 4
     is_done = threading.Event()
+    commit_counts = [0] * writer_count
 
-    def write_rows(writer_index: int) -> int:
+    def write_rows(writer_index: int) -> None:
         """Each writer has its own rows, so that only the changes of indexes could make it fail."""
         generator = random.Random(writer_index)
-        commit_count = 0
         with shared_cluster.open_connection(writer_index % 2) as writer:
             while not is_done.is_set():
                 owned_ids = range(1 + writer_index, ROW_COUNT, writer_count)
@@ -147,12 +147,12 @@ def test_concurrent_changes_of_indexes_fail_no_writer(
                                    " WHERE id = %s", [first])
                     writer.execute("DELETE FROM parcels WHERE id = %s", [second])
                     writer.execute("INSERT INTO parcels VALUES (%s, 3, 3, 'L' || %s)", [second] * 2)
-                commit_count += 1
-        return commit_count
+                commit_counts[writer_index] += 1
 
     with ThreadPoolExecutor(writer_count) as pool:
         writers = [pool.submit(write_rows, index) for index in range(writer_count)]
         try:
+            wait_until(lambda: all(commit_counts))
             connection.execute("CREATE UNIQUE INDEX CONCURRENTLY by_label ON parcels (label)")
             connection.execute("CREATE INDEX CONCURRENTLY by_weight ON parcels (weight)")
             connection.execute("REINDEX INDEX CONCURRENTLY by_label")
@@ -160,5 +160,6 @@ def test_concurrent_changes_of_indexes_fail_no_writer(
             connection.execute("DROP INDEX CONCURRENTLY by_weight")
         finally:
             is_done.set()
-        assert all(writer.result() > 0 for writer in writers)
+        for writer in writers:
+            writer.result()
     assert check_indexes(connection) == 3 * ROW_COUNT

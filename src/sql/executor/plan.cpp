@@ -75,8 +75,10 @@ class PlanFinalizer {
         add_global_entry_fragment({scan->relation, scan->shard_lookup->index});
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
     } else if (keyed_gather != nullptr) {
-      const auto& relation = find_scan(*node.inputs[1])->relation;
-      keyed_gather->fragment = create_fragment(*node.inputs[1], relation);
+      const ScanNode* scan = find_scan(*node.inputs[1]);
+      // Start keys come from no other scan, whose shards the snapshot would cover.
+      if (scan->input_use == ScanNode::InputUse::kStartKey) plan_.scans.push_back(scan);
+      keyed_gather->fragment = create_fragment(*node.inputs[1], scan->relation);
       plan_.has_several_cursors = true;
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
       InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
