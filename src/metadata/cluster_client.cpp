@@ -52,6 +52,7 @@ class HeartbeatClient final : public ClusterClient {
                   const NodeOptions& options)
       : runtime_(runtime),
         loop_(runtime.get_loop(0)),
+        rpc_server_(rpc_server),
         rpc_node_(rpc_server.get_node(0)),
         controller_addresses_(options.controller_addresses) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
@@ -222,6 +223,7 @@ class HeartbeatClient final : public ClusterClient {
     worker_count_ = std::ranges::count_if(
         map_->nodes, [](const auto& entry) { return entry.second.role == NodeRole::kWorker; });
     merge_map_delta(delta, newest_map_);
+    rpc_server_.set_cluster_id(delta.cluster_id());
     map_received_.notify_all();
   }
 
@@ -283,6 +285,7 @@ class HeartbeatClient final : public ClusterClient {
 
   Runtime& runtime_;
   EventLoop& loop_;
+  RpcServer& rpc_server_;
   RpcNode& rpc_node_;
   std::vector<std::string> controller_addresses_;
   std::deque<LoopState> loops_;

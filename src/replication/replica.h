@@ -91,9 +91,9 @@ struct ReplicationOptions {
   // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. A
   // replica that lags further catches up by a shard copy.
   size_t retained_entry_bytes = size_t{512} << 20;
-  // In addition, each loop keeps about this many bytes for the receivers of copies. A move slows
+  // In addition, the worker keeps about this many bytes for the receivers of copies. A move slows
   // the shard's writers to stay within it.
-  size_t catch_up_entry_bytes = size_t{512} << 20;
+  size_t catch_up_entry_bytes = size_t{1} << 30;
   // While its store is overloaded, a loop with this many unapplied bytes asks for no more entries.
   size_t unapplied_entry_bytes = size_t{64} << 20;
   // Limits the sum of the shard copies that this worker sends and receives.

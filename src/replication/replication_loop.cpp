@@ -29,6 +29,7 @@ constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
 ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
                                  ReplicationLoopContext context, SharedLog& shared_log,
                                  CopyRateLimiter& copy_rate_limiter,
+                                 std::atomic<size_t>& worker_pinned_byte_count,
                                  const ReplicationOptions& options)
     : runtime_(runtime),
       loop_index_(loop_index),
@@ -37,6 +38,7 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       shared_log_(shared_log),
       retention_limit_(options.retained_entry_bytes / runtime.get_loop_count()),
       catch_up_limit_(options.catch_up_entry_bytes),
+      worker_pinned_byte_count_(worker_pinned_byte_count),
       unapplied_limit_(options.unapplied_entry_bytes),
       inherited_lease_bound_{get_time() + kLeaseGrantDuration, shared_log.get_recovered_ceiling()},
       log_writer_(shared_log, loop_index, [this] { request_flush(); }),
@@ -211,6 +213,7 @@ void ReplicationLoop::handle_tick() {
     replica->handle_tick(now, is_removal_check_due);
     pinned_byte_count += replica->get_pinned_byte_count();
   }
+  worker_pinned_byte_count_ += pinned_byte_count - memory_usage_.pinned_byte_count;
   memory_usage_.pinned_byte_count = pinned_byte_count;
   for (auto& [key, link] : links_) link.handle_tick(now);
   if (!follower_apply_queue_.empty()) schedule_apply();

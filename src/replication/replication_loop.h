@@ -23,7 +23,7 @@ class ReplicationLoop final : public SharedLogListener {
  public:
   ReplicationLoop(Runtime& runtime, size_t loop_index, ReplicationLoopContext context,
                   SharedLog& shared_log, CopyRateLimiter& copy_rate_limiter,
-                  const ReplicationOptions& options);
+                  std::atomic<size_t>& worker_pinned_byte_count, const ReplicationOptions& options);
   ~ReplicationLoop() override;
 
   void fill_report(LoopReport& report);
@@ -55,7 +55,13 @@ class ReplicationLoop final : public SharedLogListener {
   [[nodiscard]] ClusterView& get_view() const { return context_.cluster_view; }
   [[nodiscard]] Timestamp get_requested_ceiling() const { return requested_ceiling_; }
   [[nodiscard]] size_t get_retention_limit() const { return retention_limit_; }
-  [[nodiscard]] size_t get_catch_up_limit() const { return catch_up_limit_; }
+  // What the worker's other loops leave of the limit, because one hot shard can need all of it.
+  [[nodiscard]] size_t get_catch_up_limit() const {
+    const size_t other_byte_count = worker_pinned_byte_count_ - memory_usage_.pinned_byte_count;
+    return catch_up_limit_ -
+           std::min(other_byte_count,
+                    catch_up_limit_ - catch_up_limit_ / runtime_.get_loop_count());
+  }
   // Returns the epoch in the first cluster map.
   [[nodiscard]] Epoch get_initial_epoch(ShardId shard_id) const {
     return initial_epochs_[shard_id];
@@ -96,6 +102,7 @@ class ReplicationLoop final : public SharedLogListener {
   SharedLog& shared_log_;
   const size_t retention_limit_;
   const size_t catch_up_limit_;
+  std::atomic<size_t>& worker_pinned_byte_count_;
   const size_t unapplied_limit_;
   const LeaseBound inherited_lease_bound_;
   LogWriter log_writer_;

@@ -16,7 +16,8 @@ class WorkerReplicationService final : public ReplicationService {
       : shared_log_(runtime, options), copy_rate_limiter_(options.copy_bytes_per_second) {
     for (ReplicationLoopContext& context : loop_contexts) {
       loops_.push_back(std::make_unique<ReplicationLoop>(runtime, loops_.size(), std::move(context),
-                                                         shared_log_, copy_rate_limiter_, options));
+                                                         shared_log_, copy_rate_limiter_,
+                                                         pinned_byte_count_, options));
     }
   }
 
@@ -27,6 +28,7 @@ class WorkerReplicationService final : public ReplicationService {
  private:
   SharedLog shared_log_;
   CopyRateLimiter copy_rate_limiter_;
+  std::atomic<size_t> pinned_byte_count_ = 0;
   std::vector<std::unique_ptr<ReplicationLoop>> loops_;
 };
 

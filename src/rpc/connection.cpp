@@ -44,7 +44,8 @@ void RpcConnection::send_handshake(std::unique_ptr<Stream> stream,
                                           [this] { close_connection("handshake timed out"); });
 }
 
-void RpcConnection::start_incoming(std::unique_ptr<Stream> stream) {
+void RpcConnection::start_incoming(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id) {
+  peer_cluster_id_ = peer_cluster_id;
   is_incoming_ = true;
   is_established_ = true;
   stream_ = std::move(stream);

@@ -42,7 +42,7 @@ class RpcConnection : private StreamObserver {
   // Connects after `delay`. Frames are queued until the other side accepts `handshake`.
   void start_outgoing(std::string address, const RpcMessage& handshake, Duration delay);
   // Takes over a detached stream whose handshake has been verified.
-  void start_incoming(std::unique_ptr<Stream> stream);
+  void start_incoming(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id);
 
   // See RpcPeer::send_raw.
   void send_request(MethodId method_id, const RpcMessage& request, Duration timeout,
@@ -54,6 +54,7 @@ class RpcConnection : private StreamObserver {
   void check_keepalive();
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
+  [[nodiscard]] uint64_t get_peer_cluster_id() const { return peer_cluster_id_; }
   [[nodiscard]] bool is_incoming() const { return is_incoming_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Stays true after the connection has closed.
@@ -92,6 +93,7 @@ class RpcConnection : private StreamObserver {
   ByteQueue output_;
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_request_id_ = 1;
+  uint64_t peer_cluster_id_ = 0;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
   TimerId flush_timer_id_ = 0;

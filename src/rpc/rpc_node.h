@@ -174,6 +174,9 @@ inline constexpr Duration kRpcSilenceTimeout = 3s;
 class RpcServer {
  public:
   virtual ~RpcServer() = default;
+  // From now on, handles no request of a node that has another id. An old and a new cluster can
+  // have equal names, addresses, epochs and incarnations. Thread-safe.
+  virtual void set_cluster_id(uint64_t cluster_id) = 0;
   virtual RpcNode& get_node(size_t loop_index) = 0;
 };
 

@@ -37,6 +37,10 @@ class StreamRpcServer : public RpcServer {
 
   RpcNode& get_node(size_t loop_index) override { return *nodes_.at(loop_index); }
 
+  void set_cluster_id(uint64_t cluster_id) override {
+    for (const auto& node : nodes_) node->set_cluster_id(cluster_id);
+  }
+
  private:
   struct Handshake : StreamObserver {
     explicit Handshake(StreamRpcServer& server) : server(server) {}
@@ -94,7 +98,9 @@ class StreamRpcServer : public RpcServer {
     stream->detach_from_loop();
     StreamRpcNode& node = *nodes_[message.loop_index()];
     node.get_loop().post_callback(
-        [&node, stream = std::move(stream)]() mutable { node.adopt_stream(std::move(stream)); });
+        [&node, stream = std::move(stream), cluster_id = message.cluster_id()]() mutable {
+          node.adopt_stream(std::move(stream), cluster_id);
+        });
   }
 
   [[nodiscard]] std::optional<std::string> find_refusal_reason(

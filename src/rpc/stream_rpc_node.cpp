@@ -50,6 +50,7 @@ class StreamRpcNode::Peer : public RpcPeer {
     handshake.set_protocol_version(kRpcProtocolVersion);
     handshake.set_cluster_name(node_.cluster_name_);
     handshake.set_loop_index(loop_index_);
+    handshake.set_cluster_id(node_.cluster_id_);
     connection_->start_outgoing(address_, handshake,
                                 std::max(next_attempt_time_ - get_loop().get_time(), 0ns));
   }
@@ -93,8 +94,8 @@ void StreamRpcNode::send_error(RpcCaller caller, const SqlError& error) {
   }
 }
 
-void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream) {
-  create_connection().start_incoming(std::move(stream));
+void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id) {
+  create_connection().start_incoming(std::move(stream), peer_cluster_id);
 }
 
 void StreamRpcNode::register_raw(MethodId method_id, RawHandler handler) {
@@ -111,6 +112,13 @@ void StreamRpcNode::send_raw_to_connection(ConnectionId connection_id, MethodId 
 
 bool StreamRpcNode::handle_request(RpcConnection& connection, const Frame& frame) {
   const RpcCaller caller{connection.get_id(), frame.header.request_id};
+  const uint64_t cluster_id = cluster_id_.load(std::memory_order_relaxed);
+  const uint64_t peer_cluster_id = connection.get_peer_cluster_id();
+  if (peer_cluster_id != cluster_id && peer_cluster_id != 0 && cluster_id != 0) {
+    send_error(caller, SqlError(SqlState::kConnectionFailure,
+                                "the node belongs to another cluster of the same name"));
+    return true;
+  }
   const auto handler = handlers_.find(frame.header.method_id);
   if (handler != handlers_.end()) return handler->second(frame.payload, caller);
   const SqlError error(SqlState::kInternalError, "RPC method_id {:#x} has no handler on this node",

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <string>
@@ -28,7 +29,9 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   EventLoop& get_loop() override { return loop_; }
 
   // Takes over a detached stream whose handshake has been verified.
-  void adopt_stream(std::unique_ptr<Stream> stream);
+  void adopt_stream(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id);
+  // Thread-safe.
+  void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
  private:
   class Peer;
@@ -49,6 +52,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   EventLoop& loop_;
   const std::string cluster_name_;
   const Duration batch_interval_;
+  std::atomic<uint64_t> cluster_id_ = 0;
   std::vector<char> read_buffer_;
   // These two have stable addresses, because a running handler can register another.
   absl::node_hash_map<MethodId, RawHandler> handlers_;

@@ -23,8 +23,8 @@ void divide_memory_budget(size_t memory_size, size_t cache_size, size_t loop_cou
   ReplicationOptions& replication = worker_options.replication;
   const auto limit_size = [](size_t& size, size_t limit) { size = std::min(size, limit); };
   limit_size(replication.retained_entry_bytes, sixteenth);
-  // A loop exceeds its share by up to 100% before it abandons a copy.
-  limit_size(replication.catch_up_entry_bytes, sixteenth / 2 / loop_count);
+  // The limit is exceeded by up to 100% before a copy is abandoned.
+  limit_size(replication.catch_up_entry_bytes, sixteenth / 2);
   limit_size(replication.unapplied_entry_bytes, sixteenth / 2 / loop_count);
   // A restart holds the log in memory, while the row cache is empty.
   limit_size(replication.checkpoint_interval_bytes, 3 * sixteenth);

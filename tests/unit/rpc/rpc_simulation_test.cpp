@@ -26,12 +26,14 @@ constexpr const char* kServerAddress = "server:1";
 
 class RpcFixture {
  public:
-  explicit RpcFixture(uint64_t seed = 1, const std::string& client_cluster_name = "cluster")
+  explicit RpcFixture(uint64_t seed = 1, const std::string& client_cluster_name = "cluster",
+                      Duration batch_interval = {})
       : simulator(seed),
         server(simulator.add_process("server", 2)),
         client(simulator.add_process("client")),
-        client_node(
-            client.own_object(create_rpc_server(client, "", client_cluster_name)).get_node(0)),
+        client_rpc(
+            client.own_object(create_rpc_server(client, "", client_cluster_name, batch_interval))),
+        client_node(client_rpc.get_node(0)),
         peer(client_node.get_peer(kServerAddress, 1)) {
     server.start_role([this](Runtime& runtime) { return create_server(runtime); });
   }
@@ -44,8 +46,10 @@ class RpcFixture {
   Simulator simulator;
   SimulatedProcess& server;
   SimulatedProcess& client;
+  RpcServer& client_rpc;
   RpcNode& client_node;
   RpcPeer& peer;
+  RpcServer* server_rpc = nullptr;
   RpcNode* server_node = nullptr;
   std::vector<uint64_t> recorded_values;
   std::vector<RpcCaller> unanswered_callers;
@@ -54,6 +58,7 @@ class RpcFixture {
  private:
   std::unique_ptr<RpcServer> create_server(Runtime& runtime) {
     auto rpc_server = create_rpc_server(runtime, kServerAddress, "cluster");
+    server_rpc = rpc_server.get();
     server_node = &rpc_server->get_node(1);
     server_node->register_handler<EchoRequest>(
         [this](const EchoRequest& request, RpcCaller caller) {
@@ -130,6 +135,32 @@ TEST(Rpc, RefusesOtherClusterAndMissingLoop) {
       fixture.client_node.get_peer(kServerAddress, 2).call_method<EchoRequest>(request));
   ASSERT_EQ(result.status, RpcStatus::kNotDelivered);
   EXPECT_THAT(result.error->message, HasSubstr("loop_index is 2"));
+}
+
+TEST(Rpc, RefusesRequestsOnceItKnowsThatTheClusterIdsDiffer) {
+  RpcFixture fixture;
+  fixture.client_rpc.set_cluster_id(1);
+  EXPECT_EQ(fixture.call_server(RecordedMessage()).status, RpcStatus::kOk);
+  fixture.server_rpc->set_cluster_id(2);
+  EXPECT_EQ(fixture.call_server(RecordedMessage()).status, RpcStatus::kRemoteError);
+  EXPECT_EQ(fixture.recorded_values.size(), 1);
+}
+
+TEST(Rpc, WritesOncePerBatchInterval) {
+  RpcFixture fixture(1, "cluster", 10ms);
+  ASSERT_EQ(fixture.call_server(EchoRequest()).status, RpcStatus::kOk);
+  int write_count = 0;
+  fixture.simulator.set_write_interceptor([&](SimulatedProcess& source, auto&, auto) {
+    write_count += &source == &fixture.client ? 1 : 0;
+    return std::nullopt;
+  });
+  for (int index = 0; index < 100; ++index) {
+    fixture.peer.send_message(RecordedMessage());
+    fixture.simulator.run_for(1ms);
+  }
+  fixture.simulator.run_for(20ms);
+  EXPECT_EQ(fixture.recorded_values.size(), 100);
+  EXPECT_LE(write_count, 12);
 }
 
 TEST(Rpc, IgnoresResponseAfterTimeout) {
