@@ -16,7 +16,8 @@ import psycopg
 
 Connection = psycopg.Connection[Any]
 SETUP = """INSERT INTO typed_rows SELECT n, ARRAY['a' || n % 100, 'b', 'c' || n % 7],
-    jsonb_build_object('id', n, 'kind', 'k' || n % 50, 'price', n / 100.0, 'tags', '[1, 2, 3]'::json,
+    jsonb_build_object('id', n, 'kind', 'k' || n % 50, 'price', n / 100.0,
+                       'tags', '[1, 2, 3]'::json,
                        'buyer', jsonb_build_object('name', md5(n::text), 'zip', n % 1000)),
     timestamptz '2025-01-01' + n * interval '1 minute' FROM generate_series(1, {}) n"""
 QUERIES = {
@@ -36,7 +37,8 @@ QUERIES = {
     "jsonb output": "SELECT sum(length(document::text)) FROM typed_rows",
     "jsonb_set": "SELECT count(jsonb_set(document, '{buyer,zip}', '0')) FROM typed_rows",
     "jsonb sort": "SELECT id FROM typed_rows ORDER BY document OFFSET 100000 LIMIT 1",
-    "jsonb_array_elements": "SELECT count(*) FROM typed_rows, jsonb_array_elements(document->'tags')",
+    "jsonb_array_elements":
+        "SELECT count(*) FROM typed_rows, jsonb_array_elements(document->'tags')",
     "json_agg of rows": "SELECT length(json_agg(t)::text) FROM typed_rows t",
     "large jsonb in and out": "SELECT length(%(document)s::jsonb::text)",
     "large json elements": "SELECT count(e -> 'id') FROM json_array_elements(%(document)s::json) e",

@@ -10,7 +10,8 @@ FUNCTION_PATTERN = (
     "^(array_(append|cat|dims|fill|length|lower|ndims|positions?|prepend|remove|replace|to_json"
     "|to_string|upper)|cardinality|trim_array|string_to_(array|table)|unnest|generate_subscripts"
     "|to_jsonb?|jsonb?_(array_(elements.*|length)|each.*|object|object_keys|strip_nulls|typeof|set"
-    "|set_lax|path_(exists|match|query|query_array|query_first)|insert|pretty|build_array)|age|date_bin|justify_.*|make_(time.*|interval)|overlaps"
+    "|set_lax|path_(exists|match|query|query_array|query_first)"
+    "|insert|pretty|build_array)|age|date_bin|justify_.*|make_(time.*|interval)|overlaps"
     "|to_char|to_date|to_timestamp|to_number|format|quote_.*|(en|de)code|sha[0-9]+|[gs]et_b(it|yte)"
     "|regexp_.*|similar_to_escape|width_bucket|m(in|)_scale|trim_scale|host|hostmask|netmask"
     "|broadcast|network|family|(set_)?masklen|extract|date_part|cot|hashtext.*|a?(sin|cos|tan)h)$"
@@ -146,7 +147,7 @@ class ExpressionGenerator:
         return self.choose("%s", "%s", "%s", "!(%s)", "(%s) is unknown") % predicate
 
     def make_jsonpath(self) -> str:
-        make_path = self.choose(self.make_path_value, self.make_path_value, self.make_path_predicate)
+        make_path = self.choose(*[self.make_path_value] * 2, self.make_path_predicate)
         return self.choose("", "", "strict ") + make_path(2, "$")
 
     def make_array(self, element_type: str) -> str:
