@@ -47,7 +47,10 @@ class TextWriter {
     layout_ = outer_layout;
     separator_ = layout_.item_separator;
   }
-  [[nodiscard]] Value build_document() const { return Value::from_string(text_); }
+  [[nodiscard]] Value build_document() const {
+    check_value_size(text_.size());
+    return Value::from_string(text_);
+  }
 
  private:
   std::string& start_item() {
