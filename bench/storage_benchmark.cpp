@@ -1,5 +1,5 @@
 // Prints the CPU time per MvccStore operation for one worker's share of the marketplace's orders.
-// Usage: storage_benchmark NEW_DIRECTORY MEMORY_BUDGET_MIB
+// Usage: storage_benchmark NEW_DIRECTORY ROCKSDB_MIB ROW_CACHE_MIB
 
 #include <ctime>
 #include <filesystem>
@@ -158,14 +158,14 @@ void run_phase(Runtime& runtime, std::vector<Client>& clients, Phase phase) {
   std::fflush(stdout);
 }
 
-void run_benchmark(const std::string& directory, size_t memory_budget) {
+void run_benchmark(const std::string& directory, size_t memory_budget, size_t row_cache_budget) {
   TESSERA_CHECK(!std::filesystem::exists(directory), "directory {} exists", directory);
   const auto runtime =
       create_process_runtime({.loop_count = kLoopCount, .should_handle_signals = false});
   const auto key_value_store =
-      open_rocksdb_store(directory, {.block_cache_budget = memory_budget / 4,
-                                     .write_buffer_budget = memory_budget / 4,
-                                     .row_cache_budget = memory_budget / 2});
+      open_rocksdb_store(directory, {.block_cache_budget = memory_budget / 2,
+                                     .write_buffer_budget = memory_budget / 2,
+                                     .row_cache_budget = row_cache_budget});
   const auto engine = create_storage_engine(*runtime, *key_value_store);
   std::vector<Client> clients;
   for (size_t index = 0; index < kLoopCount; ++index) {
@@ -202,9 +202,10 @@ void run_benchmark(const std::string& directory, size_t memory_budget) {
 }  // namespace tessera
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 3) {
-    fmt::print(stderr, "usage: storage_benchmark NEW_DIRECTORY MEMORY_BUDGET_MIB\n");
+  if (argument_count != 4) {
+    fmt::print(stderr, "usage: storage_benchmark NEW_DIRECTORY ROCKSDB_MIB ROW_CACHE_MIB\n");
     return 2;
   }
-  tessera::run_benchmark(arguments[1], std::stoull(arguments[2]) << 20);
+  tessera::run_benchmark(arguments[1], std::stoull(arguments[2]) << 20,
+                         std::stoull(arguments[3]) << 20);
 }

@@ -145,6 +145,7 @@ void serve_shards(const NodeArguments& arguments) {
        .data_directory = arguments.data_directory,
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
   RocksDbOptions store_options{
+      .writer_count = static_cast<int>(arguments.thread_count),
       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
                                           RocksDbOptions().background_thread_count),
       .write_failure_handler = [&runtime](std::string_view reason) {

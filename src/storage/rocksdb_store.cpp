@@ -35,8 +35,12 @@ namespace {
 constexpr uint64_t kMaxSkippedEntryCount = 256;
 // The part of the block cache from which data blocks cannot evict index and filter blocks.
 constexpr double kIndexCacheRatio = 0.9;
-constexpr int kBacklogLevel0FileCount = 8;
-constexpr int kOverloadLevel0FileCount = 36;
+// A read consults only its own loop's level 0 files, so a compaction can wait for several of each.
+constexpr int kLevel0FileCountPerWriter = 4;
+constexpr int kMaxLevel0FileCount = 24;
+// Level 0 files beyond those that start a compaction.
+constexpr int kBacklogLevel0FileCount = 4;
+constexpr int kOverloadLevel0FileCount = 32;
 constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
 // A batch's deleted ranges are compacted at once if they have this size, and are at least
 // 1 / kMaxReclaimAmplification of what lies between the first and the last one.
@@ -198,7 +202,9 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  // Any four batches, however small, cause a rewrite of the base level, so it must not be large.
+  options.level0_file_num_compaction_trigger =
+      std::min(kLevel0FileCountPerWriter * store_options.writer_count, kMaxLevel0FileCount);
+  // That many batches, however small, cause a rewrite of the base level, so it must not be large.
   options.max_bytes_for_level_base =
       std::max<uint64_t>(store_options.write_buffer_budget / 2, 64 << 20);
   options.max_background_compactions = store_options.background_thread_count;
@@ -413,8 +419,10 @@ class RocksDbStore final : public KeyValueStore {
     database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);
-    has_backlog_ = std::stoi(level0_file_count) >= kBacklogLevel0FileCount;
-    is_overloaded_ = std::stoi(level0_file_count) >= kOverloadLevel0FileCount ||
+    const int excess_file_count =
+        std::stoi(level0_file_count) - options_.level0_file_num_compaction_trigger;
+    has_backlog_ = excess_file_count >= kBacklogLevel0FileCount;
+    is_overloaded_ = excess_file_count >= kOverloadLevel0FileCount ||
                      compaction_byte_count >= kOverloadCompactionByteCount;
   }
 

@@ -15,6 +15,8 @@ struct RocksDbOptions {
   size_t block_cache_budget = size_t{128} << 20;
   size_t write_buffer_budget = size_t{256} << 20;
   size_t row_cache_budget = size_t{512} << 20;
+  // The number of event loops. A checkpoint adds one level 0 file for each.
+  int writer_count = 1;
   // The maximum number of concurrent compactions.
   int background_thread_count = 2;
   // Called on any thread when a write or a sync has failed, as on a full disk.
