@@ -38,6 +38,7 @@ struct NodeArguments {
   std::string data_directory;
   std::string log_level = "info";
   uint32_t thread_count = 1;
+  uint32_t busy_poll_microseconds = 400;
   // Controllers only.
   std::vector<std::string> etcd_addresses = {"127.0.0.1:2379"};
   BootstrapOptions bootstrap;
@@ -130,9 +131,11 @@ void run_coordinator(const NodeArguments& arguments) {
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.password = read_password_file(arguments.password_path);
-  const auto runtime = create_process_runtime({.loop_count = arguments.thread_count,
-                                               .thread_name = "coordinator",
-                                               .data_directory = arguments.data_directory});
+  const auto runtime =
+      create_process_runtime({.loop_count = arguments.thread_count,
+                              .thread_name = "coordinator",
+                              .data_directory = arguments.data_directory,
+                              .busy_poll_duration = arguments.busy_poll_microseconds * 1us});
   const Coordinator coordinator(*runtime, options);
   serve_requests(*runtime, arguments);
 }
@@ -143,6 +146,7 @@ void serve_shards(const NodeArguments& arguments) {
       {.loop_count = arguments.thread_count,
        .thread_name = "worker",
        .data_directory = arguments.data_directory,
+       .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
   RocksDbOptions store_options{
       .writer_count = static_cast<int>(arguments.thread_count),
@@ -240,6 +244,10 @@ void add_member_flags(CLI::App& command, NodeArguments& arguments) {
   arguments.thread_count = std::min(count_available_cores(), kMaxThreadCount);
   command.add_option("--threads", arguments.thread_count, "Number of event loops")
       ->check(CLI::Range(1U, kMaxThreadCount));
+  command
+      .add_option("--busy-poll-microseconds", arguments.busy_poll_microseconds,
+                  "Time for which a busy event loop polls before it sleeps; 0 if cores are shared")
+      ->check(CLI::Range(0U, 1000U));
 }
 
 void add_controller_command(CLI::App& app) {

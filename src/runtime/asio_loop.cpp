@@ -2,6 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "runtime/tcp_network.h"
@@ -11,11 +13,16 @@ namespace {
 
 // Ends a poll even if events arrive faster than they are recorded.
 constexpr size_t kMaxEventsPerPoll = 4096;
+// A loop polls without sleeping only after this many short waits, so an idle node never does.
+constexpr int kBusyWaitCount = 32;
+constexpr Duration kMaxShortWait = 1ms;
+constexpr Duration kContentionDuration = 100ms;
 
 }  // namespace
 
-AsioLoop::AsioLoop(BlockingThreadPools& pools)
+AsioLoop::AsioLoop(BlockingThreadPools& pools, Duration busy_poll_duration)
     : pools_(pools),
+      busy_poll_duration_(busy_poll_duration),
       context_(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO),
       work_guard_(context_.get_executor()),
       wake_timer_(context_),
@@ -76,8 +83,16 @@ void AsioLoop::request_stop() {
 
 void AsioLoop::poll_events() {
   const TimePoint deadline = timers_.get_next_deadline();
-  if (ready_queue_.is_empty() && ready_watchers_.empty() && deadline > get_time() &&
-      prepare_sleep()) {
+  if (ready_queue_.is_empty() && ready_watchers_.empty()) wait_for_event(deadline);
+  for (size_t count = 0; count < kMaxEventsPerPoll && context_.poll_one() > 0; ++count) {
+  }
+}
+
+void AsioLoop::wait_for_event(TimePoint deadline) {
+  const TimePoint start_time = get_time();
+  if (deadline <= start_time) return;
+  const bool is_busy = short_wait_count_ >= kBusyWaitCount && start_time >= contention_end_time_;
+  if (!(is_busy && poll_without_sleep(deadline)) && prepare_sleep()) {
     if (deadline < wake_time_) {
       wake_time_ = deadline;
       wake_timer_.expires_at(deadline);
@@ -87,8 +102,25 @@ void AsioLoop::poll_events() {
     }
     context_.run_one();
   }
-  for (size_t count = 0; count < kMaxEventsPerPoll && context_.poll_one() > 0; ++count) {
+  if (busy_poll_duration_ == Duration::zero()) return;
+  short_wait_count_ = get_time() - start_time < kMaxShortWait
+                          ? std::min(short_wait_count_ + 1, 4 * kBusyWaitCount)
+                          : short_wait_count_ / 2;
+}
+
+bool AsioLoop::poll_without_sleep(TimePoint deadline) {
+  TimePoint now = get_time();
+  for (const TimePoint end_time = now + busy_poll_duration_; now < end_time;) {
+    if (now >= deadline || context_.poll_one() > 0 || !ready_watchers_.empty()) return true;
+    {
+      const std::lock_guard lock(posted_mutex_);
+      if (!posted_.empty()) return true;
+    }
+    std::this_thread::yield();
+    const TimePoint previous_time = std::exchange(now, get_time());
+    if (now - previous_time > kMaxShortWait) contention_end_time_ = now + kContentionDuration;
   }
+  return false;
 }
 
 bool AsioLoop::prepare_sleep() {

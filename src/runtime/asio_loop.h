@@ -29,7 +29,8 @@ using BlockingThreadPools = std::array<BlockingThreadPool, 3>;
 // batches grow with the load and no stage starves.
 class AsioLoop : public EventLoop {
  public:
-  explicit AsioLoop(BlockingThreadPools& pools);
+  // See ProcessRuntimeOptions for `busy_poll_duration`.
+  AsioLoop(BlockingThreadPools& pools, Duration busy_poll_duration);
   ~AsioLoop() override { drop_queued_work(); }
 
   [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
@@ -61,11 +62,20 @@ class AsioLoop : public EventLoop {
 
  private:
   void poll_events();
+  // Waits until there is I/O or a posted callback, or `deadline` has come.
+  void wait_for_event(TimePoint deadline);
+  // The same without sleeping, for a limited time. Returns false if the wait must go on.
+  bool poll_without_sleep(TimePoint deadline);
   // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
   bool prepare_sleep();
   void run_posted_callbacks();
 
   BlockingThreadPools& pools_;
+  const Duration busy_poll_duration_;
+  // Grows with each short wait, and is halved by a long one.
+  int short_wait_count_ = 0;
+  // No busy polling before this time, because another thread has needed the core.
+  TimePoint contention_end_time_ = TimePoint::min();
   boost::asio::io_context context_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
   // Armed only before a sleep, and only if it would otherwise expire too late.

@@ -41,7 +41,9 @@ class AsioRuntime : public ProcessRuntime {
     if (!options.data_directory.empty()) {
       file_system_ = create_posix_file_system(options.data_directory);
     }
-    while (loops_.size() < options.loop_count) loops_.push_back(std::make_unique<AsioLoop>(pools_));
+    while (loops_.size() < options.loop_count) {
+      loops_.push_back(std::make_unique<AsioLoop>(pools_, options.busy_poll_duration));
+    }
     if (options.should_handle_signals) {
       signals_.add(SIGTERM);
       signals_.add(SIGINT);

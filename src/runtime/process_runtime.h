@@ -20,6 +20,9 @@ struct ProcessRuntimeOptions {
   size_t log_thread_count = 4;
   size_t read_thread_count = 32;
   size_t background_thread_count = 4;
+  // A busy loop polls this long before it sleeps, because waking an idle core delays every message
+  // and costs its sender CPU time (journal/cpu-per-transaction.md).
+  Duration busy_poll_duration{};
   // Whether SIGTERM and SIGINT call request_stop.
   bool should_handle_signals = true;
   // Called with the reason of terminate_on_corruption, on any thread, before the process exits.

@@ -11,6 +11,8 @@
 #include "cli/cluster/etcd_membership.h"
 #include "cli/cluster/port_allocator.h"
 
+#include "cli/machine_resources.h"
+
 namespace tessera {
 namespace {
 
@@ -77,6 +79,12 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
     return command;
   }
   add_flag("--controllers", join_addresses(layout, kControllerRole, &LocalNode::internal_port));
+  size_t loop_count = 0;
+  for (const LocalNode& other : layout.nodes) {
+    if (other.role == kWorkerRole) loop_count += layout.worker_thread_count;
+    if (other.role == kCoordinatorRole) loop_count += layout.coordinator_thread_count;
+  }
+  if (loop_count >= count_available_cores()) add_flag("--busy-poll-microseconds", 0);
   if (node.role == kWorkerRole) {
     add_flag("--threads", layout.worker_thread_count);
     add_flag("--memory-mib", layout.memory_size_mib);
