@@ -102,29 +102,38 @@ decide that from any subset of the entries. Tombstones are harder:
 
 Removing any one of these three protections makes a test fail.
 
+## A cache of key ranges
+
+The first estimate here was that a row cache could save at most 8 µs per transaction. The profile of
+the running mix had 21 µs in RocksDB reads, and 7 µs in the write buffer's B-tree.
+
+A hash table of single rows was rejected on paper. Uniform reads of 5 million rows would hit it 10%
+of the time in a short run, and it cannot answer the absent rows of inserts, or scans. The cache
+instead holds pages of about 12 KiB with the newest version of *every* row in a key range. Writes
+update a page if it exists. A version that is too new for a snapshot, or larger than a page, falls
+back to RocksDB for that part.
+
+- A miss first fills from the start of its gap, and only then from its key, so that no small gaps
+  remain. A full cache admits 8 rows on one miss in 32.
+- A write buffer is now a list per shard, sorted when a cursor or the flush needs it. Followers only
+  append. Beyond 4,096 unsorted writes of one shard it sorts anyway, to bound the pause of a reader.
+
+`storage_benchmark DIR 1024 0` and `DIR 1024 2048`, one run each at a load average of 70, in µs of CPU
+on all threads. The newer RocksDB is conda-forge's, without assertions.
+
+| | RocksDB 7.8.3 | RocksDB 11.8.1 | 7.8.3 with the row cache |
+|---|---|---|---|
+| Update (on the loop) | 3.8 (0.41) | 4.4 (0.66) | 3.8 (0.49) |
+| Read, first million | 23.4 | 26.0 | 14.3 |
+| Read | 24.6 | 25.4 | 2.5 |
+| Absent row | 9.8 | 9.8 | 2.4 |
+| Scan of 5 rows | 37.1 | 28.7 | 3.0 |
+| Scan of a shard, per row | 1.7 | 1.5 | 0.07 |
+
+The newer library gains little, because its faster write path is the one that we do not use. We stay
+with Debian's. The key layouts were not measured again: with the cache, the layout in place would
+speed up only misses, and still double the writes of three replicas.
+
 ## Not tried
 
-- A cache of latest versions. Recently written rows are in the buffer already. For the other reads
-  it could save at most about 8 µs per transaction, and only while all rows fit in memory.
-- RocksDB's user-defined timestamps, universal compaction, and data larger than memory.
-
-## RocksDB dropped our "would block" error, and scans lost rows
-
-After ten moves of a 4.5 GB shard between real machines, `count(*)` returned 14,447,997 rows instead of
-14,448,150. A second scan found every row, so the moves were not at fault. Scans with an emptied page
-cache were exact too, which nearly ruled out the right suspect; the blocks that matter had entered the
-block cache by then. On a replica that had never been scanned, with an empty page cache, 459 rows were
-missing.
-
-A read on the event loop fails with `Busy` if the block is not in the page cache, and the cursor relied
-on the iterator's status to show that. RocksDB 7.8.3 loses a child iterator's error in two places: when
-it crosses into the next file of a level, and when a range tombstone makes it seek again (fixed upstream
-by pull requests 11783 and 11786, in 8.5.2). The iterator then continues without that level. Elsewhere
-those are rare disk errors; here they are routine. Any read of data outside the page cache could miss a
-row or see an old version. No earlier test had both several files per level and a cold cache, and the
-simulation replaces RocksDB.
-
-The file layer now records the refusal itself, and the cursor checks that after every move.
-`RocksDbStore.NeverOmitsEntriesThatAreNotInThePageCache` fails without it. A real read error now stops
-the process, since a compaction could drop it in the same way. A checksum mismatch in the first block of
-a file can still be dropped by this RocksDB version; the file layer cannot see those.
+RocksDB's user-defined timestamps, and universal compaction.

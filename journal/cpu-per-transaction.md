@@ -1,0 +1,113 @@
+# CPU per transaction
+
+## Problem
+
+The uniform mix ran 60,000 to 67,500 transactions/s on 16 cores. The target is 114,000, which leaves
+140 µs of CPU for one transaction, all replicas included.
+
+## How it was measured
+
+`bench/mix_cpu.py " -c 512 -j 6 --uniform"` on an otherwise idle family 25 EPYC virtual machine, with
+the servers on 16 cores. Runs last 8 s unless stated, and start right after the load. **Most cells are
+one run**, and equal builds differed by up to 6%, so smaller differences mean little. The machine has
+no performance counters; profiles use the timer.
+
+## Roofline
+
+A transaction has on average 1.78 client statements, 1.38 statements on workers, about 0.6 commit
+messages and 1.4 log entries, each on three replicas. It writes 0.98 row versions three times, and
+reads 1.4 times. The unit costs are those of runtime.md, replication.md and storage-engine.md, or
+estimates where marked. The last column divides the measured totals by the shares of a profile that
+was taken on a busy machine, so it is approximate.
+
+| Component | Count | Unit, µs | Roofline, µs | Measured, µs |
+|---|---|---|---|---|
+| Client sockets: read, write, waking the client | 1.78 | 12 | 21 | 33, with the next row |
+| Coordinator's side of worker links, in batches of 8 | 2 | 2 | 4 | |
+| Sessions, plans and commit driver (estimate) | 1.78 | 5 | 9 | 16 |
+| Worker's side of those links | 2 | 2 | 4 | 22, with the next row |
+| Replication messages, in batches of 16, both sides | 2.8 | 2 | 6 | |
+| Executor, locks and commit (estimate) | 1.38 | 8 | 11 | 33, with the next row |
+| Log entries: encode, decode and apply three times | 1.4 | 8.3 | 12 | |
+| Row cache reads, and buffer writes | 1.4, 2.9 | 2.3, 0.5 | 5 | 6 |
+| Log syncs, about 6,000/s in all (estimate) | 0.05 | 90 | 5 | 6 |
+| Flushes and compactions | 2.9 | 3 | 9 | 9 |
+| **Total** | | | **86** | **124** |
+
+That is 1.44 times the roofline, short of the aim of 1.3. Half of the difference is in the kernel:
+real batches are smaller, and a write to a socket whose reader sleeps costs an interrupt, which is a
+VM exit here. The other half is spread over cache misses on the state of 768 shards per loop; no
+function outside the allocator and the row cache has 1% of the samples.
+
+## First profile
+
+At 183 µs: 24% in the coordinators' `sendto`, of which nearly half woke the receiver; 10% in RocksDB
+point seeks and 2% in its short scans; 4% in the write buffer's B-tree; 5% in log syncs.
+
+## Changes
+
+All rows but the last have 2 x 3 coordinator loops and 4 x 2 worker loops.
+
+| Build | Transactions/s | p99, ms | CPU, µs |
+|---|---|---|---|
+| Before | 83,410 | 21.8 | 141 |
+| Write buffers sorted on demand, no row cache | 80,090 | 23.4 | 165 |
+| And the row cache (storage-engine.md) | 107,982 | 19.8 | 129 |
+| And transparent huge pages | 114,357 | 17.7 | 113 |
+| And short time slices for log threads, low priority for compactions | 121,010 | 16.6 | 116 |
+| The same with the memory budget, for 60 s | 117,602 | 16.1 | 124 |
+| And level 0 compactions after 4 files per loop, instead of 4 in all | 122,224, 123,184 | 14.0 | 118, 117 |
+| The build with priorities, but the former 2 x 4 coordinator loops | 106,645 | 21.8 | 134 |
+
+- The first row's CPU figure is suspiciously low, and was not repeated. Sorting on demand gains
+  nothing by itself, because every primary then reads its buffers; it pays once the cache answers.
+- In the 60 s run, 2 s intervals ranged from 87,000 to 137,000 transactions/s, with a p99 of 12 to
+  29 ms. The slow ones were compactions, every second checkpoint. The later trigger halves their
+  number; its 8 s runs contain none, so they overstate its gain.
+- Huge pages raised an idle worker from 37 to 74 MiB. A worker now enables them when it passes 64 MiB,
+  and only with a budget of 2 GiB.
+- The load generator matters: 12 client threads instead of 6 gave 101,218 instead of 107,982, with
+  10 µs more on the coordinators, because more of their replies wake a thread.
+
+## Polling before sleeping
+
+With skewed keys and 48 clients, the cores are mostly idle, and each hop of the hot row's lock holder
+pays for waking one. These runs have 50,000 buyers and last 5 s.
+
+| Polling | Transactions/s | CPU, µs | Context switches per transaction |
+|---|---|---|---|
+| None | 35,778, 36,728 | 317, 311 | 2.1 |
+| 100 µs | 43,212, 43,885 | 323, 317 | 0.7 |
+| **400 µs** | 47,092, 50,617 | 309, 289 | 0.55 |
+
+We expected polling to waste CPU, but it costs what the sleeps did. With uniform keys, 100 µs gave
+127,367 against 121,010, and 121,418 against 118,371. The variants above polled unconditionally. The
+product polls only after 32 waits of under 1 ms, and stops for 100 ms when another thread has kept
+it off its core for 1 ms. That build, with the default data size and one run each, gave 47,048 with 48
+clients and 68,350 with 96 (p99 6.0 ms). With uniform keys it gave 118,281 for 60 s, at a p99 of
+17.4 ms and 129 µs, so neither polling nor the later compactions changed that figure.
+
+## Tried and not kept
+
+| Change | Transactions/s | Without it | Why not |
+|---|---|---|---|
+| 2 x 2 coordinator loops | 94,036 | 121,010 | The coordinators saturate |
+| 4 x 3 worker loops | 89,525 | 121,010 | More threads than cores, and smaller batches |
+| Each loop pinned to a core | 122,260 | 121,010 | Noise |
+| `SCHED_BATCH` for loops | 114,361 | 121,010 | |
+| 700 µs time slices for loops | 132,156, 123,964 | 122,224, 123,184 | Not reproducible |
+| `SCHED_IDLE` for background threads | 125,265, 116,613 | The same | Noise, and can starve |
+| One partly filled replication request in flight | 114,467 | 121,010 | |
+| ThinLTO, with static protobuf and jemalloc | 127,057, 127,427 | 122,224, 123,184 | A real 4%, but 12 s to link each program, tests included |
+
+The limit of requests in flight was also tried at 1, 2 and 8 with delayed RPC writes, on a machine so
+busy that only the packet counts are usable: 321,000, 343,000 and 352,000 at a 4 ms round trip, and
+240,000, 284,000 and 282,000 at 1 ms, for similar throughput. It stays 2. Commit indexes already
+travel with later entries. Protobuf arenas and pooled coroutine frames were not built: the allocator
+and the protobuf library together have 6% of the samples.
+
+## Scans
+
+`count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row
+before the scan prefetched. Through RocksDB a row costs 1.5 µs. The first query after the load took
+1.9 s, probably waiting for the load's second commit phase.
