@@ -187,6 +187,7 @@ class FaultBenchmark:
             [
                 TESSERA_BINARY, "coordinator", "--name=relayed", f"--cluster-name={cluster_name}",
                 f"--threads={self.arguments.threads}", f"--password-file={directory / 'password'}",
+                f"--data-dir={directory / 'relayed'}",
                 f"--sql-listen=127.0.0.1:{sql_port}", f"--listen=127.0.0.1:{rpc_port}",
                 f"--http-listen=127.0.0.1:{http_port}", "--log-level=error", "--controllers",
                 ",".join(f"{RELAY_HOST}:{relay.port}" for relay in controller_relays),
