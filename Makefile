@@ -24,11 +24,13 @@ SANITIZER_SEED_COUNT ?= 10
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
-SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload $(wildcard bench))
-PYTHON_FILES = $(shell find tests $(wildcard bench) -name '*.py' -not -path '*/node_modules/*')
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench)
+PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
+TYPED_PYTHON_FILES = $(wildcard bench/*.py) tests/simulation/mutations/mutation_check.py
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build demo test test-asan test-tsan fuzz lint format clean
+.PHONY: build build-tests build-asan build-tsan demo packages test test-asan test-tsan fuzz \
+  lint format clean
 .NOTPARALLEL:
 
 build:
@@ -36,35 +38,42 @@ build:
 	cmake --preset release --log-level=WARNING
 	cmake --build build/release --parallel $(JOBS) --target tessera
 
+build-tests: build
+	cmake --build build/release --parallel $(JOBS)
+
+build-asan:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
+	cmake --preset asan --log-level=WARNING
+	cmake --build build/asan --parallel $(JOBS) --target all fuzzers
+
+build-tsan:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
+	cmake --preset tsan --log-level=WARNING
+	cmake --build build/tsan --parallel $(JOBS) --target $(THREADED_TESTS)
+
 demo: build
 	@scripts/demo
+
+packages: $(NODE_MODULES)
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) \
+	  $(SANITIZER_PACKAGES) $(LINT_PACKAGES)
 
 $(NODE_MODULES): tests/clients/node/package-lock.json
 	@command -v npm >/dev/null || scripts/install-packages npm
 	cd $(@D) && npm ci --ignore-scripts --no-audit --no-fund
 
-test: build $(NODE_MODULES)
+test: build-tests $(NODE_MODULES)
 	@scripts/install-packages $(TEST_PACKAGES)
-	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release
 	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadfile
 
-test-asan:
-	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
-	cmake --preset asan --log-level=WARNING
-	cmake --build build/asan --parallel $(JOBS)
+test-asan: build-asan
 	TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
-test-tsan:
-	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
-	cmake --preset tsan --log-level=WARNING
-	cmake --build build/tsan --parallel $(JOBS) --target $(THREADED_TESTS)
+test-tsan: build-tsan
 	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))\.'
 
-fuzz:
-	@scripts/install-packages $(BUILD_PACKAGES) $(SANITIZER_PACKAGES)
-	cmake --preset asan --log-level=WARNING
-	cmake --build build/asan --parallel $(JOBS) --target fuzzers
+fuzz: build-asan
 	scripts/run-fuzzers $(FUZZ_SECONDS) $(JOBS)
 
 # clang-tidy needs the generated headers.
@@ -73,7 +82,7 @@ lint: build
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	shellcheck $(SHELL_FILES)
 	flake8 $(PYTHON_FILES)
-	mypy --ignore-missing-imports $(PYTHON_FILES)
+	MYPYPATH=tests mypy --ignore-missing-imports --follow-imports=silent $(TYPED_PYTHON_FILES)
 	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
 	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 
