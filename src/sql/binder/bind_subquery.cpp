@@ -23,6 +23,7 @@ class SubqueryBuilder {
         scope_(&outer_scope, &correlation_) {}
 
   Correlation& get_correlation() { return correlation_; }
+  [[nodiscard]] bool is_volatile() const { return state_.volatile_call_count != volatile_call_count_; }
   BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
 
   // Returns a reference of `type` to the result.
@@ -38,8 +39,7 @@ class SubqueryBuilder {
   // Returns its index. The planner can turn a correlated test into a join, so those are not shared.
   uint32_t add_subquery(Subquery::Kind kind, BoundSelect select) {
     const uint32_t new_index = state_.subqueries.size();
-    const bool is_volatile = state_.volatile_call_count != volatile_call_count_;
-    if (!is_volatile && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
+    if (!is_volatile() && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
       const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
       const auto [entry, is_new] = state_.subquery_indexes.try_emplace(
           {kind, type, format_identity() + (is_array_ ? "[]" : "")}, new_index);
@@ -50,7 +50,7 @@ class SubqueryBuilder {
     variables.reserve(correlation_.bindings.size());
     for (const auto& binding : correlation_.bindings) variables.push_back(binding.variable_index);
     state_.subqueries.push_back(
-        {kind, std::move(select), correlation_.is_correlated, std::move(variables), is_volatile});
+        {kind, std::move(select), correlation_.is_correlated, std::move(variables), is_volatile()});
     return new_index;
   }
 
@@ -119,6 +119,25 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   }
 
   BoundSelect select = subquery.bind_query();
+  // In SET (a, b) = (SELECT ...), the arguments are the index of the column and the column count.
+  // The assignments share one subquery, which returns a record.
+  if (expression.kind == Syntax::kScalarSubquery && !expression.arguments.empty()) {
+    if (std::ssize(select.columns) != expression.arguments[1].integer) {
+      throw SqlError(SqlState::kSyntaxError, "number of columns does not match number of values");
+    }
+    if (subquery.is_volatile() && select.columns.size() > 1) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a multiple-column assignment from a volatile subquery is not supported");
+    }
+    ExpressionList fields;
+    for (const auto& column : select.columns) fields.push_back(make_column(fields.size(), column.type));
+    const std::vector<std::string_view> names(fields.size(), "field");
+    const ExpressionPtr record = builder_.build_record(std::move(fields), names);
+    return builder_.build_field(
+        subquery.add_reference(Subquery::Kind::kScalar, project_select(std::move(select), {record}),
+                               record->type),
+        expression.arguments[0].integer);
+  }
   if (expression.kind == Syntax::kScalarSubquery || expression.kind == Syntax::kArraySubquery) {
     if (select.columns.size() != 1) {
       throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");

@@ -305,9 +305,16 @@ ast::OnConflictClause Converter::convert_on_conflict(const OnConflictClause& nod
 ast::Assignment Converter::convert_assignment(const ResTarget& target) {
   const void* value = target.val;
   if (const auto* multiple = get_if_tagged<MultiAssignRef>(value, T_MultiAssignRef)) {
+    const auto* link = get_if_tagged<SubLink>(multiple->source, T_SubLink);
+    if (link != nullptr && link->subLinkType == EXPR_SUBLINK && target.indirection == nullptr) {
+      ast::Expression subquery = convert_expression(link);
+      for (const int number : {multiple->colno - 1, multiple->ncolumns})
+        subquery.arguments.push_back({.kind = ast::ExpressionKind::kInteger, .integer = number});
+      return {convert_target_column(target), std::move(subquery)};
+    }
     const auto* row = get_if_tagged<RowExpr>(multiple->source, T_RowExpr);
     if (row == nullptr) {
-      throw_unsupported("a multiple-column assignment from anything but a row", target.location);
+      throw_unsupported("a multiple-column assignment from anything but a row or a subquery", target.location);
     }
     if (list_length(row->args) != multiple->ncolumns) {
       throw_at(

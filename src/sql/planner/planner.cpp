@@ -15,8 +15,8 @@
 namespace tessera {
 namespace {
 
-bool has_subplan(const ExpressionPtr& expression) {
-  return expression && expression->contains_kind(ExpressionKind::kSubplan);
+bool needs_keyed_scan(const ExpressionPtr& expression) {
+  return expression && needs_coordinator(*expression);
 }
 
 // Returns a tree that runs `modification`, an Update or a Delete, on the workers for the rows that
@@ -24,8 +24,8 @@ bool has_subplan(const ExpressionPtr& expression) {
 template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
-  if (!statement.from && !has_subplan(statement.where) &&
-      absl::c_none_of(assignments, [](const auto& target) { return has_subplan(target.value); })) {
+  if (!statement.from && !needs_keyed_scan(statement.where) &&
+      absl::c_none_of(assignments, [](const auto& target) { return needs_keyed_scan(target.value); })) {
     PlanNodePtr scan =
         make_plan_node(build_scan(std::move(statement.relation), std::move(statement.where)));
     return make_plan_node(GatherNode{}, make_plan_node(std::move(modification), std::move(scan)));
