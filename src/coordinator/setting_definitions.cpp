@@ -225,6 +225,112 @@ std::string parse_time_zone(const SettingDefinition& /*definition*/, std::string
   return std::move(setting.name);
 }
 
+template <typename Number, int kMinimum>
+std::string parse_number(const SettingDefinition& definition, std::string_view text,
+                         SettingValues& /*values*/) {
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(text), &number) ||
+      !(number >= kMinimum && number <= std::numeric_limits<Number>::max())) {
+    throw make_invalid_value_error(definition, text);
+  }
+  return std::is_integral_v<Number> ? std::to_string(std::lrint(number))
+                                    : fmt::format("{:g}", number);
+}
+
+std::string parse_duration(const SettingDefinition& definition, std::string_view text,
+                           SettingValues& /*values*/) {
+  return format_quantity(parse_quantity(definition, text, kTimeUnits, 1), kTimeUnits);
+}
+
+std::string parse_memory_size(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& /*values*/) {
+  return format_quantity(parse_quantity(definition, text, kMemoryUnits, 0), kMemoryUnits);
+}
+
+// A number without a unit counts blocks of 8 kB.
+std::string parse_block_count(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& /*values*/) {
+  const int factor = text.find('B') == std::string_view::npos ? 8 : 1;
+  return format_quantity(factor * parse_quantity(definition, text, kMemoryUnits, 0), kMemoryUnits);
+}
+
+std::string parse_plan_cache_mode(const SettingDefinition& definition, std::string_view text,
+                                  SettingValues& /*values*/) {
+  for (const std::string_view mode : {"auto", "force_generic_plan", "force_custom_plan"}) {
+    if (boost::iequals(text, mode)) return std::string(mode);
+  }
+  throw make_invalid_value_error(definition, text);
+}
+
+std::string parse_constraint_exclusion(const SettingDefinition& definition, std::string_view text,
+                                       SettingValues& values) {
+  if (boost::iequals(text, "partition")) return "partition";
+  return parse_any_boolean(definition, text, values);
+}
+
+std::string parse_force_parallel_mode(const SettingDefinition& definition, std::string_view text,
+                                      SettingValues& values) {
+  if (boost::iequals(text, "regress")) return "regress";
+  return parse_any_boolean(definition, text, values);
+}
+
+// These tune PostgreSQL's planner and memory use, and cannot change a result.
+constexpr SettingDefinition kTuningDefinitions[] = {
+    {"constraint_exclusion", "partition", parse_constraint_exclusion},
+    {"cpu_index_tuple_cost", "0.005", parse_number<double, 0>},
+    {"cpu_operator_cost", "0.0025", parse_number<double, 0>},
+    {"cpu_tuple_cost", "0.01", parse_number<double, 0>},
+    {"cursor_tuple_fraction", "0.1", parse_number<double, 0>},
+    {"deadlock_timeout", "1s", parse_duration},
+    {"default_statistics_target", "100", parse_number<int, 1>},
+    {"effective_cache_size", "4GB", parse_block_count},
+    {"effective_io_concurrency", "1", parse_number<int, 0>},
+    {"enable_async_append", "on", parse_any_boolean},
+    {"enable_bitmapscan", "on", parse_any_boolean},
+    {"enable_gathermerge", "on", parse_any_boolean},
+    {"enable_hashagg", "on", parse_any_boolean},
+    {"enable_hashjoin", "on", parse_any_boolean},
+    {"enable_incremental_sort", "on", parse_any_boolean},
+    {"enable_indexonlyscan", "on", parse_any_boolean},
+    {"enable_indexscan", "on", parse_any_boolean},
+    {"enable_material", "on", parse_any_boolean},
+    {"enable_memoize", "on", parse_any_boolean},
+    {"enable_mergejoin", "on", parse_any_boolean},
+    {"enable_nestloop", "on", parse_any_boolean},
+    {"enable_parallel_append", "on", parse_any_boolean},
+    {"enable_parallel_hash", "on", parse_any_boolean},
+    {"enable_partition_pruning", "on", parse_any_boolean},
+    {"enable_partitionwise_aggregate", "off", parse_any_boolean},
+    {"enable_partitionwise_join", "off", parse_any_boolean},
+    {"enable_seqscan", "on", parse_any_boolean},
+    {"enable_sort", "on", parse_any_boolean},
+    {"enable_tidscan", "on", parse_any_boolean},
+    {"force_parallel_mode", "off", parse_force_parallel_mode},
+    {"from_collapse_limit", "8", parse_number<int, 1>},
+    {"geqo", "on", parse_any_boolean},
+    {"geqo_threshold", "12", parse_number<int, 2>},
+    {"hash_mem_multiplier", "2", parse_number<double, 1>},
+    {"jit_above_cost", "100000", parse_number<double, -1>},
+    {"jit_inline_above_cost", "500000", parse_number<double, -1>},
+    {"jit_optimize_above_cost", "500000", parse_number<double, -1>},
+    {"join_collapse_limit", "8", parse_number<int, 1>},
+    {"maintenance_io_concurrency", "10", parse_number<int, 0>},
+    {"maintenance_work_mem", "64MB", parse_memory_size},
+    {"max_parallel_maintenance_workers", "2", parse_number<int, 0>},
+    {"max_parallel_workers", "8", parse_number<int, 0>},
+    {"max_parallel_workers_per_gather", "2", parse_number<int, 0>},
+    {"min_parallel_index_scan_size", "512kB", parse_block_count},
+    {"min_parallel_table_scan_size", "8MB", parse_block_count},
+    {"parallel_leader_participation", "on", parse_any_boolean},
+    {"parallel_setup_cost", "1000", parse_number<double, 0>},
+    {"parallel_tuple_cost", "0.1", parse_number<double, 0>},
+    {"plan_cache_mode", "auto", parse_plan_cache_mode},
+    {"random_page_cost", "4", parse_number<double, 0>},
+    {"seq_page_cost", "1", parse_number<double, 0>},
+    {"temp_buffers", "8MB", parse_block_count},
+    {"track_io_timing", "off", parse_any_boolean},
+};
+
 using enum SettingDefinition::Flag;
 
 constexpr SettingDefinition kDefinitions[] = {
@@ -323,18 +429,31 @@ std::optional<std::string> consume_identifier(std::string_view& text, char separ
 
 }  // namespace
 
-std::span<const SettingDefinition> get_setting_definitions() { return kDefinitions; }
+std::span<const SettingDefinition> get_setting_definitions() {
+  static const std::vector<SettingDefinition> kAllDefinitions = [] {
+    std::vector<SettingDefinition> definitions(std::begin(kDefinitions), std::end(kDefinitions));
+    for (SettingDefinition definition : kTuningDefinitions) {
+      definition.description = "No effect: it tunes PostgreSQL.";
+      definitions.push_back(definition);
+    }
+    std::ranges::sort(definitions, {}, [](const SettingDefinition& definition) {
+      return absl::AsciiStrToLower(std::string(definition.name));
+    });
+    return definitions;
+  }();
+  return kAllDefinitions;
+}
 
 const SettingDefinition* find_setting_definition(std::string_view name) {
-  for (const SettingDefinition& definition : kDefinitions) {
-    if (boost::iequals(definition.name, name)) return &definition;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (definition.name.size() == name.size() && boost::iequals(definition.name, name)) return &definition;
   }
   return nullptr;
 }
 
 std::shared_ptr<const SettingValues> create_default_settings(std::string_view user) {
   auto values = std::make_shared<SettingValues>();
-  for (const SettingDefinition& definition : kDefinitions) {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
     values->texts.emplace_back(
         definition.name == "session_authorization" ? user : definition.default_text);
   }

@@ -63,7 +63,7 @@ struct SettingDefinition {
   // if the setting cannot be changed.
   std::string (*parse_value)(const SettingDefinition& definition, std::string_view text,
                              SettingValues& values) = nullptr;
-  std::string_view description;
+  std::string_view description{};
   uint8_t flags = 0;
 };
 

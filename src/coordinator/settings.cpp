@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "types/utf8.h"
+#include "coordinator/unsupported_settings.h"
 
 namespace tessera {
 namespace {
@@ -15,6 +16,9 @@ namespace {
 constexpr size_t kMaxCustomSettingCount = 1000;
 
 SqlError make_unknown_setting_error(std::string_view name) {
+  if (is_unsupported_setting(name)) {
+    return {SqlState::kFeatureNotSupported, R"(configuration parameter "{}" is not supported)", name};
+  }
   return {SqlState::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name};
 }
 
