@@ -1,0 +1,50 @@
+// What a colocated join reads while a committed transaction is still prepared on a shard.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+TEST(JoinVisibility, JoinOnSeveralShardsWaitsForAPreparedWriteToEitherTable) {
+  for (const std::string_view tables : {"accounts LEFT JOIN credits", "credits JOIN accounts"}) {
+    SCOPED_TRACE(tables);
+    ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+    const ScenarioCluster::Account& home = cluster.accounts[0];
+    const ScenarioCluster::Account& participant = cluster.find_remote_account(home);
+    SqlClient& writer = open_client(cluster, 0);
+    SqlClient& reader = open_client(cluster, 1);
+    cluster.run_query(writer,
+                      "CREATE TABLE credits (id int PRIMARY KEY, amount int);"
+                      "SELECT create_distributed_table('credits', 'id');"
+                      "SET tessera.parallel_commit = off");
+    const std::string query = fmt::format("SELECT count(amount) FROM {} USING (id)", tables);
+    ASSERT_EQ(cluster.run_query(reader, query), "0");
+    ASSERT_EQ(cluster.run_query(writer, fmt::format("BEGIN; INSERT INTO credits VALUES ({}, 1);"
+                                                    "INSERT INTO credits VALUES ({}, 1)",
+                                                    home.id, participant.id)),
+              "");
+
+    // A third worker answers the snapshot round last, after the home shard has committed. The
+    // participant has answered before it prepared, and does not learn the outcome.
+    const auto bystander = std::ranges::find_if(cluster.accounts, [&](const auto& account) {
+      return account.primary != home.primary && account.primary != participant.primary;
+    });
+    ASSERT_NE(bystander, cluster.accounts.end());
+    bystander->primary->pause_process();
+    const auto reply = ScenarioCluster::start_query(reader, query);
+    cluster.simulator.run_for(10ms);
+    cluster.intercept_request<proto::FinishRequest>([&] {
+      cluster.tap.stall_frame(5s);
+      cluster.simulator.schedule_event(0ms, [&] { cluster.coordinators[0].process.pause_process(); });
+      cluster.simulator.schedule_event(10ms, [&] { bystander->primary->resume_process(); });
+    });
+    ScenarioCluster::start_query(writer, "COMMIT");
+    EXPECT_EQ(cluster.wait_for_reply(reply), "2");
+  }
+}
+
+}  // namespace
+}  // namespace tessera
