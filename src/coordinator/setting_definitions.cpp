@@ -446,7 +446,8 @@ std::span<const SettingDefinition> get_setting_definitions() {
 
 const SettingDefinition* find_setting_definition(std::string_view name) {
   for (const SettingDefinition& definition : get_setting_definitions()) {
-    if (definition.name.size() == name.size() && boost::iequals(definition.name, name)) return &definition;
+    if (definition.name.size() == name.size() && boost::iequals(definition.name, name))
+      return &definition;
   }
   return nullptr;
 }

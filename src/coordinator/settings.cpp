@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "types/utf8.h"
 #include "coordinator/unsupported_settings.h"
+#include "types/utf8.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +17,8 @@ constexpr size_t kMaxCustomSettingCount = 1000;
 
 SqlError make_unknown_setting_error(std::string_view name) {
   if (is_unsupported_setting(name)) {
-    return {SqlState::kFeatureNotSupported, R"(configuration parameter "{}" is not supported)", name};
+    return {SqlState::kFeatureNotSupported, R"(configuration parameter "{}" is not supported)",
+            name};
   }
   return {SqlState::kUndefinedObject, R"(unrecognized configuration parameter "{}")", name};
 }

@@ -23,7 +23,9 @@ class SubqueryBuilder {
         scope_(&outer_scope, &correlation_) {}
 
   Correlation& get_correlation() { return correlation_; }
-  [[nodiscard]] bool is_volatile() const { return state_.volatile_call_count != volatile_call_count_; }
+  [[nodiscard]] bool is_volatile() const {
+    return state_.volatile_call_count != volatile_call_count_;
+  }
   BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
 
   // Returns a reference of `type` to the result.
@@ -130,7 +132,8 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                      "a multiple-column assignment from a volatile subquery is not supported");
     }
     ExpressionList fields;
-    for (const auto& column : select.columns) fields.push_back(make_column(fields.size(), column.type));
+    for (const auto& column : select.columns)
+      fields.push_back(make_column(fields.size(), column.type));
     const std::vector<std::string_view> names(fields.size(), "field");
     const ExpressionPtr record = builder_.build_record(std::move(fields), names);
     return builder_.build_field(

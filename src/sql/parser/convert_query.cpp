@@ -314,7 +314,8 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
     }
     const auto* row = get_if_tagged<RowExpr>(multiple->source, T_RowExpr);
     if (row == nullptr) {
-      throw_unsupported("a multiple-column assignment from anything but a row or a subquery", target.location);
+      throw_unsupported("a multiple-column assignment from anything but a row or a subquery",
+                        target.location);
     }
     if (list_length(row->args) != multiple->ncolumns) {
       throw_at(

@@ -25,7 +25,8 @@ template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
   if (!statement.from && !needs_keyed_scan(statement.where) &&
-      absl::c_none_of(assignments, [](const auto& target) { return needs_keyed_scan(target.value); })) {
+      absl::c_none_of(assignments,
+                      [](const auto& target) { return needs_keyed_scan(target.value); })) {
     PlanNodePtr scan =
         make_plan_node(build_scan(std::move(statement.relation), std::move(statement.where)));
     return make_plan_node(GatherNode{}, make_plan_node(std::move(modification), std::move(scan)));

@@ -38,7 +38,8 @@ TEST(JoinVisibility, JoinOnSeveralShardsWaitsForAPreparedWriteToEitherTable) {
     cluster.simulator.run_for(10ms);
     cluster.intercept_request<proto::FinishRequest>([&] {
       cluster.tap.stall_frame(5s);
-      cluster.simulator.schedule_event(0ms, [&] { cluster.coordinators[0].process.pause_process(); });
+      cluster.simulator.schedule_event(0ms,
+                                       [&] { cluster.coordinators[0].process.pause_process(); });
       cluster.simulator.schedule_event(10ms, [&] { bystander->primary->resume_process(); });
     });
     ScenarioCluster::start_query(writer, "COMMIT");

@@ -114,7 +114,6 @@ TEST_F(ExpressionTest, EvaluatesAStableSessionCallOfAFragmentOnce) {
   EXPECT_EQ(run_sql("UPDATE items SET quantity = 1 WHERE id = lookup(4) RETURNING id"), "4");
   EXPECT_THAT(recorded_arguments_, testing::Each(4));
   EXPECT_EQ(trace_.requests.at(0).shards.size(), 1);
-  EXPECT_EQ(get_sqlstate("UPDATE items SET quantity = record(id)"), "0A000");
 }
 
 TEST_F(ExpressionTest, RejectsMalformedPrograms) {

@@ -185,7 +185,9 @@ TEST_F(Planner, NamesUnsupportedConstructs) {
       {"SELECT generate_series(1, generate_series(1, count(*)))", "set-returning"},
       {"SELECT * FROM pg_class", "pg_class"},
       {"SELECT * FROM (SELECT * FROM t LIMIT 1) s FOR UPDATE", "FOR UPDATE"},
-      {"UPDATE t SET c = pg_sleep(b)::text", "pg_sleep"},
+      {"INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT t_pkey DO UPDATE SET c = "
+       "pg_sleep(t.b)::text",
+       "pg_sleep"},
       {"CREATE TABLE u (a money)", "money"},
   };
   for (const auto& [sql, construct] : test_cases) {
