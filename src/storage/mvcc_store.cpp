@@ -115,19 +115,7 @@ class BufferedMvccStore final : public MvccStore {
   Task<std::vector<uint64_t>> estimate_shard_sizes(std::vector<ShardId> shard_ids,
                                                    std::vector<RelationId> relation_ids) override {
     std::vector<uint64_t> sizes(shard_ids.size());
-    co_await loop_.run_blocking(BlockingPool::kRead, [&, &context = context_] {
-      const auto estimate_size = [&](const std::string& prefix) {
-        return context.access_store(
-            [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); });
-      };
-      for (size_t index = 0; index < sizes.size(); ++index) {
-        if (relation_ids.empty()) sizes[index] = estimate_size(make_shard_prefix(shard_ids[index]));
-        for (const RelationId id : relation_ids) {
-          sizes[index] +=
-              estimate_size(make_table_prefix({.relation_id = id, .shard_id = shard_ids[index]}));
-        }
-      }
-    });
+    // The write buffers come first, so that a concurrent flush cannot hide their entries.
     for (size_t index = 0; index < sizes.size(); ++index) {
       if (relation_ids.empty()) sizes[index] += count_buffered_bytes(shard_ids[index]);
       for (const RelationId id : relation_ids) {
@@ -135,6 +123,20 @@ class BufferedMvccStore final : public MvccStore {
             make_table_prefix({.relation_id = id, .shard_id = shard_ids[index]}));
       }
     }
+    co_await loop_.run_blocking(BlockingPool::kRead, [&, &context = context_] {
+      const auto estimate_size = [&](const std::string& prefix) {
+        return context.access_store(
+            [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); });
+      };
+      for (size_t index = 0; index < sizes.size(); ++index) {
+        if (relation_ids.empty())
+          sizes[index] += estimate_size(make_shard_prefix(shard_ids[index]));
+        for (const RelationId id : relation_ids) {
+          sizes[index] +=
+              estimate_size(make_table_prefix({.relation_id = id, .shard_id = shard_ids[index]}));
+        }
+      }
+    });
     co_return sizes;
   }
 

@@ -94,6 +94,8 @@ def test_sizes_grow_with_rows(database: ClientDatabase) -> None:
     )
     assert database.fetch_rows(query) == [(0, 0, 0, 0, 0)]
     database.run_psql("INSERT INTO notes SELECT n, md5(n::text) FROM generate_series(1, 20000) n")
+    # The shards store the rows after the commit returns. Only a read waits for that.
+    assert database.fetch_rows("SELECT count(*) FROM notes") == [(20000,)]
     (sizes,) = database.fetch_rows(query)
     # A flush between the calls changes the estimates.
     assert all(200_000 < size < 10_000_000 for size in sizes), sizes
