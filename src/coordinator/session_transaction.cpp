@@ -60,7 +60,8 @@ FormatContext SessionTransaction::get_format_context() const {
   const SettingValues& values = settings_.get_values();
   return {.time_zone = values.time_zone,
           .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
-          .extra_float_digits = values.extra_float_digits};
+          .extra_float_digits = values.extra_float_digits,
+          .styles = values.styles};
 }
 
 FunctionContext SessionTransaction::create_function_context() {

@@ -179,19 +179,52 @@ std::string parse_commit_level(const SettingDefinition& definition, std::string_
   return parse_any_boolean(definition, text, values);
 }
 
+// A part that `text` omits keeps its value.
 std::string parse_date_style(const SettingDefinition& definition, std::string_view text,
-                             SettingValues& /*values*/) {
-  constexpr std::string_view kSupported[] = {"iso",     "mdy",         "us",
-                                             "noneuro", "noneuropean", "default"};
-  constexpr std::string_view kOthers[] = {"sql", "postgres", "german",  "ymd",
-                                          "dmy", "euro",     "european"};
+                             SettingValues& values) {
+  // Indexed by DateFormat. The first three orders are indexed by DateOrder.
+  constexpr std::string_view kFormats[] = {"ISO", "SQL", "Postgres", "German"};
+  using enum DateOrder;
+  constexpr std::pair<std::string_view, DateOrder> kOrders[] = {
+      {"MDY", kMonthFirst}, {"DMY", kDayFirst},       {"YMD", kYearFirst},
+      {"US", kMonthFirst},  {"NonEuro", kMonthFirst}, {"NonEuropean", kMonthFirst},
+      {"Euro", kDayFirst},  {"European", kDayFirst}};
   const auto words = split_identifiers(text, ',');
   if (!words) throw make_invalid_value_error(definition, text);
+  std::optional<DateFormat> format;
+  std::optional<DateOrder> order;
+  const auto set_part = [&](auto& part, auto value) {
+    if (part.value_or(value) != value) throw make_invalid_value_error(definition, text);
+    part = value;
+  };
   for (const std::string& word : *words) {
-    if (std::ranges::count(kOthers, word) > 0) throw make_unsupported_value_error(definition, text);
-    if (std::ranges::count(kSupported, word) == 0) throw make_invalid_value_error(definition, text);
+    const auto is_word = [&](std::string_view name) { return boost::iequals(name, word); };
+    const auto* named_format = std::ranges::find_if(kFormats, is_word);
+    const auto* named_order =
+        std::ranges::find_if(kOrders, [&](const auto& entry) { return is_word(entry.first); });
+    if (named_format != std::end(kFormats)) {
+      set_part(format, static_cast<DateFormat>(named_format - kFormats));
+    } else if (named_order != std::end(kOrders)) {
+      set_part(order, named_order->second);
+    } else if (word == "default") {
+      values.styles.date_format = DateFormat::kIso;
+      values.styles.date_order = kMonthFirst;
+    } else {
+      throw make_invalid_value_error(definition, text);
+    }
   }
-  return std::string(definition.default_text);
+  TextStyles& styles = values.styles;
+  styles.date_format = format.value_or(styles.date_format);
+  styles.date_order = order.value_or(format == DateFormat::kGerman ? kDayFirst : styles.date_order);
+  return fmt::format("{}, {}", kFormats[static_cast<size_t>(styles.date_format)],
+                     kOrders[static_cast<size_t>(styles.date_order)].first);
+}
+
+std::string parse_interval_style(const SettingDefinition& definition, std::string_view text,
+                                 SettingValues& values) {
+  values.styles.has_iso_intervals = boost::iequals(text, "iso_8601");
+  return values.styles.has_iso_intervals ? "iso_8601"
+                                         : parse_default_word(definition, text, values);
 }
 
 std::string parse_extra_float_digits(const SettingDefinition& definition, std::string_view text,
@@ -360,7 +393,7 @@ constexpr SettingDefinition kDefinitions[] = {
      "The longest idle time within a transaction block."},
     {"in_hot_standby", "off", nullptr, "Whether the server is a read-only standby.", kReported},
     {"integer_datetimes", "on", nullptr, "Whether timestamps are integers.", kReported},
-    {"IntervalStyle", "postgres", parse_default_word, "The text format of intervals.", kReported},
+    {"IntervalStyle", "postgres", parse_interval_style, "The text format of intervals.", kReported},
     {"is_superuser", "on", nullptr, "Whether the role has every privilege.", kReported},
     {"jit", "off", parse_any_boolean, "No effect: plans are not compiled to machine code."},
     {"lc_collate", "C", nullptr, "The order of strings."},

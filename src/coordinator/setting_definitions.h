@@ -13,11 +13,11 @@
 #include "runtime/event_loop.h"
 #include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
+#include "types/value_io.h"
 
 namespace tessera {
 
 struct TransactionModes {
-  // Never kSerializable.
   ast::IsolationLevel isolation_level = ast::IsolationLevel::kReadCommitted;
   bool is_read_only = false;
   bool is_deferrable = false;
@@ -37,6 +37,7 @@ struct SettingValues {
   size_t work_memory = kDefaultWorkMemory;
   absl::TimeZone time_zone;
   int extra_float_digits = 1;
+  TextStyles styles;
   bool sends_notices = true;
   bool sends_warnings = true;
   bool allows_parallel_commit = true;

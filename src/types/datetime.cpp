@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "common/sql_error.h"
 #include "types/time_of_day.h"
 #include "types/typmod.h"
@@ -29,6 +31,39 @@ void append_utc_offset(int offset, std::string& output) {
   append_field(offset < 0 ? '-' : '+', magnitude / 3600, output);
   if (magnitude % 3600 != 0) append_field(':', magnitude / 60 % 60, output);
   if (magnitude % 60 != 0) append_field(':', magnitude % 60, output);
+}
+
+void append_year(absl::CivilDay day, std::string& output) {
+  append_padded_number(day.year() > 0 ? day.year() : 1 - day.year(), 4, output);
+}
+
+// For every DateFormat but kIso.
+void append_traditional_datetime(absl::CivilDay day, std::optional<int64_t> time_of_day,
+                                 TextStyles styles, std::string& output) {
+  const DateFormat format = styles.date_format;
+  const bool is_day_first =
+      format == DateFormat::kGerman || styles.date_order == DateOrder::kDayFirst;
+  if (format == DateFormat::kPostgres && time_of_day) {
+    const absl::TimeZone utc = absl::UTCTimeZone();
+    output +=
+        absl::FormatTime(is_day_first ? "%a %d %b " : "%a %b %d ", absl::FromCivil(day, utc), utc);
+    append_time_text(*time_of_day, output);
+    return append_year(day, output += ' ');
+  }
+  const char separator = format == DateFormat::kSql      ? '/'
+                         : format == DateFormat::kGerman ? '.'
+                                                         : '-';
+  append_padded_number(is_day_first ? day.day() : day.month(), 2, output);
+  append_field(separator, is_day_first ? day.month() : day.day(), output);
+  append_year(day, output += separator);
+  if (time_of_day) append_time_text(*time_of_day, output += ' ');
+}
+
+void append_zone_abbreviation(int64_t timestamp, absl::TimeZone time_zone, std::string& output) {
+  const int64_t seconds = divide_floor(timestamp, kMicrosecondsPerSecond);
+  const auto info = time_zone.At(absl::FromUnixSeconds(seconds - kUnixEpochDate * kSecondsPerDay));
+  if (time_zone.name().starts_with("Fixed/")) return append_utc_offset(info.offset, output);
+  output += info.zone_abbr;
 }
 
 }  // namespace
@@ -88,7 +123,7 @@ void append_time_text(uint64_t microseconds, std::string& output) {
   }
 }
 
-void append_datetime_text(int64_t datetime, TypeId type_id, absl::TimeZone time_zone,
+void append_datetime_text(int64_t datetime, TypeId type_id, const FormatContext& context,
                           std::string& output) {
   if (type_id == TypeId::kTime) return append_time_text(datetime, output);
   if (type_id == TypeId::kTimetz) {
@@ -100,17 +135,22 @@ void append_datetime_text(int64_t datetime, TypeId type_id, absl::TimeZone time_
     output += datetime < 0 ? "-infinity" : "infinity";
     return;
   }
-  const int offset = type_id == TypeId::kTimestamptz ? get_utc_offset(datetime, time_zone) : 0;
+  const int offset =
+      type_id == TypeId::kTimestamptz ? get_utc_offset(datetime, context.time_zone) : 0;
   const int64_t local = datetime + offset * kMicrosecondsPerSecond;
   const absl::CivilDay day = convert_date_to_civil(is_date ? datetime : get_timestamp_date(local));
-  append_padded_number(day.year() > 0 ? day.year() : 1 - day.year(), 4, output);
-  append_field('-', day.month(), output);
-  append_field('-', day.day(), output);
-  if (!is_date) {
-    output += ' ';
-    append_time_text(get_time_of_day(local), output);
+  if (context.styles.date_format == DateFormat::kIso) {
+    append_year(day, output);
+    append_field('-', day.month(), output);
+    append_field('-', day.day(), output);
+    if (!is_date) append_time_text(get_time_of_day(local), output += ' ');
+    if (type_id == TypeId::kTimestamptz) append_utc_offset(offset, output);
+  } else {
+    append_traditional_datetime(day, is_date ? std::nullopt : std::optional(get_time_of_day(local)),
+                                context.styles, output);
+    if (type_id == TypeId::kTimestamptz)
+      append_zone_abbreviation(datetime, context.time_zone, output += ' ');
   }
-  if (type_id == TypeId::kTimestamptz) append_utc_offset(offset, output);
   if (day.year() <= 0) output += " BC";
 }
 

@@ -79,7 +79,7 @@ Int128 round_microseconds(int64_t microseconds, int precision);
 void append_time_text(uint64_t microseconds, std::string& output);
 // `type_id` is kDate, kTime, kTimetz, kTimestamp or kTimestamptz. The parser is in
 // datetime_parser.cpp.
-void append_datetime_text(int64_t datetime, TypeId type_id, absl::TimeZone time_zone,
+void append_datetime_text(int64_t datetime, TypeId type_id, const FormatContext& context,
                           std::string& output);
 int64_t parse_datetime_text(std::string_view text, TypeId type_id, const FormatContext& context);
 

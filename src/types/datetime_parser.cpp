@@ -139,15 +139,24 @@ class DatetimeParser {
   }
 
   // Assigns a number to the next date field. The order is year, month, day if the first number
-  // has three or more digits, and otherwise month, day, year.
+  // has three or more digits, and otherwise that of DateStyle.
   void add_date_number(std::string_view digits) {
     const bool is_long = digits.size() >= 3;
+    const DateOrder order = context_.styles.date_order;
+    const bool can_be_year = is_long || order == DateOrder::kYearFirst;
     const int64_t number = parse_number(digits);
     if (year_ && !month_ && !day_ && digits.size() == 3 && number >= 1 && number <= 366) {
       month_ = day_ = 1;
       day_of_year_ = number;
-    } else if (!year_ && (day_ || (is_long && (!month_ || has_month_name_)))) {
+    } else if (!year_ &&
+               (day_ ? month_.has_value() : can_be_year && (!month_ || has_month_name_))) {
       set_year(digits);
+    } else if (is_two_digit_year_ && has_month_name_ && !day_ && is_long) {
+      // In "8 January 1999", the first number was the day.
+      day_ = std::exchange(year_, std::nullopt);
+      set_year(digits);
+    } else if (order == DateOrder::kDayFirst && !year_ && !month_ && !day_) {
+      day_ = number;
     } else {
       set_once(month_ ? day_ : month_, number);
     }

@@ -120,6 +120,30 @@ Interval apply_interval_typmod(Interval interval, int32_t typmod) {
                        round_microseconds(interval.microseconds, precision));
 }
 
+void append_iso_interval(Interval interval, std::string& output) {
+  const auto append_field = [&](int64_t count, char unit) {
+    if (count != 0) output += fmt::format("{}{}", count, unit);
+  };
+  output += 'P';
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output += "T0S";
+    return;
+  }
+  output += 'T';
+  append_field(interval.microseconds / kMicrosecondsPerHour, 'H');
+  append_field(interval.microseconds / kMicrosecondsPerMinute % 60, 'M');
+  const int64_t rest = interval.microseconds % kMicrosecondsPerMinute;
+  if (rest == 0) return;
+  output += fmt::format("{}{}.{:06}", rest < 0 ? "-" : "", std::abs(rest) / kMicrosecondsPerSecond,
+                        std::abs(rest) % kMicrosecondsPerSecond);
+  while (output.back() == '0') output.pop_back();
+  if (output.back() == '.') output.pop_back();
+  output += 'S';
+}
+
 void append_interval_text(Interval interval, std::string& output) {
   const size_t start_size = output.size();
   // A positive field after a negative one has an explicit sign.

@@ -54,6 +54,8 @@ Interval truncate_interval(Interval interval, TimeUnit unit);
 TimeUnit get_smallest_interval_field(int32_t typmod);
 
 void append_interval_text(Interval interval, std::string& output);
+// The format of ISO 8601, such as P1Y2DT3H.
+void append_iso_interval(Interval interval, std::string& output);
 // `typmod` gives the unit of a bare number, as in INTERVAL '2' DAY, but is not applied.
 // Implemented in interval_parser.cpp.
 Interval parse_interval_text(std::string_view text, int32_t typmod = kNoTypmod);

@@ -327,11 +327,13 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kTime:
     case kTimetz:
     case kTimestamptz:
-      return append_datetime_text(value.get_integer(), type_id, context.time_zone, output);
+      return append_datetime_text(value.get_integer(), type_id, context, output);
     case kInet:
     case kCidr:
       return append_address_text(value, type_id, output);
     case kInterval:
+      if (context.styles.has_iso_intervals)
+        return append_iso_interval(value.get_interval(), output);
       return append_interval_text(value.get_interval(), output);
     case kText:
     case kVarchar:

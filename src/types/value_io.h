@@ -9,9 +9,18 @@
 #include "types/data_type.h"
 #include "types/value.h"
 
-// PostgreSQL's text and binary formats, with DateStyle "ISO, MDY", IntervalStyle "postgres" and
-// bytea_output "hex".
+// PostgreSQL's text and binary formats, with bytea_output "hex".
 namespace tessera {
+
+enum class DateFormat : uint8_t { kIso, kSql, kPostgres, kGerman };
+enum class DateOrder : uint8_t { kMonthFirst, kDayFirst, kYearFirst };
+
+// The settings DateStyle and IntervalStyle.
+struct TextStyles {
+  DateFormat date_format = DateFormat::kIso;
+  DateOrder date_order = DateOrder::kMonthFirst;
+  bool has_iso_intervals = false;
+};
 
 // The session state that input and output depend on.
 struct FormatContext {
@@ -21,6 +30,7 @@ struct FormatContext {
   int64_t transaction_timestamp = 0;
   // Floats are printed with the shortest exact digits if this is positive.
   int extra_float_digits = 1;
+  TextStyles styles{};
 };
 
 // Parses client input, validates its UTF-8, and applies `type.typmod` as an assignment does.

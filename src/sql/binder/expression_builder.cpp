@@ -80,7 +80,8 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   });
   if (is_enum_type(scalar_type)) enum_literals_[position] = type.id;
   if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
-    datetime_literals_[position] = format_value(value, type.id, function_context_);
+    // The text is stored, so it must not depend on DateStyle.
+    datetime_literals_[position] = format_value(value, type.id, {function_context_.time_zone});
   }
   return make_constant(std::move(value), type);
 }

@@ -63,6 +63,10 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
   encode_integer(functions.transaction_timestamp, output);
   encode_integer(functions.statement_timestamp, output);
   encode_integer(functions.extra_float_digits, output);
+  encode_integer(static_cast<int>(functions.styles.date_format) |
+                     static_cast<int>(functions.styles.date_order) << 2 |
+                     static_cast<int>(functions.styles.has_iso_intervals) << 4,
+                 output);
   encode_integer(functions.generate_random_bits(), output);
   encode_integer(functions.generate_random_bits(), output);
   for (const uint32_t index : fragment.parameter_indexes) {
@@ -90,6 +94,9 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   functions.statement_timestamp = decode_integer(arguments);
   functions.event_loop = context.access->get_event_loop();
   functions.extra_float_digits = static_cast<int>(decode_integer(arguments));
+  const int64_t style_bits = decode_integer(arguments);
+  functions.styles = {static_cast<DateFormat>(style_bits & 3),
+                      static_cast<DateOrder>(style_bits >> 2 & 3), (style_bits & 16) != 0};
   // All event loops of a request get the same seed. Their shards are disjoint, so hashing it with
   // the first shard gives each its own random sequence.
   const int64_t seed[] = {decode_integer(arguments), decode_integer(arguments)};

@@ -151,7 +151,8 @@ Value convert_address(const Value& value, const Cast& cast, const FormatContext&
 
 Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
   return {context, convert_through_text,
-          source == kTimestamptz || is_float_type(source) ||
+          source == kDate || source == kTimestamp || source == kTimestamptz ||
+              source == kInterval || is_float_type(source) ||
               get_type_info(target).category == TypeCategory::kDatetime ||
               is_defined_type(source) || is_defined_type(target) || is_array_type(source) ||
               is_array_type(target)};

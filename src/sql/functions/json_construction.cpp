@@ -79,7 +79,9 @@ class BinaryWriter : public JsonbBuilder {
 // Timestamps are written as in ISO 8601, with a T and the minutes of the offset.
 std::string format_scalar(const Value& value, TypeId type, const FormatContext& context) {
   if (type == kBool) return value.get_bool() ? "true" : "false";
-  std::string text = format_value(value, type, context);
+  FormatContext iso_context = context;
+  iso_context.styles.date_format = DateFormat::kIso;
+  std::string text = format_value(value, type, iso_context);
   const size_t time_start =
       type == kTimestamp || type == kTimestamptz ? text.find(' ') : std::string::npos;
   if (time_start == std::string::npos) return text;

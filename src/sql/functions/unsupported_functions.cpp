@@ -10,12 +10,18 @@ namespace {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kFunctionNames =
-    " abbrev acosd asind atan2d atand col_description convert cosd cotd format_type hashint4 "
-    "hashint8 "
-    "is_normalized normalize obj_description parse_ident "
-    "phraseto_tsquery "
-    "plainto_tsquery setseed sind tand timeofday to_ascii to_regclass to_regtype to_tsquery "
-    "to_tsvector unistr websearch_to_tsquery ";
+    " abbrev aclexplode acosd area array_to_tsvector asind atan2d atand bit bound_box box "
+    "cash_words center circle col_description convert cosd cotd current_query datemultirange "
+    "daterange diagonal diameter format_type get_current_ts_config getpgusername hashint4 "
+    "hashint8 height int4multirange int4range int8multirange int8range is_normalized isclosed "
+    "isempty isopen line lower_inc lower_inf lseg macaddr macaddr8 makeaclitem money multirange "
+    "normalize npoints nummultirange numnode numrange obj_description oidvectortypes "
+    "parse_ident path pclose phraseto_tsquery plainto_tsquery point polygon popen query_to_xml "
+    "querytree radius row_security_active setseed setweight similar_escape sind slope strip "
+    "table_to_xml tand timeofday to_ascii to_regclass to_regcollation to_regoper to_regoperator "
+    "to_regtype to_tsquery to_tsvector tsmultirange tsquery_phrase tsrange tstzmultirange "
+    "tstzrange tsvector_to_array unistr upper_inc upper_inf varbit websearch_to_tsquery width "
+    "xpath xpath_exists ";
 
 constexpr std::string_view kFunctionPrefixes[] = {"has_", "inet_",  "json_", "jsonb_", "lo_",
                                                   "pg_",  "range_", "ts_",   "txid_",  "xml"};
