@@ -274,6 +274,8 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
   target.add_to_scope(scope, "excluded");
   ConflictAction action{bind_assignments(state, scope, target, stored, clause.assignments),
                         bind_where(state, scope, clause.where)};
+  if (!action.assignments.empty())
+    action.condition = target.guard_condition(state.builder, action.condition);
   action.arbiters = infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause);
   if (action.arbiters.empty()) return std::nullopt;
   return action;

@@ -4,6 +4,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/view_binder.h"
+#include "sql/functions/internal_functions.h"
 
 namespace tessera {
 namespace {
@@ -89,6 +90,19 @@ void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) cons
 ExpressionPtr ModificationTarget::restrict_condition(ExpressionPtr where) const {
   if (!view_condition_) return where;
   return where ? make_conjunction({view_condition_, std::move(where)}) : view_condition_;
+}
+
+ExpressionPtr ModificationTarget::guard_condition(ExpressionBuilder& builder,
+                                                  ExpressionPtr where) const {
+  if (!view_condition_) return where;
+  const ExpressionBuilder::ConditionalRegion region(builder);
+  const ExpressionPtr is_visible =
+      make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
+                      {view_condition_, make_constant(Value::from_bool(false), TypeId::kBool)});
+  ExpressionPtr check = builder.build_internal_call(
+      kCheckViewRow, TypeId::kBool,
+      {is_visible, make_constant(Value::from_string(named_relation_->name), TypeId::kText)});
+  return where ? make_conjunction({std::move(check), std::move(where)}) : check;
 }
 
 uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const {

@@ -20,6 +20,9 @@ class ModificationTarget {
   void add_to_scope(Scope& scope, std::string_view alias) const;
   // Returns `where`, which can be null, restricted to the rows of the view.
   [[nodiscard]] ExpressionPtr restrict_condition(ExpressionPtr where) const;
+  // The same for ON CONFLICT DO UPDATE, where a row outside the view is an error.
+  [[nodiscard]] ExpressionPtr guard_condition(ExpressionBuilder& builder,
+                                              ExpressionPtr where) const;
 
   // For each column of a view, whether it is one of the table's.
   [[nodiscard]] std::vector<bool> list_updatable_columns() const {

@@ -26,6 +26,8 @@ inline constexpr std::string_view kSplitName = "split name";
 inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 // (record, whether the test is IS NULL rather than IS NOT NULL)
 inline constexpr std::string_view kTestRecordFields = "test fields";
+// (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
+inline constexpr std::string_view kCheckViewRow = "check view row";
 // (array_agg of records, signature of an aggregate, sort keys, direct arguments...): runs the
 // aggregate over the sorted records, whose first fields are its arguments. The sort keys are an
 // array of encode_aggregate_sort_key.

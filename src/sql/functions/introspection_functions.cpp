@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "common/sql_error.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/quoting.h"
@@ -73,6 +74,12 @@ Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*conte
 
 void register_introspection_functions(RegistryBuilder& builder) {
   builder.add_function(kSplitName, {kName}, kCharArray, kFunction<split_name>);
+  builder.add_function(
+      kCheckViewRow, {kBool, kText}, kBool, [](bool is_visible, std::string_view name) {
+        if (is_visible) return true;
+        throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                       R"(conflicting row is not visible through view "{}")", name);
+      });
   builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
     return XXH3_64bits(bytes.data(), bytes.size());
   });
