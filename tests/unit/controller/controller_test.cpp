@@ -216,6 +216,19 @@ TEST_F(ControllerTest, WaitsForTheWorkersBeforeItAllocatesFromRestoredMetadata) 
   EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
 }
 
+Task<> write_across_restores(SimulatedMetadataService& service, LeaderElection& election,
+                             bool& is_finished) {
+  co_await election.acquire_leadership();
+  const MetadataRecords backup = service.get_records();
+  service.restore_records({});
+  EXPECT_FALSE(co_await election.write_as_leader({}));
+  co_await election.acquire_leadership();
+  service.restore_records(backup);
+  EXPECT_FALSE(co_await election.write_as_leader({{"state", "mixed"}}));
+  EXPECT_EQ(service.get_records(), backup);
+  is_finished = true;
+}
+
 // The leader writes only the changed records, so a write on top of a backup would mix two states.
 // A store that was emptied before the restore has issued the backup's revision a second time.
 TEST(LeaderElection, RefusesToWriteOnTopOfARestoredBackup) {
@@ -225,18 +238,7 @@ TEST(LeaderElection, RefusesToWriteOnTopOfARestoredBackup) {
   SimulatedMetadataStore store(service, loop);
   LeaderElection election(loop, store, "leader", "controller");
   bool is_finished = false;
-  const auto run_scenario = [&]() -> Task<> {
-    co_await election.acquire_leadership();
-    const MetadataRecords backup = service.get_records();
-    service.restore_records({});
-    EXPECT_FALSE(co_await election.write_as_leader({}));
-    co_await election.acquire_leadership();
-    service.restore_records(backup);
-    EXPECT_FALSE(co_await election.write_as_leader({{"state", "mixed"}}));
-    EXPECT_EQ(service.get_records(), backup);
-    is_finished = true;
-  };
-  loop.spawn_task(run_scenario());
+  loop.spawn_task(write_across_restores(service, election, is_finished));
   EXPECT_TRUE(simulator.run_until([&] { return is_finished; }, 10s));
 }
 
