@@ -26,18 +26,24 @@ function(add_tessera_library name directory)
 endfunction()
 
 # Defines the GoogleTest program <name>_test from the .cpp files in `directory`.
+# `PARTS count` divides its tests among `count` processes instead of 6.
 # The remaining arguments are its dependencies.
 function(add_tessera_test name directory)
+  cmake_parse_arguments(test "" PARTS "" ${ARGN})
+  if(NOT test_PARTS)
+    set(test_PARTS 6)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   if(NOT sources)
     return()
   endif()
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
-  # Each part runs a sixth of the program's tests.
-  foreach(index RANGE 5)
+  target_link_libraries(${name}_test PRIVATE
+    ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main rapidcheck)
+  math(EXPR last_index "${test_PARTS} - 1")
+  foreach(index RANGE ${last_index})
     add_test(NAME ${name}_test.${index} COMMAND ${name}_test)
     set_tests_properties(${name}_test.${index} PROPERTIES
-      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${index}")
+      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_PARTS};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()

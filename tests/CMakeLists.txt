@@ -25,7 +25,7 @@ add_tessera_test(coordinator unit/coordinator tessera_coordinator)
 add_tessera_test(controller unit/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
-add_tessera_test(simulation simulation/cluster
+add_tessera_test(simulation simulation/cluster PARTS 32
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
