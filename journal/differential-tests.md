@@ -36,3 +36,15 @@ removes `TABLESAMPLE`, which three quarters of the statements have.
 The interleavings found two differences in which Tessera waits and PostgreSQL fails at once. Both are
 listed in [sql.md](../docs/sql.md), and the generator avoids them: an `UPDATE` whose new row violates a
 constraint, and an `INSERT` of an existing key, when another transaction has locked that row.
+
+## Combined features
+
+Handwritten scripts that combine indexes, foreign keys, enums, views, escrow columns and DDL, racing sessions
+with invariants, and 216 pairs of conflicting statements found two faults. `ON CONFLICT DO UPDATE` through a
+view changed a row that the view hides. `CREATE INDEX CONCURRENTLY` never ended once a row had moved between
+shards ([indexes.md](indexes.md)). A suspicion that the backfill follows appended rows forever was not
+confirmed: group commit leaves gaps in which it finds the end of the shard.
+
+The first test of a colocated join against a prepared write passed without the fix, because the snapshot
+round already waits for prepared transactions. The write must prepare after its shard has answered that
+round, and commit before the last shard answers.
