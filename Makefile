@@ -24,6 +24,7 @@ SANITIZER_SEED_COUNT ?= 10
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
+TIDY_FILES ?= $(CXX_FILES)
 SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(wildcard bench/*.py) tests/simulation/mutations/mutation_check.py
@@ -83,8 +84,9 @@ lint: build
 	shellcheck $(SHELL_FILES)
 	flake8 $(PYTHON_FILES)
 	MYPYPATH=tests mypy --ignore-missing-imports --follow-imports=silent $(TYPED_PYTHON_FILES)
-	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
-	  xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+	@echo $(filter %.cpp,$(filter $(TIDY_FILES),$(CXX_FILES))) | \
+	  xargs --no-run-if-empty --max-procs=$(JOBS) --max-args=1 \
+	  clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 
 format:
 	@scripts/install-packages clang-format-19
