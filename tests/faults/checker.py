@@ -7,6 +7,8 @@ from pathlib import Path
 
 from faults.availability_checker import check_minority_writes, check_progress, check_verdict_delays
 from faults.bank_checker import check_audits, check_ledger
+from faults.constraint_checker import check_constraints
+from faults.counter_checker import check_counters
 from faults.history import History, Violation, read_history
 from faults.list_checker import ListChecker
 from faults.outcomes import Outcomes, check_atomicity, check_errors, check_verdicts
@@ -33,6 +35,8 @@ def check_history(history: History) -> list[Violation]:
         *check_atomicity(outcomes),
         *check_verdicts(outcomes),
         *check_ledger(outcomes),
+        *check_constraints(outcomes),
+        *check_counters(outcomes),
         *ListChecker(outcomes).find_violations(),
     ]
 

@@ -29,6 +29,7 @@ RECONNECT_DELAY_SECONDS = 0.1
 
 _READ_LISTS = "SELECT key, elements FROM fault_lists WHERE "
 _APPEND = "UPDATE fault_lists SET elements = elements || ' ' || $1::bigint::text WHERE "
+_SCAN_BLOBS = "SELECT bucket, sum(version), count(*), sum(length(payload)) FROM fault_blobs WHERE "
 SQL_BY_OPERATION = {
     "BEGIN READ COMMITTED": "BEGIN",
     "BEGIN REPEATABLE READ": "BEGIN ISOLATION LEVEL REPEATABLE READ",
@@ -70,6 +71,44 @@ SQL_BY_OPERATION = {
     "count_primaries": "SELECT primary_worker, count(*) FROM tessera_shards GROUP BY 1 ORDER BY 1",
     "write_all_lists": "UPDATE fault_lists SET elements = elements",
     "write_all_accounts": "UPDATE fault_accounts SET balance = balance",
+    # The remaining operations belong to ExtendedWorkload.
+    "blind_append": _APPEND + "key = $2 RETURNING key, NULL",
+    "share": _READ_LISTS + "key = $1 FOR SHARE",
+    "insert_owner": "INSERT INTO fault_owners VALUES ($1, $2) RETURNING id",
+    "insert_owner_if_absent": (
+        "INSERT INTO fault_owners VALUES ($1, $2) ON CONFLICT (name) DO NOTHING RETURNING id"
+    ),
+    "delete_owner": "DELETE FROM fault_owners WHERE name = $1 RETURNING id",
+    "rename_owner": "UPDATE fault_owners SET name = $2 WHERE name = $1",
+    "find_owner": "SELECT id, name FROM fault_owners WHERE name = $1",
+    "read_owners": "SELECT id, name FROM fault_owners",
+    "check_owner_indexes": "SELECT tessera_check_indexes('fault_owners')",
+    "insert_item": "INSERT INTO fault_items VALUES ($1, $2) RETURNING id, owner_id",
+    "read_items": "SELECT id, owner_id FROM fault_items",
+    "insert_hold": "INSERT INTO fault_holds VALUES ($1, $2) RETURNING id",
+    "delete_holds": "DELETE FROM fault_holds WHERE name = $1 RETURNING id",
+    "read_holds": "SELECT id, name FROM fault_holds",
+    "add_stock": (
+        "UPDATE fault_stock SET available = available + $2, change_count = change_count + 1"
+        " WHERE id = $1 RETURNING id"
+    ),
+    "read_stock": "SELECT id, change_count, available FROM fault_stock",
+    "update_blob": (
+        "UPDATE fault_blobs SET version = version + 1 WHERE bucket = $1 AND position = $2"
+        " RETURNING bucket"
+    ),
+    "update_bucket": (
+        "UPDATE fault_blobs SET version = version + 1"
+        " WHERE bucket = $1 AND position BETWEEN 1 AND $2"
+    ),
+    "delete_blob": (
+        "DELETE FROM fault_blobs WHERE bucket = $1 AND position IN ($2::int, -$2::int)"
+        " RETURNING position, version"
+    ),
+    "insert_blob": "INSERT INTO fault_blobs VALUES ($1, $2, $3, repeat('x', $4)::bytea)",
+    "read_blob": "SELECT version FROM fault_blobs WHERE bucket = $1 AND position = $2",
+    "scan_bucket": _SCAN_BLOBS + "bucket = $1 GROUP BY bucket",
+    "scan_buckets": _SCAN_BLOBS + "bucket BETWEEN $1 AND $2 GROUP BY bucket",
 }
 CONNECTION_ERRORS = (
     OSError,

@@ -11,6 +11,10 @@ HISTORY_FORMAT_VERSION = 1
 RECOVERY_TIMEOUT_SECONDS = 30.0
 ACCOUNT_COUNT = 40
 INITIAL_BALANCE = 1000
+STOCK_COUNT = 4
+INITIAL_STOCK = 40
+BLOBS_PER_BUCKET = 100
+BLOB_SIZE = 1000
 
 READ_COMMITTED = "READ COMMITTED"
 REPEATABLE_READ = "REPEATABLE READ"
@@ -107,7 +111,7 @@ class History:
     def find_final_rows(self, operation: str) -> list[list[Any]] | None:
         """Returns the rows that `operation` read after the load had stopped."""
         for transaction in self.find_transactions("final_read"):
-            if transaction.outcome == COMMITTED:
+            if transaction.outcome == COMMITTED and transaction.find_statements(operation):
                 return transaction.find_statements(operation)[0].rows
         return None
 

@@ -12,10 +12,10 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from faults.history import Fault
+from faults.history import RECOVERY_TIMEOUT_SECONDS, Fault
 from faults.namespace_cluster import NamespaceCluster
 from faults.shard_mover import ShardMover
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, run_tessera, wait_until
 
 MAX_OVERLAP_SECONDS = 2.5
 # Enough for a failover or a catch-up, and for commits after it.
@@ -30,6 +30,7 @@ class FaultInjector:
         # Copies of data directories by worker name, taken while the worker was stopped.
         self.backups: dict[str, Path] = {}
         self.stopped_nodes: set[str] = set()
+        self.has_restarted_nodes = False
         self.shard_mover = ShardMover(cluster, seed)
 
     def get_names(self, *roles: str) -> list[str]:
@@ -110,6 +111,7 @@ class FaultInjector:
         current_worker, lagging_worker, damaged_worker = names
         self.back_up_workers([damaged_worker])
         self.heal_cluster()
+        self.wait_for_catch_up()
         time.sleep(STALE_MAJORITY_STEP_SECONDS)
         self.isolate_nodes([lagging_worker])
         time.sleep(STALE_MAJORITY_STEP_SECONDS)
@@ -123,9 +125,19 @@ class FaultInjector:
             self.cluster.heal_network()
         self.cluster.signal_nodes(signal.SIGCONT)
         self.cluster.start_nodes()
-        if isinstance(self.cluster, NamespaceCluster) and self.stopped_nodes:
-            self.cluster.wait_for_replicas()
+        self.has_restarted_nodes |= bool(self.stopped_nodes)
         self.stopped_nodes.clear()
+
+    def wait_for_catch_up(self) -> None:
+        """The documented last step of a restart. Until then, a fault is a second failure."""
+        if not self.has_restarted_nodes:
+            return
+        if isinstance(self.cluster, NamespaceCluster):
+            self.cluster.wait_for_replicas()
+        else:
+            run_tessera("admin", "wait", f"--timeout={RECOVERY_TIMEOUT_SECONDS:.0f}",
+                        "--data-dir", self.cluster.directory)
+        self.has_restarted_nodes = False
 
     def choose_targets(self, target: str) -> tuple[list[str], str]:
         """Returns the nodes for a target name, and the expectation while they are unreachable."""

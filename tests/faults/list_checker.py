@@ -7,6 +7,7 @@ COMMITTED, and one per transaction at REPEATABLE READ. An edge means "is earlier
   ww     commit -> commit of the key's next writer
   wr     commit -> snapshot that contains it
   rw     snapshot -> commit of the first writer that it does not contain
+  lock   commit -> later snapshots of the key's next writer, after a blind append
   order  snapshot -> next snapshot or commit of the same transaction
 
 At REPEATABLE READ a write also reads the snapshot, because the first updater wins. Both levels
@@ -22,7 +23,7 @@ from dataclasses import dataclass
 from faults.history import COMMITTED, REPEATABLE_READ, Statement, Transaction, Violation
 from faults.outcomes import APPEND_OPERATIONS, Outcomes, describe_transaction, parse_elements
 
-LIST_OPERATIONS = ("read", "read_keys", "read_range", "lock", *APPEND_OPERATIONS)
+LIST_OPERATIONS = ("read", "read_keys", "read_range", "lock", "share", *APPEND_OPERATIONS)
 # ("commit" or "snapshot", transaction number, statement index)
 GraphNode = tuple[str, int, int]
 
@@ -84,6 +85,13 @@ class ListChecker:
     def get_writer(self, key: int, index: int) -> Transaction:
         return self.writers[key, self.final_lists[key][index]][0]
 
+    def find_predecessors(self, key: int, element: int) -> list[Transaction]:
+        """Returns the writer of the element before `element`, if the final list has both."""
+        elements = self.final_lists.get(key, [])
+        if element not in elements[1:]:
+            return []
+        return [self.get_writer(key, elements.index(element) - 1)]
+
     def check_final_lists(self) -> Iterator[Violation]:
         for key, elements in self.final_lists.items():
             if len(set(elements)) != len(elements):
@@ -96,6 +104,7 @@ class ListChecker:
         own_elements: dict[int, list[int]] = defaultdict(list)
         snapshot: GraphNode | None = None
         snapshot_time = 0.0
+        predecessors: list[Transaction] = []
         for index, statement in enumerate(transaction.statements):
             if statement.operation not in LIST_OPERATIONS or statement.sqlstate is not None:
                 continue
@@ -104,6 +113,8 @@ class ListChecker:
                 if previous_snapshot is not None:
                     self.graph[snapshot][previous_snapshot] = "order"
                 snapshot_time = self.get_snapshot_time(transaction, statement)
+                for predecessor in predecessors:
+                    self.graph[snapshot][make_commit_node(predecessor)] = "lock"
             name = f"{statement.operation} in {describe_transaction(transaction)}"
             keys = sorted(row[0] for row in statement.rows)
             if keys != get_expected_keys(statement):
@@ -111,6 +122,9 @@ class ListChecker:
             for key, text in statement.rows:
                 if statement.operation in APPEND_OPERATIONS:
                     own_elements[key].append(statement.parameters[0])
+                if statement.operation == "blind_append":
+                    predecessors += self.find_predecessors(key, own_elements[key][0])
+                    continue
                 elements = parse_elements(text)
                 length = len(elements) - len(own_elements[key])
                 if length < 0 or elements[length:] != own_elements[key]:
@@ -125,7 +139,7 @@ class ListChecker:
                         f" which ends as {self.final_lists.get(key)}",
                     )
                 else:
-                    is_locked = statement.operation == "lock" or bool(own_elements[key])
+                    is_locked = statement.operation in ("lock", "share") or bool(own_elements[key])
                     self.observations.append(Observation(
                         transaction, statement, snapshot, snapshot_time, key, length, is_locked
                     ))

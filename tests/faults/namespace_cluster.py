@@ -57,7 +57,8 @@ class NamespaceCluster(LocalCluster):
     """
 
     def __init__(self, directory: Path, seed: int, clock_skew_ms: int, **settings: int | None):
-        super().__init__(directory, port=SQL_PORT, **settings)
+        settings["port"] = SQL_PORT
+        super().__init__(directory, **settings)
         self.random = random.Random(seed)
         self.clock_skew_ms = clock_skew_ms
         self.clock_library = directory / "clock_offset.so"
@@ -147,8 +148,11 @@ class NamespaceCluster(LocalCluster):
             flags["threads"] = self.settings["threads"]
         if role != "etcd":
             flags["listen"] = f"{address}:{RPC_PORT}"
+        if role in ("worker", "coordinator"):
+            flags["batch-interval-us"] = self.settings.get("batch_interval_us")
         if role == "worker":
             flags["cache-mib"] = self.settings["cache_mib"]
+            flags["memory-mib"] = self.settings.get("memory_mib")
         if role == "coordinator":
             flags.update({"sql-listen": f"{address}:{SQL_PORT}",
                           "password-file": self.password_path})
@@ -157,7 +161,7 @@ class NamespaceCluster(LocalCluster):
             "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}",
             str(TESSERA_BINARY), role,
         ]
-        return [*program, *(f"--{flag}={value}" for flag, value in flags.items())]
+        return program + [f"--{flag}={value}" for flag, value in flags.items() if value is not None]
 
     def start_nodes(self, **options: Any) -> subprocess.CompletedProcess[str]:
         """Starts the stopped nodes. The first call also waits until the cluster accepts writes."""

@@ -17,9 +17,16 @@ from faults.history import (
     Violation,
 )
 
-APPEND_OPERATIONS = ("append", "append_keys")
+APPEND_OPERATIONS = ("append", "append_keys", "blind_append")
 # 23514 is an overdraft. 57P01 and 57P03 come from a coordinator that stops or starts.
 EXPECTED_SQLSTATES = (None, NO_REPLY, "40001", "40P01", "08007", "23514", "57P01", "57P03")
+CONSTRAINT_SQLSTATES = {
+    "insert_owner": ("23505",),
+    "rename_owner": ("23505", "23503"),
+    "delete_owner": ("23503",),
+    "insert_item": ("23503",),
+    "insert_hold": ("23503",),
+}
 
 
 def parse_elements(text: str) -> list[int]:
@@ -64,6 +71,9 @@ class Outcomes:
             return COMMITTED if any(presence) else ABORTED
         return transaction.outcome
 
+    def is_reported_as_committed(self, transaction: Transaction) -> bool:
+        return transaction.outcome == COMMITTED or bool(self.find_verdicts(transaction, COMMITTED))
+
     def find_verdicts(self, transaction: Transaction, *verdicts: str | None) -> list[Statement]:
         return [
             lookup
@@ -94,7 +104,8 @@ def check_errors(outcomes: Outcomes) -> Iterator[Violation]:
                 f"{statement.operation} of {describe_transaction(transaction)} failed with"
                 f" {statement.sqlstate}: {statement.message}"
             )
-            if statement.sqlstate not in EXPECTED_SQLSTATES:
+            constraint_sqlstates = CONSTRAINT_SQLSTATES.get(statement.operation, ())
+            if statement.sqlstate not in EXPECTED_SQLSTATES + constraint_sqlstates:
                 yield Violation("errors", "unexpected SQLSTATE", description)
             if statement.sqlstate == "08007":
                 reported_id = parse_transaction_id(statement.message)

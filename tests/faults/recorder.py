@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from faults.client import Client, HistoryWriter, open_connection
+from faults.extended_workload import ExtendedWorkload
 from faults.history import (
     ABORTED,
     COMMITTED,
@@ -31,10 +32,12 @@ LOOKUP_OPERATIONS = ("get_status", "get_txid_status", "resolve")
 
 
 class Recorder:
-    def __init__(self, writer: HistoryWriter, connection_strings: list[str], seed: int):
+    def __init__(
+        self, writer: HistoryWriter, connection_strings: list[str], workload: Workload, seed: int
+    ):
         self.writer = writer
         self.connection_strings = connection_strings
-        self.workload = Workload(seed)
+        self.workload = workload
         self.random = random.Random(seed)
         self.load_stopped = asyncio.Event()
         self.has_running_clients = True
@@ -113,6 +116,8 @@ class Recorder:
                     "write_all_accounts",
                 ):
                     await client.run_statement(operation)
+                for read in self.workload.list_final_reads():
+                    await client.run_statement(*read)
                 await client.run_commit()
             if transaction.outcome == COMMITTED:
                 return
@@ -121,6 +126,7 @@ class Recorder:
     async def record_history(self, clients_per_endpoint: int, duration_seconds: float) -> None:
         connection = await open_connection(self.connection_strings[0])
         setup = await create_tables(connection, len(self.connection_strings))
+        await self.workload.create_extra_tables(connection)
         await connection.close()
         write_record(self.writer.output_file, setup)
         print("Recording", flush=True)
@@ -153,9 +159,13 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=60, help="seconds of load")
     parser.add_argument("--clients", type=int, default=6, help="load clients per coordinator")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--extended", type=int, metavar="MIB",
+                        help="use the extended workload, whose large table has this size")
     arguments = parser.parse_args()
+    seed = arguments.seed
+    workload = ExtendedWorkload(seed, arguments.extended) if arguments.extended else Workload(seed)
     with arguments.history.open("w") as output_file:
-        recorder = Recorder(HistoryWriter(output_file), arguments.connection, arguments.seed)
+        recorder = Recorder(HistoryWriter(output_file), arguments.connection, workload, seed)
         asyncio.run(recorder.record_history(arguments.clients, arguments.duration))
 
 

@@ -6,9 +6,10 @@ import random
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -57,10 +58,11 @@ NETWORK_FAULTS = [
     )
 ]
 MOVE_FAULT = "move:shards"
-CLUSTER_SETTINGS = {"workers": 4, "shards": 32, "threads": 2}
+CLUSTER_SETTINGS = {"workers": 4, "shards": 32, "threads": 2, "memory_mib": None, "port": None}
 MAX_FAULT_SECONDS = 4.0
 MAX_HEALTHY_SECONDS = 1.5
 RECORDER_EXIT_TIMEOUT_SECONDS = 180
+EVICTION_INTERVAL_SECONDS = 0.2
 # A fault with this suffix is undone after a random time, without waiting for its expectation.
 BRIEF_SUFFIX = ":brief"
 
@@ -68,8 +70,9 @@ BRIEF_SUFFIX = ":brief"
 class FaultRunner:
     """Writes history.jsonl and faults.jsonl to the cluster's directory."""
 
-    def __init__(self, cluster: LocalCluster, seed: int):
+    def __init__(self, cluster: LocalCluster, seed: int, recorder_flags: Iterable[str] = ()):
         self.cluster = cluster
+        self.recorder_flags = list(recorder_flags)
         self.seed = seed
         self.random = random.Random(seed)
         self.injector = FaultInjector(cluster, seed)
@@ -80,6 +83,7 @@ class FaultRunner:
         self.probes: list[Transaction] = []
         self.placements: list[Statement] = []
         self.healed_time = 0.0
+        self.expects_failback = False
         self.violations: list[Violation] = []
 
     @contextmanager
@@ -88,7 +92,7 @@ class FaultRunner:
         prefix = cluster.router.command_prefix if isinstance(cluster, NamespaceCluster) else []
         command = [
             *prefix, sys.executable, "-m", "faults.recorder", f"--history={self.history_path}",
-            f"--seed={self.seed}", "--duration=1e9",
+            f"--seed={self.seed}", "--duration=1e9", *self.recorder_flags,
         ]
         for index in range(self.endpoint_count):
             command += ["-d", make_conninfo(**cluster.get_connection_parameters(index))]
@@ -148,8 +152,20 @@ class FaultRunner:
             log_lines = self.cluster.read_log(name).splitlines()[-5:]
             self.violations.append(Violation("robustness", "crash", f"{name}: {log_lines}"))
 
+    def wait_before_fault(self, fault_name: str) -> None:
+        """Lets a fault interrupt a catch-up unless it has an expectation or loses a disk."""
+        has_expectation = "+" not in fault_name and BRIEF_SUFFIX not in fault_name
+        if has_expectation or "wipe" in fault_name or "restore" in fault_name:
+            self.injector.wait_for_catch_up()
+        if has_expectation and "worker" in fault_name:
+            # Faults alternate between following a failback and racing with it.
+            self.expects_failback = not self.expects_failback
+            if self.expects_failback:
+                self.wait_for_failback()
+
     def run_fault(self, fault_name: str, faults_file: IO[str]) -> bool:
         """Returns whether the cluster has recovered, which the next fault requires."""
+        self.wait_before_fault(fault_name)
         time.sleep(self.random.uniform(0, MAX_HEALTHY_SECONDS))
         self.check_for_crashes()
         injection_time = time.monotonic()
@@ -181,6 +197,7 @@ class FaultRunner:
                     if not self.run_fault(fault_name, faults_file):
                         break
                 else:
+                    self.injector.wait_for_catch_up()
                     self.wait_for_failback()
             finally:
                 self.injector.shard_mover.stop_moves()
@@ -207,6 +224,16 @@ def run_cluster(cluster: LocalCluster) -> Iterator[None]:
         cluster.kill_nodes()
         if isinstance(cluster, NamespaceCluster):
             cluster.close_namespaces()
+
+
+def evict_table_files(directory: Path) -> None:
+    """Removes the table files of the workers in `directory` from the page cache, forever."""
+    while True:
+        with suppress(FileNotFoundError):
+            for path in directory.glob("**/*.sst"):
+                with path.open("rb") as table_file:
+                    os.posix_fadvise(table_file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        time.sleep(EVICTION_INTERVAL_SECONDS)
 
 
 def draw_faults(
@@ -243,8 +270,13 @@ def main() -> None:
     parser.add_argument("--overlap", type=int, default=1,
                         help="number of faults to inject before each wait for recovery")
     parser.add_argument("--moves", action="store_true", help="move shards during every fault")
+    parser.add_argument("--extended", type=int, metavar="MIB",
+                        help="use the extended workload, whose large table has this size")
+    parser.add_argument("--evict", action="store_true",
+                        help="keep the cluster's table files out of the page cache")
+    parser.add_argument("--batch-interval-us", type=int, help="the nodes' flag, with --partitions")
     for setting, default in CLUSTER_SETTINGS.items():
-        parser.add_argument(f"--{setting}", type=int, default=default)
+        parser.add_argument(f"--{setting.replace('_', '-')}", type=int, default=default)
     arguments = parser.parse_args()
     fault_names = arguments.faults or [
         *PROCESS_FAULTS, MOVE_FAULT, *2 * DISK_FAULTS,
@@ -253,6 +285,10 @@ def main() -> None:
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     settings = {name: getattr(arguments, name) for name in CLUSTER_SETTINGS}
+    if arguments.memory_mib:
+        settings["cache_mib"] = None
+    if arguments.partitions:
+        settings["batch_interval_us"] = arguments.batch_interval_us
     cluster = (
         NamespaceCluster(directory, arguments.seed, arguments.clock_skew_ms, **settings)
         if arguments.partitions
@@ -261,8 +297,12 @@ def main() -> None:
     faults = draw_faults(fault_names, arguments.seed, arguments.duration, arguments.overlap)
     if arguments.moves:
         faults = (f"{MOVE_FAULT}+{name.removesuffix(BRIEF_SUFFIX)}" for name in faults)
+    if arguments.evict:
+        threading.Thread(target=evict_table_files, args=[directory], daemon=True).start()
+    recorder_flags = [f"--extended={arguments.extended}", "--clients=12"]
     with run_cluster(cluster):
-        history, violations = FaultRunner(cluster, arguments.seed).run_faults(faults)
+        runner = FaultRunner(cluster, arguments.seed, recorder_flags if arguments.extended else [])
+        history, violations = runner.run_faults(faults)
     print(format_report(history, violations))
     if not violations:
         shutil.rmtree(directory)

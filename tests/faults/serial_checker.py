@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
-from faults.history import COMMITTED, Transaction, Violation
+from faults.history import Transaction, Violation
 from faults.outcomes import Outcomes, describe_transaction
 
 ANOMALY_BY_OPERATION = {"count_marks": "phantom", "sum_counters": "write skew"}
@@ -13,7 +13,7 @@ def check_serial_totals(outcomes: Outcomes) -> Iterator[Violation]:
     """In a serial order, no two committed transactions read the same total."""
     readers: dict[tuple[Any, ...], Transaction] = {}
     for transaction in outcomes.history.find_transactions("counting"):
-        if transaction.outcome != COMMITTED and not outcomes.find_verdicts(transaction, COMMITTED):
+        if not outcomes.is_reported_as_committed(transaction):
             continue
         for read in transaction.find_statements(*ANOMALY_BY_OPERATION):
             total = read.rows[0][0]

@@ -1,17 +1,20 @@
 """The short, seeded version of the fault suite. faults.runner is the long one."""
 
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from faults.checker import count_sqlstates, format_report
-from faults.history import COMMITTED
+from faults.history import COMMITTED, read_history
 from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
 from local_cluster import LocalCluster
 
 
-def check_faults(cluster: LocalCluster, seed: int, fault_names: list[str]) -> FaultRunner:
-    runner = FaultRunner(cluster, seed)
+def check_faults(
+    cluster: LocalCluster, seed: int, fault_names: list[str], recorder_flags: Iterable[str] = ()
+) -> FaultRunner:
+    runner = FaultRunner(cluster, seed, recorder_flags)
     history, violations = runner.run_faults(fault_names)
     assert not violations, format_report(history, violations)
     assert len(history.faults) == len(fault_names)
@@ -45,6 +48,16 @@ def test_moves_with_crashes(cluster: LocalCluster) -> None:
         "move:shards+wipe:all_etcd+pause:worker",
     ])
     assert runner.injector.shard_mover.completed_moves
+
+
+def test_extended_workload(cluster: LocalCluster) -> None:
+    runner = check_faults(cluster, seed=4, recorder_flags=["--extended=8"], fault_names=[
+        "kill:worker_and_coordinator",
+        "pause:two_workers",
+        "move:shards+wipe:worker",
+    ])
+    sqlstate_counts = count_sqlstates(read_history([runner.history_path]))
+    assert sqlstate_counts["23505"] > 0 and sqlstate_counts["23503"] > 0
 
 
 def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:

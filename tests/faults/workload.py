@@ -13,6 +13,7 @@ from faults.history import (
     Setup,
     Transaction,
 )
+from faults.outcomes import APPEND_OPERATIONS
 
 LIST_COUNT = 5000
 # Transactions use a window of lists that advances, which keeps the lists short and contended.
@@ -73,6 +74,13 @@ class Workload:
         # Every disclosed id, in the order of disclosure.
         self.transaction_ids: list[int] = []
 
+    async def create_extra_tables(self, connection: Any) -> None:
+        """Creates the tables of a subclass."""
+
+    def list_final_reads(self) -> list[tuple[Any, ...]]:
+        """Returns the statements that read those tables after the load."""
+        return []
+
     async def run_transaction(self, client: Client) -> Transaction:
         runners = {
             "list_block": (self.run_list_block, 6),
@@ -122,7 +130,7 @@ class Workload:
         """Runs `steps` in a block, which can also fetch its id at any position."""
         id_operations = ["get_current_id", "get_current_txid", ""]
         # tessera_next_xact_id names the next transaction that writes (docs/sessions.md).
-        if any(step[0] in ("append", "append_keys", "insert_transfer") for step in steps):
+        if any(step[0] in (*APPEND_OPERATIONS, "insert_transfer") for step in steps):
             id_operations.append("get_next_id")
         id_operation = self.random.choice(id_operations)
         if id_operation == "get_next_id":
