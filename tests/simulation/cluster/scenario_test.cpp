@@ -121,6 +121,27 @@ TEST(Scenario, ReadWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
   }
 }
 
+// The writer changes no index entry, so the cursor on the index has no prepared row to wait for.
+TEST(Scenario, IndexScanWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
+  ScenarioCluster cluster({.worker_count = 4, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  const int id = cluster.find_remote_account(home).id;
+  SqlClient& writer = open_client(cluster);
+  for (const std::string& statement : std::vector<std::string>{
+           "CREATE TABLE cards (id bigint, code int, tag int, used int, PRIMARY KEY (id, code))",
+           "SELECT create_distributed_table('cards', 'id')", "CREATE INDEX ON cards (id, tag)",
+           fmt::format("INSERT INTO cards VALUES ({}, 1, 5, 0)", id), "BEGIN;" + make_deposit(home),
+           fmt::format("UPDATE cards SET used = 1 WHERE id = {} AND code = 1", id)}) {
+    ASSERT_FALSE(cluster.run_query(writer, statement).starts_with("error")) << statement;
+  }
+  home.primary->shift_wall_clock(60s);
+  cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(2s); });
+  ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
+  EXPECT_EQ(
+      cluster.run_with_retries(fmt::format("SELECT used FROM cards WHERE id = {} AND tag = 5", id)),
+      "1");
+}
+
 TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {
   ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
   // The primary of shard 0 runs the expiry rounds, and must still reach the participant.
