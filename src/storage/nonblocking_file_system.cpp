@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <xxhash.h>
+#include <boost/endian/conversion.hpp>
 
 #include <cerrno>
 #include <string>
@@ -13,11 +15,25 @@
 namespace tessera {
 namespace {
 
+thread_local bool is_in_scope = false;
+thread_local const std::string* corrupt_path = nullptr;
 thread_local bool is_nonblocking_thread = false;
 thread_local bool is_read_refused = false;
 
 rocksdb::IOStatus make_errno_status(const std::string& path) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
+}
+
+// A block ends with its compression type and a checksum of both, as RocksDB's file format defines.
+bool has_valid_checksum(std::string_view block) {
+  constexpr size_t kTrailerSize = 5;
+  constexpr uint32_t kTypeMultiplier = 0x6b9083d9;
+  if (block.size() < kTrailerSize) return false;
+  const size_t payload_size = block.size() - kTrailerSize;
+  const auto* trailer = reinterpret_cast<const uint8_t*>(block.data() + payload_size);
+  const auto payload_hash = static_cast<uint32_t>(XXH3_64bits(block.data(), payload_size));
+  return boost::endian::load_little_u32(trailer + 1) ==
+         (payload_hash ^ (trailer[0] * kTypeMultiplier));
 }
 
 // An immutable file.
@@ -51,6 +67,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       }
     }
     *result = {scratch, read_count};
+    if (is_in_scope && !has_valid_checksum(result->ToStringView())) corrupt_path = &path_;
     return rocksdb::IOStatus::OK();
   }
 
@@ -92,11 +109,18 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
 NonBlockingReadScope::NonBlockingReadScope(bool is_enabled) {
   is_nonblocking_thread = is_enabled;
   is_read_refused = false;
+  is_in_scope = true;
+  corrupt_path = nullptr;
 }
 
-NonBlockingReadScope::~NonBlockingReadScope() { is_nonblocking_thread = false; }
+NonBlockingReadScope::~NonBlockingReadScope() {
+  is_nonblocking_thread = false;
+  is_in_scope = false;
+}
 
 bool NonBlockingReadScope::has_refused_read() const { return is_read_refused; }
+
+const std::string* NonBlockingReadScope::find_corrupt_file() const { return corrupt_path; }
 
 std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system() {
   return std::make_shared<NonBlockingFileSystem>();

@@ -3,6 +3,7 @@
 #include <rocksdb/file_system.h>
 
 #include <memory>
+#include <string>
 
 namespace tessera {
 
@@ -22,6 +23,10 @@ class NonBlockingReadScope {
   // True if a read has failed in this scope. An iterator's status is no substitute: RocksDB before
   // 8.5.2 can drop the error and continue without that file (its pull requests 11783 and 11786).
   [[nodiscard]] bool has_refused_read() const;
+  // Returns the path of a file from which this scope, enabled or not, has read a block with a wrong
+  // checksum, or null. RocksDB can drop that error in the same way. Every read in a scope must be
+  // one whole block of format version 5 with an XXH3 checksum.
+  [[nodiscard]] const std::string* find_corrupt_file() const;
 };
 
 // Returns the default file system, with random access files that obey NonBlockingReadScope. Any

@@ -54,6 +54,12 @@ void check_status(const rocksdb::Status& status, std::string_view operation) {
   throw std::runtime_error(message);
 }
 
+// Corruption discards the worker's data, so RocksDB must confirm it.
+[[noreturn]] void throw_checksum_error(const std::string& path) {
+  check_status(rocksdb::VerifySstFileChecksum({}, {}, path), "read from RocksDB");
+  throw std::runtime_error(fmt::format("a block of \"{}\" had a wrong checksum once", path));
+}
+
 // Writes RocksDB's messages to the node's log. RocksDB's own log file fails an assertion when the
 // disk is full.
 class NodeLogger final : public rocksdb::Logger {
@@ -141,7 +147,9 @@ class RocksDbCursor final : public KeyValueCursor {
 
  private:
   void load_entry(const NonBlockingReadScope& scope) {
-    is_incomplete_ = scope.has_refused_read();
+    const std::string* corrupt_path = scope.find_corrupt_file();
+    if (corrupt_path != nullptr && may_block_) throw_checksum_error(*corrupt_path);
+    is_incomplete_ = scope.has_refused_read() || corrupt_path != nullptr;
     is_valid_ = !is_incomplete_ && iterator_->Valid();
     if (is_incomplete_) return;
     if (is_valid_) {
@@ -187,6 +195,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
                                        std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table_options;
   table_options.block_cache = std::move(block_cache);
+  // NonBlockingReadScope relies on these two.
+  table_options.format_version = 5;
   table_options.checksum = rocksdb::kXXH3;
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table_options.whole_key_filtering = false;
