@@ -69,7 +69,8 @@ class SimulatedDisk::SimulatedFile : public File {
     if (disk_.is_frozen_) return;
     ++disk_.sync_count_;
     const std::set<size_t> sectors = std::exchange(inode_->dirty_sectors, {});
-    const bool is_failing = disk_.draw_boolean(disk_.sync_failure_probability_);
+    const bool is_failing = std::exchange(disk_.fails_next_sync_, false) ||
+                            disk_.draw_boolean(disk_.sync_failure_probability_);
     for (const size_t index : sectors) {
       if (!is_failing || disk_.draw_boolean(0.5)) inode_->persist_sector(index);
     }

@@ -47,6 +47,8 @@ class SimulatedDisk : public FileSystem {
   // A failing sync throws EIO. As on Linux, the file's unsynced sectors stay readable, but no later
   // sync makes them durable.
   void set_sync_failure_probability(double probability) { sync_failure_probability_ = probability; }
+  // Only the next sync_data call fails, in the same way.
+  void fail_next_sync() { fails_next_sync_ = true; }
   // While frozen, writes, syncs, renames and removals return without any effect.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Returns the number of sync_data calls.
@@ -76,6 +78,7 @@ class SimulatedDisk : public FileSystem {
   std::vector<DirectoryOperation> unsynced_operations_;
   double write_failure_probability_ = 0;
   double sync_failure_probability_ = 0;
+  bool fails_next_sync_ = false;
   bool is_frozen_ = false;
   uint64_t sync_count_ = 0;
   uint64_t free_byte_count_ = uint64_t{1} << 40;

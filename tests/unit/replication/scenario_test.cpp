@@ -231,6 +231,15 @@ TEST(Replication, FailedSyncTerminatesWithoutAcknowledgement) {
   EXPECT_TRUE(cluster.get_process(2).get_termination_reason().starts_with("could not write"));
 }
 
+// A second sync would succeed without making the frame durable.
+TEST(Replication, FailedSyncIsNotRetried) {
+  ReplicationCluster cluster({.worker_count = 2, .shard_count = 1, .replica_count = 2});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.get_process(2).get_disk().fail_next_sync();
+  EXPECT_FALSE(cluster.commit_entries(1));
+  EXPECT_TRUE(cluster.get_process(2).get_termination_reason().starts_with("could not write"));
+}
+
 TEST(Replication, OverloadedFollowerPausesApplyAndThenRefusesEntries) {
   ReplicationCluster cluster({.shard_count = 1, .replication = {}});
   ASSERT_TRUE(wait_until_serving(cluster, 1s));
