@@ -18,10 +18,10 @@ ExpressionPtr Correlation::capture_value(ExpressionPtr value, std::string_view q
   is_correlated = true;
   if (!is_expression && value->kind == ExpressionKind::kVariable) return value;
   const DataType type = value->type;
-  const size_t index =
-      name.empty() ? names.size() : absl::c_find(names, std::pair(qualifier, name)) - names.begin();
+  std::pair<std::string, std::string> full_name(qualifier, name);
+  const size_t index = name.empty() ? names.size() : absl::c_find(names, full_name) - names.begin();
   if (index == names.size()) {
-    names.emplace_back(qualifier, name);
+    names.push_back(std::move(full_name));
     bindings.push_back({variable_count++, std::move(value)});
   }
   return make_expression(ExpressionKind::kVariable, type, {}, bindings[index].variable_index);

@@ -22,8 +22,9 @@ struct Correlation {
   // an enclosing query, so that `bindings` determine its result.
   bool is_expression = false;
   std::vector<VariableBinding> bindings;
-  // Parallel to `bindings`: the qualifier and name of the reference, or empty strings.
-  std::vector<std::pair<std::string_view, std::string_view>> names;
+  // Parallel to `bindings`: the qualifier and name of the reference, or empty strings. They are
+  // copies, because a reference can be part of a temporary syntax tree.
+  std::vector<std::pair<std::string, std::string>> names;
   // Also set by uses that have no binding: outer variables, work tables and correlated WITH
   // queries.
   bool is_correlated = false;

@@ -11,6 +11,11 @@ SELECT x.*, x.a AS renamed FROM t AS x WHERE x.a = 1 AND b = 0
 SELECT p, q, c FROM t AS x (p, q) WHERE p = 1 AND q = 1
 > p:20|q:23|c:25
 > 1|1|c0
+SELECT (SELECT rank() OVER (ORDER BY t.b) + t.b) AS r FROM t WHERE a = 1
+> r:20
+> 1
+> 2
+> 3
 SELECT t.a FROM t AS x
 > ERROR 42P01
 SELECT t.missing FROM t
