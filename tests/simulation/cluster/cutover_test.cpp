@@ -175,6 +175,20 @@ TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
             std::to_string(clients.deposit_count));
 }
 
+// These updates release their lock early, so the shard takes about 90,000 of them per second.
+TEST(Cutover, MovesAShardUnderAutocommitUpdatesOfAHotRow) {
+  CutoverCluster cluster;
+  ClientGroup clients(cluster);
+  for (int count = 0; count < 500; ++count) clients.start_depositor(cluster.accounts[0]);
+  cluster.simulator.run_for(1s);
+  const auto move = cluster.start_move(cluster.accounts[0].shard_id);
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
+            std::to_string(clients.deposit_count));
+}
+
 // The shard always has an open transaction, which lasts longer than the appointment takes.
 TEST(Cutover, LengthensTheDrainForSlowTransactions) {
   CutoverCluster cluster;
