@@ -185,6 +185,19 @@ After that fix, 107,520 new seeds passed: 56,320 of `KeepEveryPromise`, 46,080 w
 escrow columns. The administrative function that did not return was never explained; 202,240 later seeds
 with moves did not repeat it.
 
+## Seed 40313 of `ConstraintFaults`: a worker retains a snapshot
+
+Transaction B waited in its SERIALIZABLE validation for A. A stalled frame then delayed A's abort and
+cost the coordinator that connection. B's abort arrived on the next connection, but a `CancelRequest`
+names a stream of one connection, so none could reach B's request. The request slept on A's queue,
+which B's end did not notify, and kept its snapshot. The first guesses, a cycle between the two
+validations and a half-open connection that the keepalive missed, were wrong: a trace of both
+transactions showed B ended and A's abort still in flight when the check ran.
+
+Lock waits already woke at their own transaction's end; waits for another transaction now do too. The
+same defect made `COMMIT` hang after `tessera_resolve_xact` had aborted it, for as long as the other
+transaction stayed in doubt, which is the regression test.
+
 ## Not covered
 
 - Corrupt blocks, and monotonic clocks with different rates.

@@ -189,12 +189,22 @@ Task<> Execution::open_relation() {
   if (!request_.takes_locks() && targets_.size() > 1 && snapshot_ != 0) co_await settle_targets();
 }
 
+Task<> Execution::wait_for_transaction(const Target& target, ShardTransaction& other) {
+  // An abort can arrive without a CancelRequest, which is lost with the request's connection.
+  if (target.transaction) target.transaction->awaited_queues.push_back(&other.ended);
+  co_await wait_on_queue(other.ended);
+  if (target.transaction) {
+    auto& queues = target.transaction->awaited_queues;
+    queues.erase(std::ranges::find(queues, &other.ended));
+  }
+  check_target(target);
+}
+
 Task<> Execution::wait_until_ended(const Target& target,
                                    std::vector<ShardTransactionPointer> transactions) {
   for (const ShardTransactionPointer& transaction : transactions) {
     while (transaction->state != ShardTransaction::State::kEnded) {
-      co_await wait_on_queue(transaction->ended);
-      check_target(target);
+      co_await wait_for_transaction(target, *transaction);
     }
   }
   check_target(target);

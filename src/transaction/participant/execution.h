@@ -116,6 +116,8 @@ class Execution final : public ShardAccess {
   Task<> wait_for_online_changes(const Target& target);
   // Implements ShardRequest::waits_for_writers_of.
   Task<> wait_for_writers(const Target& target);
+  // Waits for one notification of `other.ended`. Throws as soon as the request's transaction ends.
+  Task<> wait_for_transaction(const Target& target, ShardTransaction& other);
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);

@@ -35,8 +35,7 @@ Task<> Execution::wait_for_preparations(const Target& target) {
   for (const auto& predecessor :
        target.primary->get_locks().find_active_transactions(request_.predecessor_ids())) {
     while (predecessor->state == State::kActive) {
-      co_await wait_on_queue(predecessor->ended);
-      check_target(target);
+      co_await wait_for_transaction(target, *predecessor);
     }
   }
 }

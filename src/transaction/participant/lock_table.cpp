@@ -20,6 +20,7 @@ ShardTransactionPointer LockTable::add_transaction(TransactionId id, ConnectionI
 void LockTable::remove_transaction(ShardTransaction& transaction) {
   transaction.state = ShardTransaction::State::kEnded;
   transaction.ended.notify_all();
+  for (WaitQueue* queue : transaction.awaited_queues) queue->notify_all();
   for (LockWaiter* waiter : transaction.waiters) {
     if (waiter->is_linked()) waiter->lock.remove_waiter(*waiter);
   }

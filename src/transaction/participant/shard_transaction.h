@@ -215,6 +215,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   absl::InlinedVector<RelationLock, 1> relation_locks;
   TentativeLock tentative_lock;
   absl::InlinedVector<LockWaiter*, 1> waiters;
+  // The `ended` queues of the transactions that its requests are waiting for.
+  std::vector<WaitQueue*> awaited_queues;
   // Null until a locking request follows a savepoint.
   std::unique_ptr<UndoLog> undo_log;
   // Notified when the state becomes kPreparing or kEnded and, with `undo_log`, when a locking

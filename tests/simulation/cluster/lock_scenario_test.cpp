@@ -80,5 +80,26 @@ TEST(LockScenario, PreparedTransactionProtectsItsReadsThroughARestart) {
   EXPECT_EQ(cluster.wait_for_reply(reply), "");
 }
 
+// The writer's validation waits for a reader that stays in doubt.
+TEST(LockScenario, AbortEndsARequestThatWaitsForAnotherTransaction) {
+  ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
+  ASSERT_EQ(cluster.run_with_retries(make_balance_query(participant)), "0");
+  SqlClient& writer = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(writer, begin + "SELECT 1"), "1");
+  leave_in_doubt(cluster, home, participant,
+                 begin + make_deposit(home) + make_balance_query(participant));
+  ASSERT_EQ(cluster.run_query(writer, make_deposit(participant)), "");
+  const std::string id = cluster.run_query(writer, "SELECT pg_current_xact_id()");
+  const auto reply = ScenarioCluster::start_query(writer, "COMMIT");
+  cluster.simulator.run_for(1s);
+  ASSERT_FALSE(reply->has_value());
+  ASSERT_EQ(cluster.run_with_retries(fmt::format("SELECT tessera_resolve_xact('{}')", id)),
+            "aborted");
+  EXPECT_EQ(cluster.wait_for_reply(reply), "error 40001");
+}
+
 }  // namespace
 }  // namespace tessera
