@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <stdexcept>
 #include <system_error>
 
@@ -40,6 +41,18 @@ OpenFile::OpenFile(const fs::path& path, int flags)
 
 OpenFile::~OpenFile() {
   if (descriptor_ >= 0) close(descriptor_);
+}
+
+TemporaryDirectory::TemporaryDirectory(std::string_view name_prefix) {
+  const char* variable = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe)
+  const fs::path parent = variable != nullptr && *variable != '\0' ? variable : "/var/tmp";
+  path_ = parent / fmt::format("{}XXXXXX", name_prefix);
+  if (mkdtemp(path_.data()) == nullptr) throw_file_error("create a temporary directory in", parent);
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  std::error_code ignored_error;
+  fs::remove_all(path_, ignored_error);
 }
 
 std::optional<OpenFile> try_lock_file(const fs::path& path) {

@@ -25,6 +25,21 @@ class OpenFile {
   int descriptor_;
 };
 
+// A new directory that is private to its owner, below $TMPDIR or else /var/tmp, because /tmp is
+// often in memory. Destruction removes it with its contents.
+class TemporaryDirectory {
+ public:
+  explicit TemporaryDirectory(std::string_view name_prefix);
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory();
+
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
 // Creates `path` and locks it until every process that inherited the descriptor has closed it or
 // exited. Returns nullopt if it is locked already.
 std::optional<OpenFile> try_lock_file(const std::filesystem::path& path);

@@ -1,8 +1,10 @@
 #include "cli/node_commands.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -131,10 +133,19 @@ void run_coordinator(const NodeArguments& arguments) {
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.password = read_password_file(arguments.password_path);
+  std::optional<TemporaryDirectory> temporary_directory;
+  std::optional<OpenFile> directory_lock;
+  std::string data_directory = arguments.data_directory;
+  if (data_directory.empty()) {
+    data_directory = temporary_directory.emplace("tessera-coordinator-").get_path();
+    directory_lock.emplace(data_directory, O_RDONLY | O_DIRECTORY);
+    // systemd-tmpfiles removes old directories unless they have such a lock.
+    flock(directory_lock->get_descriptor(), LOCK_EX);
+  }
   const auto runtime =
       create_process_runtime({.loop_count = arguments.thread_count,
                               .thread_name = "coordinator",
-                              .data_directory = arguments.data_directory,
+                              .data_directory = data_directory,
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us});
   const Coordinator coordinator(*runtime, options);
   serve_requests(*runtime, arguments);

@@ -1,11 +1,15 @@
 """Tests of the flags and configuration files of `tessera controller|coordinator|worker`."""
 
+import json
+import os
 import socket
+import stat
 import subprocess
 
+import psycopg
 import pytest
 
-from local_cluster import TESSERA_BINARY, reserve_ports, run_tessera
+from local_cluster import TESSERA_BINARY, reserve_ports, run_tessera, wait_until
 
 
 @pytest.mark.parametrize(
@@ -82,3 +86,43 @@ def test_coordinator_refuses_a_bad_password_file(tmp_path, contents, mode, expec
     result = run_tessera("coordinator", "--name=a", "--password-file", path, check=False)
     assert result.returncode == 1
     assert expected_message in result.stderr
+
+
+def test_coordinator_without_a_data_directory_spills_to_a_private_one(cluster, tmp_path):
+    sql_port, rpc_port, http_port = reserve_ports(3)
+    cluster_name = json.loads((cluster.directory / "cluster.json").read_text())["cluster_name"]
+    controllers = ",".join(f"127.0.0.1:{node['port']}" for node in cluster.get_nodes("controller"))
+    command = [
+        TESSERA_BINARY, "coordinator", "--name=extra", f"--cluster-name={cluster_name}",
+        f"--password-file={cluster.directory / 'password'}", f"--controllers={controllers}",
+        f"--sql-listen=127.0.0.1:{sql_port}", f"--listen=127.0.0.1:{rpc_port}",
+        f"--http-listen=127.0.0.1:{http_port}", "--threads=1",
+    ]
+    query = "SELECT md5(i::text) FROM generate_series(1, 100000) i ORDER BY 1 OFFSET 99999"
+    results = []
+
+    def try_query():
+        assert process.poll() is None
+        try:
+            with cluster.open_connection(port=sql_port) as connection:
+                connection.execute("SET work_mem = '64kB'")
+                results.extend(connection.execute(query).fetchall())
+        except psycopg.OperationalError:
+            pass
+        return results
+
+    with subprocess.Popen(command, env={**os.environ, "TMPDIR": str(tmp_path)}) as process:
+        try:
+            wait_until(try_query)
+            (directory,) = tmp_path.iterdir()
+            assert stat.S_IMODE(directory.stat().st_mode) == 0o700
+            # A spill file is unlinked at once, so only the time of its directory shows it.
+            modification_time = (directory / "spill").stat().st_mtime_ns
+            try_query()
+            assert (directory / "spill").stat().st_mtime_ns > modification_time
+        finally:
+            process.terminate()
+    with cluster.open_connection() as connection:
+        assert results == 2 * connection.execute(query).fetchall()
+    assert process.returncode == 0
+    assert list(tmp_path.iterdir()) == []
