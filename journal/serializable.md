@@ -41,3 +41,13 @@ sibling that waits.
 Such a lock is lost with its primary. Acquiring it again silently would hide that another session
 can have had it in between, so the session is ended, as it is in a PostgreSQL failover. Surviving a
 move would need the lock in the log, with a liveness check of its coordinator.
+
+Ending the session left a gap: a statement that was already running could commit after another session
+had taken the lock. A check of the lock before the commit only shortens that gap, because the primary
+can fail between the check and the commit. So the committing transaction inherits the locks: one
+request per shard verifies that the holders exist and adds the transaction to their locks, which are
+then prepared and restored like row locks. Sessions without such locks send nothing.
+
+This exposed two more faults. Transactions of one session shared all locks of a shard, not only
+advisory ones. And two prepared transactions with the same advisory lock would have failed the
+conflict check of a restore, since the log does not say that they belong to one session.

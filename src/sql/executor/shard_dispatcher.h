@@ -21,6 +21,9 @@ enum class ShardOperation : uint8_t {
   kAcquireAdvisoryLock,
   // Is answered only when the shard has lost the transaction.
   kWatchTransaction,
+  // Each input is a sequence of encoded transaction ids. Shares their advisory locks, or throws
+  // 40001 if the shard has lost one of them.
+  kInheritAdvisoryLocks,
 };
 
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.

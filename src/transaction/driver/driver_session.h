@@ -17,6 +17,7 @@ struct DriverSession;
 // The concurrent transactions of one SQL session.
 struct SessionFamily {
   uint64_t id = 0;
+  // The first member runs the session's statements. Each other one holds a session-level lock.
   std::vector<DriverSession*> members;
   bool has_lost_watched_locks = false;
 };
@@ -90,6 +91,9 @@ struct DriverSession {
       family = std::make_shared<SessionFamily>(
           SessionFamily{context.loop.generate_random() | 1U, {this}});
     return *family;
+  }
+  [[nodiscard]] bool has_session_locks() const {
+    return family && family->members.size() > 1 && family->members.front() == this;
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);

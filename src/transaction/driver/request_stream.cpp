@@ -109,7 +109,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
 
   can_commit_ = request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
                 session_.statement.options.is_last_statement && !transaction.is_serializable &&
-                transaction.participants.size() == 1 &&
+                !session_.has_session_locks() && transaction.participants.size() == 1 &&
                 transaction.participants.contains(get_home_shard(transaction.id));
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
@@ -141,8 +141,10 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_operation(static_cast<uint32_t>(request_.operation));
   request.set_reports_reads(reports_reads_);
   if (!request_.takes_locks) return;
-  if (request_.operation == ShardOperation::kAcquireAdvisoryLock)
+  if (request_.operation == ShardOperation::kAcquireAdvisoryLock ||
+      request_.operation == ShardOperation::kInheritAdvisoryLocks) {
     request.set_family_id(session_.open_family().id);
+  }
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
   request.set_must_log_commit(transaction.is_id_disclosed);

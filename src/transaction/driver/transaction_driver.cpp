@@ -8,6 +8,7 @@
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
 #include "transaction/time_slice.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -129,6 +130,7 @@ class SessionTransaction final : public DistributedTransaction {
     session_.statement = {};
     try {
       if (home_request_) co_await finish_home_request();
+      if (session_.has_session_locks()) co_await inherit_session_locks();
       if (session_.transaction.is_serializable) co_await validate_reads();
     } catch (const SqlError&) {
       send_abort(session_.transaction);
@@ -238,6 +240,22 @@ class SessionTransaction final : public DistributedTransaction {
     for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
     join_shards(request);
     RequestStream stream(session_, std::move(request), change.new_version);
+    std::string batch;
+    co_await stream.read_batch(batch);
+  }
+
+  // Session-level locks exist only in a primary's memory. As locks of this transaction they are
+  // prepared, so it either commits before another session can have them, or does not commit.
+  Task<> inherit_session_locks() {
+    absl::btree_map<ShardId, std::string> holder_ids;
+    for (const DriverSession* member : session_.family->members) {
+      if (member == &session_) continue;
+      const TransactionId id = member->transaction.id;
+      encode_value(Value::from_integer(static_cast<int64_t>(id)), holder_ids[get_home_shard(id)]);
+    }
+    ShardRequest request{.takes_locks = true, .operation = ShardOperation::kInheritAdvisoryLocks};
+    for (auto& [shard_id, ids] : holder_ids) request.shards.push_back({shard_id, std::move(ids)});
+    RequestStream stream(session_, std::move(request), std::nullopt);
     std::string batch;
     co_await stream.read_batch(batch);
   }

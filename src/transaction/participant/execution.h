@@ -44,9 +44,10 @@ class Execution final : public ShardAccess {
   // and adds the others to `response`.
   Task<> prepare_answer(proto::ExecuteResponse& response);
   [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }
-  // These three implement the ShardOperations.
+  // These four implement the ShardOperations.
   Task<> validate_reads();
   Task<bool> acquire_advisory_lock();
+  void inherit_advisory_locks();
   Task<> watch_transaction();
   // Moves the ranges that have been read since the last call to `response`.
   void report_reads(proto::ExecuteResponse& response);

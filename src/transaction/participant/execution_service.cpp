@@ -180,6 +180,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     case ShardOperation::kAcquireAdvisoryLock:
       if (co_await stream.execution.acquire_advisory_lock()) response.set_batch("granted");
       co_return;
+    case ShardOperation::kInheritAdvisoryLocks:
+      co_return stream.execution.inherit_advisory_locks();
     case ShardOperation::kWatchTransaction:
       co_return co_await stream.execution.watch_transaction();
     default:

@@ -6,13 +6,11 @@
 #include "transaction/participant/shard_transaction.h"
 
 namespace tessera {
-namespace {
 
-bool is_same_owner(const ShardTransaction& left, const ShardTransaction& right) {
-  return &left == &right || (left.family_id != 0 && left.family_id == right.family_id);
+bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& right) const {
+  return &left == &right ||
+         (is_advisory_ && left.family_id != 0 && left.family_id == right.family_id);
 }
-
-}  // namespace
 
 bool Lock::is_upgrade(const ShardTransaction& transaction) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
@@ -72,7 +70,10 @@ bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignore
 
 bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
   for (; modes != 0; modes &= modes - 1) {
-    if (!try_acquire(transaction, static_cast<LockMode>(std::countr_zero(modes)))) return false;
+    const auto mode = static_cast<LockMode>(std::countr_zero(modes));
+    // Transactions of one family can share an advisory lock, and the log does not have families.
+    if (!is_advisory_ && has_conflicting_holder(transaction, mode)) return false;
+    grant_lock(transaction, mode);
   }
   return true;
 }

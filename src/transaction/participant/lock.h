@@ -59,8 +59,11 @@ class Lock {
 
   // Grants the lock if it need not wait. With `ignores_queue`, only holders count.
   bool try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue = false);
-  // For a prepared transaction of the log. Returns false if `modes` conflict with a holder.
+  // For a prepared transaction of the log, or one that inherits an advisory lock. Returns false if
+  // `modes` conflict with a holder.
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
+  // Holders of one family do not conflict in an advisory lock.
+  void mark_advisory() { is_advisory_ = true; }
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
@@ -90,6 +93,8 @@ class Lock {
   [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
 
  private:
+  [[nodiscard]] bool is_same_owner(const ShardTransaction& left,
+                                   const ShardTransaction& right) const;
   [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction) const;
   using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
 
@@ -107,6 +112,7 @@ class Lock {
   LockModes queued_modes_ = 0;
   // The requests that have been queued since the lock was last free, up to a threshold.
   uint8_t wait_count_ = 0;
+  bool is_advisory_ = false;
 };
 
 }  // namespace tessera

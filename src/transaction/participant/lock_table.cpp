@@ -87,7 +87,9 @@ RowTable::iterator LockTable::open_row(RelationId relation_id, std::string_view 
   const RowIdView row_id(relation_id, key);
   const auto next = rows_.lower_bound(row_id);
   if (next != rows_.end() && RowIdView(next->first) == row_id) return next;
-  return rows_.try_emplace(next, RowId(relation_id, key));
+  const auto row = rows_.try_emplace(next, RowId(relation_id, key));
+  if (relation_id == kAdvisoryLockRelationId) row->second.lock.mark_advisory();
+  return row;
 }
 
 std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(

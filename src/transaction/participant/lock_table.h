@@ -13,6 +13,9 @@
 
 namespace tessera {
 
+// An advisory lock is the lock of a row of this relation, which has no rows.
+inline constexpr RelationId kAdvisoryLockRelationId = kFirstUserRelationId - 1;
+
 // The open transactions of one shard's primary, with their row and relation locks.
 class LockTable {
  public:

@@ -186,7 +186,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // It is SERIALIZABLE and committing, and other such transactions must not change `read_ranges`.
   bool is_validated = false;
   std::vector<RelationRanges> read_ranges;
-  // If not 0, its locks do not conflict with those of transactions that have the same value.
+  // If not 0, its advisory locks do not conflict with those of transactions that have the same
+  // value.
   uint64_t family_id = 0;
   // Its vote in a parallel commit has been appended.
   bool has_voted = false;

@@ -31,6 +31,39 @@ TEST(LockScenario, SessionThatHasLostAnAdvisoryLockRunsNoStatement) {
   EXPECT_EQ(cluster.run_query(holder, "SELECT 1"), "error 57P01");
 }
 
+// Takes and returns a session-level lock whose primary differs from that of `account`.
+std::pair<int, SimulatedProcess*> acquire_remote_lock(ScenarioCluster& cluster, SqlClient& client,
+                                                      const Account& account) {
+  const auto primary = std::make_shared<SimulatedProcess*>();
+  cluster.tap.add_listener([primary](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::ExecuteRequest>();
+    if (request && request->family_id() != 0) *primary = &frame.target;
+  });
+  for (int key = 0;; ++key) {
+    EXPECT_EQ(cluster.run_query(client, fmt::format("SELECT pg_try_advisory_lock({})", key)), "t");
+    if (*primary != account.primary) return {key, *primary};
+    EXPECT_EQ(cluster.run_query(client, fmt::format("SELECT pg_advisory_unlock({})", key)), "t");
+  }
+}
+
+TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& holder = open_client(cluster);
+  SqlClient& blocker = open_client(cluster, 1);
+  const auto [key, lock_primary] = acquire_remote_lock(cluster, holder, account);
+  ASSERT_EQ(cluster.run_query(holder, make_deposit(account)), "");
+  ASSERT_EQ(cluster.run_query(blocker, "BEGIN; SELECT 1 FROM accounts WHERE id = 0 FOR UPDATE"),
+            "1");
+  const auto reply = ScenarioCluster::start_query(holder, make_deposit(account));
+  cluster.simulator.run_for(100ms);
+  lock_primary->restart_process();
+  ASSERT_EQ(cluster.run_with_retries(fmt::format("SELECT pg_try_advisory_lock({})", key)), "t");
+  ASSERT_EQ(cluster.run_query(blocker, "COMMIT"), "");
+  EXPECT_EQ(cluster.wait_for_reply(reply), "error 40001");
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "1");
+}
+
 // Commits `statements` until they are prepared on `participant`, whose primary then restarts. The
 // transaction stays in doubt, because its coordinator and its home shard are down.
 void leave_in_doubt(ScenarioCluster& cluster, const Account& home, const Account& participant,
@@ -59,6 +92,22 @@ TEST(LockScenario, PreparedTransactionKeepsItsLockModeThroughARestart) {
   leave_in_doubt(cluster, home, participant, "BEGIN;" + make_deposit(home) + query + "KEY SHARE");
   EXPECT_EQ(cluster.run_with_retries(query + "NO KEY UPDATE NOWAIT"), "0");
   EXPECT_EQ(cluster.run_with_retries(query + "UPDATE NOWAIT"), "error 55P03");
+}
+
+TEST(LockScenario, PreparedTransactionKeepsItsSessionLockThroughARestart) {
+  ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  const auto [key, lock_primary] = acquire_remote_lock(cluster, client, home);
+  ASSERT_EQ(cluster.run_query(client, fmt::format("SELECT pg_advisory_unlock({})", key)), "t");
+  const std::string try_lock = fmt::format("SELECT pg_try_advisory_lock({});", key);
+  leave_in_doubt(
+      cluster, home, {.primary = lock_primary},
+      "BEGIN;" + make_deposit(home) + fmt::format("SELECT 0 WHERE pg_try_advisory_lock({})", key));
+  EXPECT_EQ(cluster.run_with_retries(try_lock), "f");
+  home.primary->restart_process();
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.run_with_retries(try_lock), "t");
 }
 
 TEST(LockScenario, PreparedTransactionProtectsItsReadsThroughARestart) {
