@@ -58,8 +58,11 @@ also lost a worker's connection. Sizing batches by time cannot help with one row
 A list of expensive functions would move every use of them off the loop and still miss large stored
 values. Instead the evaluator throws when a call's arguments exceed 256 KiB, or the product of two
 exceeds 2^25, and the operator continues its batch on a pool thread. Scans, filters, projections,
-sorts and aggregates do that. `UPDATE ... SET`, `CHECK`, join conditions and expressions with
-correlated subqueries do not yet, because their steps also touch state that the loop owns.
+sorts and aggregates did that first. Writes and joins followed once their steps were separated from the
+state that the loop owns: an update computes and checks its row in one step, which remembers whether it
+has assigned the values, and writes it afterwards. An increment decides inside a callback that cannot
+suspend, so a long call sends its row to the ordinary update. Index expressions, window functions and
+expressions with correlated subqueries still run on the loop.
 
 ## Streaming cursors
 

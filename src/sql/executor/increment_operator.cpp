@@ -8,6 +8,7 @@
 #include "sql/executor/constraints.h"
 #include "sql/executor/escrow_update.h"
 #include "sql/executor/interval_evaluation.h"
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "types/increment.h"
 #include "types/numeric.h"
@@ -50,7 +51,12 @@ class IncrementOperator final : public Operator {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
       const auto decide = [&](EscrowOutcomes& outcomes, Increment& increment) {
-        return decide_increment(row.first(relation_.columns.size()), outcomes, increment);
+        // The callback cannot suspend, so a long call leaves the row to the update operator.
+        IncrementAction action = IncrementAction::kLockExclusively;
+        try_compute_on_loop(context_, [&] {
+          action = decide_increment(row.first(relation_.columns.size()), outcomes, increment);
+        });
+        return action;
       };
       operands_.clear();
       if (co_await context_.access->increment_row(get_scanned_shard(row), relation_.id,

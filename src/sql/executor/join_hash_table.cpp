@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/executor/long_calls.h"
+
 namespace tessera {
 
 namespace {
@@ -20,7 +22,10 @@ Task<> JoinHashTable::index_rows(const RowBatch& rows, const ExpressionList& key
   for (size_t index = 0; index < row_count; ++index) {
     if ((index + 1) % kBatchRowCount == 0) co_await context_.yield_if_needed();
     const std::span<Value> key = keys_.append_row();
-    evaluate_expressions(key_expressions, rows.get_row(index), context_, key);
+    const auto step = [&] {
+      evaluate_expressions(key_expressions, rows.get_row(index), context_, key);
+    };
+    if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
     memory_.reserve_bytes(get_row_memory_size(key));
   }
   entries_.assign(row_count, {});

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <utility>
 
 #include "sql/executor/buffered_input.h"
 #include "sql/executor/join_hash_table.h"
+#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_spool.h"
 
@@ -44,17 +46,26 @@ class RowPairing {
            (is_left && (join_.kind == JoinKind::kLeft || join_.kind == JoinKind::kAnti));
   }
 
-  // If this holds, use await_condition instead of test_condition.
-  [[nodiscard]] bool can_suspend() const {
-    return join_.condition && join_.condition->can_suspend();
+  // Returns nullopt if the result needs await_condition.
+  std::optional<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
+    if (!join_.condition) return true;
+    std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
+    std::optional<bool> result;
+    if (join_.condition->can_suspend()) return result;
+    try_compute_on_loop(context_,
+                        [&] { result = evaluate_condition(join_.condition, pair_, context_); });
+    return result;
   }
-  bool test_condition(std::span<const Value> left, std::span<const Value> right) {
-    return !join_.condition ||
-           evaluate_condition(join_.condition, fill_pair(left, right), context_);
-  }
-  Task<bool> await_condition(std::span<const Value> left, std::span<const Value> right) {
-    const Value result = co_await evaluate_session_expression(
-        *join_.condition, fill_pair(left, right), context_, *context_.services);
+  // Tests the pair of the last test_condition.
+  Task<bool> await_condition() {
+    Value result;
+    if (join_.condition->can_suspend()) {
+      result = co_await evaluate_session_expression(*join_.condition, pair_, context_,
+                                                    *context_.services);
+    } else {
+      const auto step = [&] { result = evaluate_expression(*join_.condition, pair_, context_); };
+      co_await compute_on_thread(context_, step);
+    }
     co_return result.is_true();
   }
 
@@ -69,11 +80,6 @@ class RowPairing {
   }
 
  private:
-  std::span<const Value> fill_pair(std::span<const Value> left, std::span<const Value> right) {
-    std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
-    return pair_;
-  }
-
   const JoinDefinition& join_;
   ExecutionContext& context_;
   size_t left_column_count_;
@@ -189,7 +195,10 @@ class JoinOperator final : public Operator {
     while (!input.is_exhausted()) {
       if (!input.has_next_row()) co_await input.replace_rows(kBatchRowCount);
       for (size_t count = 0; count < kBatchRowCount && input.has_next_row(); ++count) {
-        evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
+        const auto step = [&] {
+          evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
         // A key with a NULL matches nothing, so its row can be in any partition.
         const bool has_null = std::ranges::any_of(probe_key_, &Value::is_null);
         partitions.append_row(has_null ? row_count : hash_row(probe_key_), input.get_next_row());
@@ -263,7 +272,11 @@ class JoinOperator final : public Operator {
          ++step_count) {
       const std::span<const Value> row = probe_->get_next_row();
       if (!has_started_row_) {
-        evaluate_expressions(is_left_probed ? left_keys_ : right_keys_, row, context_, probe_key_);
+        const auto step = [&] {
+          evaluate_expressions(is_left_probed ? left_keys_ : right_keys_, row, context_,
+                               probe_key_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
         candidate_ = table_.find_first_row(probe_key_);
         has_started_row_ = true;
         has_match_ = false;
@@ -285,10 +298,9 @@ class JoinOperator final : public Operator {
       const std::span<const Value> indexed_row = build_->get_rows().get_row(index);
       const std::span<const Value> left = is_left_probed ? row : indexed_row;
       const std::span<const Value> right = is_left_probed ? indexed_row : row;
-      if (pairing_.can_suspend() ? !co_await pairing_.await_condition(left, right)
-                                 : !pairing_.test_condition(left, right)) {
-        continue;
-      }
+      std::optional<bool> is_matching = pairing_.test_condition(left, right);
+      if (!is_matching) is_matching = co_await pairing_.await_condition();
+      if (!*is_matching) continue;
       has_match_ = true;
       matched_count_ += is_matched_[index] ? 0 : 1;
       is_matched_[index] = true;
@@ -377,10 +389,9 @@ class LateralJoinOperator final : public Operator {
     bool has_more = co_await right_->read_batch(right_rows_, max_row_count);
     for (size_t index = 0; index < right_rows_.get_row_count(); ++index) {
       const std::span<const Value> right = right_rows_.get_row(index);
-      if (pairing_.can_suspend() ? !co_await pairing_.await_condition(left, right)
-                                 : !pairing_.test_condition(left, right)) {
-        continue;
-      }
+      std::optional<bool> is_matching = pairing_.test_condition(left, right);
+      if (!is_matching) is_matching = co_await pairing_.await_condition();
+      if (!*is_matching) continue;
       has_match_ = true;
       if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
       if (pairing_.is_existence_test()) {

@@ -27,11 +27,23 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
                is_reference_column(relation, target.column_index);
       })) {}
 
+void RowUpdater::compute_row(std::span<Value> row) {
+  if (!has_assigned_) {
+    if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
+    apply_assignments(row);
+    has_assigned_ = true;
+  }
+  for (const auto& [index, value] : assignments_) {
+    if (relation_.columns[index].is_generated)
+      row[index] = evaluate_expression(*value, row, context_);
+  }
+  check_row_constraints(relation_, check_constraints_, row.first(relation_.columns.size()),
+                        context_);
+  has_assigned_ = false;
+}
+
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
-  if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
-  apply_assignments(row);
   row = row.first(relation_.columns.size());
-  check_row_constraints(relation_, check_constraints_, row, context_);
   if (compares_rows_) {
     encode_reference_changes(relation_, old_row_, row, context_.encoded_reference_changes);
     if (has_changed_key(relation_, old_row_, row)) return false;
@@ -66,7 +78,7 @@ Task<> RowUpdater::change_key(ShardId shard_id, std::string_view key, std::span<
   }
 }
 
-// Every assignment sees the old row, except that of a generated column.
+// Every assignment sees the old row. Generated columns become NULL.
 void RowUpdater::apply_assignments(std::span<Value> row) {
   absl::InlinedVector<Value, 8> values;
   for (const Assignment& assignment : assignments_) {
@@ -76,10 +88,6 @@ void RowUpdater::apply_assignments(std::span<Value> row) {
   }
   for (size_t index = 0; index < values.size(); ++index) {
     row[assignments_[index].column_index] = std::move(values[index]);
-  }
-  for (const auto& [index, value] : assignments_) {
-    if (relation_.columns[index].is_generated)
-      row[index] = evaluate_expression(*value, row, context_);
   }
 }
 

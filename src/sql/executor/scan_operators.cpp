@@ -192,9 +192,14 @@ class LockOperator final : public Operator {
             .with_detail("A column that a correlated subquery uses has changed.")
             .with_hint("The transaction did not commit and can be retried.");
       }
-      if (locked_row.state == LockedRow::State::kUnchanged ||
-          (locked_row.state == LockedRow::State::kUpdated &&
-           decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_))) {
+      bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
+      if (locked_row.state == LockedRow::State::kUpdated) {
+        const auto step = [&] {
+          is_matching = decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+      }
+      if (is_matching) {
         if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);
         batch.move_row(index, kept_count++);
       } else if (locked_row.state == LockedRow::State::kUpdated) {

@@ -11,5 +11,16 @@ SELECT id % 3, count(*), sum(length(repeat('x', size))), sum(id) FROM sizes GROU
 SELECT length(repeat('x', size)) / 100, count(*) FROM sizes GROUP BY 1 ORDER BY 1;
 SELECT size FROM sizes GROUP BY size HAVING length(repeat('x', size + count(*)::int)) > 199 ORDER BY 1;
 SELECT 1 / (length(repeat('x', size)) - 300057) FROM sizes;
+SELECT count(*), sum(b.id) FROM sizes a JOIN sizes b ON a.id = b.id AND length(repeat('x', a.size + b.id)) % 3 = 0;
+SELECT count(*), sum(b.id) FROM sizes a JOIN sizes b ON length(repeat('x', a.size)) = length(repeat('y', b.size));
+CREATE TABLE lengths (id int PRIMARY KEY, size int, other int, CHECK (length(repeat('x', size)) < 400000),
+                      doubled int GENERATED ALWAYS AS (length(repeat('xy', size))) STORED);
+INSERT INTO lengths SELECT id, size, 0 FROM sizes;
+UPDATE lengths SET other = size + other, size = size + 1;
+UPDATE lengths SET other = other + 1, size = length(repeat('x', size)) + 1;
+INSERT INTO lengths VALUES (7, 1) ON CONFLICT (id) DO UPDATE SET size = lengths.size + 1 WHERE length(repeat('x', lengths.size)) > 9;
+UPDATE lengths SET size = size + 100000;
+SELECT sum(size), sum(other), sum(doubled) FROM lengths;
+DROP TABLE lengths;
 UPDATE sizes SET size = 0 WHERE length(repeat('x', size)) > 198;
 DROP TABLE sizes;
