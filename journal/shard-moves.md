@@ -55,6 +55,26 @@ moved in 72 s and a 50 MB shard in 117 s, at about 5,200 of the offered 8,000 wr
 Most of that time is the backlog that builds up during the copy, of which a quarter of the target's
 speed is left to drain. A lower fraction would finish sooner and slow writers more.
 
+### A target that stayed backlogged
+
+At 90,000 autocommit updates per second of one row, a simulated move missed its limit of 2 s: the target
+acknowledged everything at once and kept reporting a backlog. The test had been changed to `FOR UPDATE`,
+which hid that; both workloads are now tests. Slowing the writers for a backlog (7725e86) ended the
+stall, but too slowly. There were two more causes. A follower that found its store overloaded tried
+again only at the next tick, 100 ms later. And the entries that it then applied became a long chain of
+write buffers, each with its own commit. The first guess, that the retry alone would do, was wrong.
+
+| Change | Move, in simulated ms |
+|---|---|
+| Neither | 4,801 |
+| Retry after 1 ms | 2,600 |
+| No new buffer during an overload | 3,801 |
+| Both | 800 |
+
+The second change is kept in a bounded form, buffers of four times the size, because an unbounded batch
+has an unbounded commit time. It matters most in the simulation, where this target's buffers have 4 KiB;
+neither change was measured on real disks.
+
 ## Copy and cleanup
 
 The row-by-row import was not measured at full size. With table files, 4.56 GB moved in 26.6 s in

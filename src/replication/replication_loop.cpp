@@ -15,6 +15,9 @@ constexpr size_t kRecoveryTaskCount = 32;
 constexpr uint64_t kTicksPerRemovalCheck = 2;
 // The work between two polls for I/O.
 constexpr Duration kApplySliceDuration = 500us;
+// Followers wait this long for an overloaded store. The entries of a much longer wait would
+// overload it again, and so keep a move's target backlogged (journal/shard-moves.md).
+constexpr Duration kApplyRetryInterval = 1ms;
 constexpr Duration kCheckpointSliceDuration = 1ms;
 constexpr size_t kMaxTransientStateSize = size_t{16} << 20;
 constexpr Duration kTransientStateTimeout = 120s;
@@ -216,7 +219,6 @@ void ReplicationLoop::handle_tick() {
   worker_pinned_byte_count_ += pinned_byte_count - memory_usage_.pinned_byte_count;
   memory_usage_.pinned_byte_count = pinned_byte_count;
   for (auto& [key, link] : links_) link.handle_tick(now);
-  if (!follower_apply_queue_.empty()) schedule_apply();
 }
 
 void ReplicationLoop::enqueue_apply(ShardReplica& replica) {
@@ -229,6 +231,14 @@ void ReplicationLoop::schedule_apply() {
   event_loop_.post_callback([this] { apply_entries(); });
 }
 
+void ReplicationLoop::schedule_apply_retry() {
+  if (std::exchange(is_apply_retry_scheduled_, true)) return;
+  event_loop_.start_timer(get_time() + kApplyRetryInterval, [this] {
+    is_apply_retry_scheduled_ = false;
+    schedule_apply();
+  });
+}
+
 void ReplicationLoop::apply_entries() {
   is_apply_scheduled_ = false;
   const bool is_overloaded = get_store().is_overloaded();
@@ -236,7 +246,10 @@ void ReplicationLoop::apply_entries() {
     std::deque<ShardReplica*>& queue = !primary_apply_queue_.empty() || is_overloaded
                                            ? primary_apply_queue_
                                            : follower_apply_queue_;
-    if (queue.empty()) return;
+    if (queue.empty()) {
+      if (!follower_apply_queue_.empty()) schedule_apply_retry();
+      return;
+    }
     ShardReplica* replica = queue.front();
     queue.pop_front();
     replica->apply_queued_entries(slice_end);

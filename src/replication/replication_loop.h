@@ -89,6 +89,7 @@ class ReplicationLoop final : public SharedLogListener {
   Task<> write_checkpoints();
   void handle_tick();
   void schedule_apply();
+  void schedule_apply_retry();
   void apply_entries();
   // Answers with an error, and returns false, if this process cannot handle `request`.
   template <typename Request>
@@ -130,6 +131,7 @@ class ReplicationLoop final : public SharedLogListener {
   std::deque<ShardReplica*> primary_apply_queue_;
   std::deque<ShardReplica*> follower_apply_queue_;
   bool is_apply_scheduled_ = false;
+  bool is_apply_retry_scheduled_ = false;
 
   // Indexed by ShardId. A replica is never destroyed before this object; a removed one is empty.
   std::vector<std::unique_ptr<ShardReplica>> replicas_by_shard_;

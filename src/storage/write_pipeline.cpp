@@ -11,6 +11,8 @@ namespace {
 
 // Larger buffers would lengthen each flush_writes without saving much compaction.
 constexpr size_t kMaxBufferSize = size_t{256} << 20;
+// Each commit has a fixed cost, so an overloaded pipeline catches up sooner with larger batches.
+constexpr size_t kOverloadSizeFactor = 4;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ WritePipeline::WritePipeline(EngineContext& context, size_t loop_index,
       durable_horizon_(context.horizon) {}
 
 void WritePipeline::seal_if_full() {
-  if (active_buffer_->get_byte_count() >= max_buffer_size_) seal_active_buffer();
+  const size_t size_limit = max_buffer_size_ * (is_overloaded() ? kOverloadSizeFactor : 1);
+  if (active_buffer_->get_byte_count() >= size_limit) seal_active_buffer();
 }
 
 Task<> WritePipeline::flush_writes() {
@@ -76,6 +79,7 @@ void WritePipeline::finish_commit(Timestamp horizon) {
       BlockingPool::kBackground,
       [buffer = std::move(committed_buffer)]() mutable { buffer.reset(); }, [] {});
   if (++committed_count_ < sealed_count_) start_commit();
+  seal_if_full();
   commit_waiters_.notify_all();
 }
 
