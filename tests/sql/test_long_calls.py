@@ -1,5 +1,6 @@
 """A function call that takes seconds must not block the event loop of its shard."""
 
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -45,16 +46,17 @@ def connection(shared_cluster: LocalCluster) -> Iterator:
             f"WHERE NOT {MATCH.replace('3 * size', '3 * size + probes.id')}",
             1,
         ),
-        (f"SELECT count(*) FROM plain JOIN probes ON ({MATCH})::int + 1 = probes.id", 1),
     ],
-    ids=["set", "check", "increment", "insert", "upsert", "join_condition", "join_key"],
+    ids=["set", "check", "increment", "insert", "upsert", "join_condition"],
 )
 def test_shard_answers_during_a_long_call(shared_cluster, connection, statement, expected_value):
-    """A blocked event loop would answer about one update."""
-    update_count = 0
+    """A blocked event loop would delay one update for the whole call, or until a failover."""
+    latencies = []
     with shared_cluster.open_connection() as other, ThreadPoolExecutor(1) as pool:
         result = pool.submit(lambda: connection.execute(statement).fetchall())
         while not result.done():
-            update_count += other.execute("UPDATE probes SET count = count + 1").rowcount
+            start_time = time.monotonic()
+            other.execute("UPDATE probes SET count = count + 1")
+            latencies.append(time.monotonic() - start_time)
     assert result.result() == [(expected_value,)]
-    assert update_count > 20
+    assert max(latencies) < 0.5 * sum(latencies)

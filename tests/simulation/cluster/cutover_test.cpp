@@ -155,6 +155,16 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
   }
 }
 
+void verify_move_of_hot_shard(CutoverCluster& cluster, ClientGroup& clients) {
+  cluster.simulator.run_for(1s);
+  const auto move = cluster.start_move(cluster.accounts[0].shard_id);
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
+            std::to_string(clients.deposit_count));
+}
+
 // Waiting for the queue would take longer than any drain timeout.
 TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
   CutoverCluster cluster;
@@ -166,13 +176,7 @@ TEST(Cutover, RedirectsTheWaitersOfAHotRow) {
     clients.start_client([&] { return deposit; },
                          [&](const TextRows&) { ++clients.deposit_count; });
   }
-  cluster.simulator.run_for(1s);
-  const auto move = cluster.start_move(cluster.accounts[0].shard_id);
-  EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
-  clients.stop_clients();
-  EXPECT_THAT(clients.errors, IsEmpty());
-  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
-            std::to_string(clients.deposit_count));
+  verify_move_of_hot_shard(cluster, clients);
 }
 
 // These updates release their lock early, so the shard takes about 90,000 of them per second.
@@ -180,13 +184,7 @@ TEST(Cutover, MovesAShardUnderAutocommitUpdatesOfAHotRow) {
   CutoverCluster cluster;
   ClientGroup clients(cluster);
   for (int count = 0; count < 500; ++count) clients.start_depositor(cluster.accounts[0]);
-  cluster.simulator.run_for(1s);
-  const auto move = cluster.start_move(cluster.accounts[0].shard_id);
-  EXPECT_TRUE(cluster.simulator.run_until([&] { return move->has_value(); }, 2s));
-  clients.stop_clients();
-  EXPECT_THAT(clients.errors, IsEmpty());
-  EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[0])),
-            std::to_string(clients.deposit_count));
+  verify_move_of_hot_shard(cluster, clients);
 }
 
 // The shard always has an open transaction, which lasts longer than the appointment takes.
