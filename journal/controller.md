@@ -103,3 +103,12 @@ placements under a new version, so this was a safety bug.
 
 The condition is now on the leader key's value, which has a process token and a write count and so
 never repeats. `LeaderElection.RefusesToWriteOnTopOfARestoredBackup` builds the collision directly.
+
+## A leader that the workers cannot reach
+
+On real machines, a partition left the leading controller with etcd but without the workers. It kept
+its lease, so the standby that had the workers' heartbeats waited, and shards were unavailable for 14 s.
+A standby now takes over when most workers reach only it. The same fault then cost about 3 s.
+
+One case remains. If the controllers are cut off during a cutover, a coordinator can learn of a new primary
+before that worker does, and the shard is unavailable until the partition heals.

@@ -51,9 +51,11 @@ wrong or late verdict, or a node that exited by itself. The short version takes 
 
 - It expected availability after wiping one worker 0.15 s after another had restarted (seed 9, with a
   shorter list of faults). That is two failures: the restarted worker had probably not caught up, and
-  the shards refused until the wiped worker returned. A fault of a worker that has an expectation now
-  waits for the previous failback, and a missing failback is a violation. Brief and overlapping faults
-  do not wait.
+  the shards refused until the wiped worker returned. My first answer made the suite wait for the
+  previous failback, which changed the test's timing instead of the system, and I removed it again.
+  `cluster start` now waits up to 10 s for restarted workers to catch up, and `tessera admin wait` does so
+  elsewhere. With the original timing, seed 9 had no violation in 88 faults. 16 aimed attempts never
+  reproduced the refusal, so its cause is inferred.
 - Healing everything at once never leaves a wiped and a lagging worker as the only majority. The
   `stale_majority` faults build that state; the shards refused in 27 of 27 episodes.
 - The benchmark injected its fault 3 s after starting the load, which at the default size was still

@@ -35,3 +35,16 @@ A checkpoint now waits while a replica holds more than 16 MiB of prepared writes
 without a failover at a load average of 79. The root cause remains: prepared writes belong in the
 store, not in the saved state. Their chunks are also applied one round trip at a time, so the first
 read after that load waited for more than 20 s.
+
+## Faults aimed at the cutover
+
+Random faults rarely hit a cutover, which lasts milliseconds. A script froze a process when its log showed
+the drain, the takeover or the appointment, and the machine then lost power or was partitioned.
+
+| Run | Moves | Result |
+|---|---|---|
+| Decision after the prepares | 1,284 | Exact audit; no history was recorded |
+| Parallel commit | 881, with 11 aimed faults | No violation in the history; 18 of 18 audits exact |
+
+With debug logging to a saturated disk, workers missed heartbeats; at the default level they did not. The
+logger writes on the event loop, which is the likely cause.

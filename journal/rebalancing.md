@@ -95,3 +95,10 @@ the sync of the map on every change, and up to 32 moves per worker, whose cutove
 After these fixes, seeds 2,000 to 5,999 and 20,000 to 24,999 of
 `RandomFaults.KeepEveryPromiseWhileShardsMove` passed; the first range ran before the flushes were
 spaced out. Two runs of `faults.runner --moves`, one with partitions, had no violation in 23 faults.
+
+## Spacing the flushes
+
+A profile of a rebalance had 19% of its samples in compactions. Every copy and deletion asks for a flush,
+and compacting a flush can rewrite all of a loop's data. Shared flushes are now spaced so that this
+rewrites at most 10 MB/s, up to 8 s apart. Compactions fell to 3.9% of the samples. The cost is time:
+growing from 4 to 8 workers takes 72 s instead of 30, and ended within 5.7% of the mean.

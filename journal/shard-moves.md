@@ -141,3 +141,17 @@ discards one run.
 One run of `bench/rebalance.py --load-seconds 90` on those 16 cores made 2,048 moves in 32 s. It had
 22,046 transactions/s before, 9,618 during and 18,971 after, so other work on the machine was not the
 cause of that loss. It was not profiled, and fewer concurrent moves were not tried.
+
+## Catch-up on real machines
+
+The machines have 8 cores and a round trip of 4 ms, and copy 50 to 75 MB/s.
+
+**A slow disk did not converge.** With the target's disk capped at 2 MiB/s, the lag was still about
+220,000 entries after 8 minutes. The writers' limit followed the target's latest speed, and a target accepts
+entries in bursts. The limit now also uses its average speed. The move then finished in 203 s, at 1,870
+writes/s, with a longest pause of 354 ms.
+
+**Ten moves of 4.5 GB.** The first run had 5,300 to 12,900 writes/s and pauses of 52 to 517 ms. Letting
+delayed writers resume one at a time brought the pauses to 55 to 134 ms, 2 of 10 above the target of 100.
+That run had only 1,230 to 3,620 writes/s, because one loop could use only its share of the worker's
+catch-up memory. 5f6b7fc shares that memory; I did not repeat the run on these machines.

@@ -6,12 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "simulation/cluster/append_workload.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/move_workload.h"
 #include "simulation/cluster/recovery_check.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
@@ -27,11 +27,6 @@ struct RunResult {
   // From the end of the last fault to the end of the check of all verdicts.
   Duration recovery_time{};
 };
-
-uint64_t read_variable(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 ClusterShape draw_shape(std::mt19937_64& random) {
   constexpr std::array<uint32_t, 8> kReplicaCounts = {1, 2, 3, 3, 3, 3, 3, 5};
