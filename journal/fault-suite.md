@@ -156,3 +156,87 @@ id. The 509,553 sequence values had no duplicate within a run.
   and that a write just after the loss of both followers gives 08007 (after 4.9 s), not 40001.
 
 Not covered: power loss and failed syncs on real processes, and these features under partitions.
+
+## An independent check, after parallel commits, constraints and the row cache
+
+By a reviewer who wrote none of the system, at load averages of 40 to 90. No run had a violation. One
+wrong answer was reproduced in a unit test and fixed: RocksDB could drop the checksum error of a corrupt
+block ([storage-engine.md](storage-engine.md)).
+
+### What the workload lacked
+
+Its appends return their list and its transfers their balance, so they wait for a predecessor's outcome
+and never answer from a provisional version. It had no unique violation, foreign key, `FOR SHARE`,
+escrow column or chunked write, and its tables fitted into the caches. `--extended` adds those;
+tests/faults/README.md lists the promises and their checks. Five builds with one protection removed
+each failed their first run, of at most 45 s of faults:
+
+| Removed | Result |
+|---|---|
+| The cursor's check for a refused read (with the cold flags below) | 3 scans with wrong row sets |
+| Erasing a shard from the row cache | 536 wrong totals, and an index that differs from its table |
+| A successor aborts with its predecessor | 45 hidden and 18 partial commits, 37 wrong verdicts |
+| Recovery needs every vote | 10 lost and 11 partial commits |
+| A deletion waits for `KEY SHARE` | 163 reads of orphans |
+
+### Runs
+
+All have `--extended 8`, except that "cold" is `--extended 800 --memory-mib 256 --evict`: about 600 MiB
+per worker, in table files of up to 64 MiB. A star marks a shorter list of `--faults`, mostly of workers.
+
+| Commit | Seed | Flags | Episodes | Committed | 08007 |
+|---|---|---|---|---|---|
+| c85b197 | 8101 | `--partitions` * | 6 | 13,528 | 2 |
+| c85b197 | 8102 | cold, `--moves` * | 6 | 114,003 | 3 |
+| c85b197 | 8103 | `--partitions --overlap 3 --batch-interval-us 2000` | 32 | 53,644 | 29 |
+| c85b197 | 8104 | `--partitions` | 56 | 75,071 | 35 |
+| c85b197 | 8105 | `--partitions --overlap 4 --batch-interval-us 5000` * | 25 | 34,317 | 26 |
+| c85b197 | 8106 | cold, `--overlap 2` * | 18 | 73,536 | 25 |
+| 5244772 | 8107 | cold, `--partitions --overlap 3` * | 33 | 77,075 | 29 |
+| 5244772 | 8108 | `--partitions --moves --overlap 2 --workers 5 --batch-interval-us 1000` | 20 | 104,909 | 3 |
+| 5244772 | 8109 | `--partitions --overlap 4 --shards 8` * | 43 | 49,342 | 102 |
+| 5244772 | 8110 | `--partitions --overlap 2` *, see below | 16 | 31,345 | 12 |
+| 5244772 with the checksum fix | 8111 | cold, `--moves` * | 5 | 52,822 | 10 |
+| d7aebeb | 8112 | cold, `--partitions --moves` * | 21 | 62,884 | 16 |
+| d7aebeb | 8113 | `--partitions` | 77 | 66,367 | 25 |
+| d7aebeb | 8114 | `--overlap 3 --shards 256` | 31 | 124,270 | 56 |
+| d7aebeb | 8115 | `--partitions --overlap 4 --shards 8 --batch-interval-us 3000` * | 30 | 59,920 | 37 |
+| 36c1fe8 | 8116 | cold, `--partitions --overlap 2` * | 23 | 157,732 | 31 |
+| 36c1fe8 | 8117 | `--partitions --overlap 3 --batch-interval-us 1000` | 43 | 118,956 | 42 |
+
+Seed 8110 used a temporary copy of the workload, with statement timeouts from 3 ms (28,200 expired) and
+appends to hot lists that a savepoint undoes. Seeds 8101 to 8105 predate the chunked writes.
+`RandomFaults.KeepEveryPromise` passed 200 seeds from 830000 on 36c1fe8.
+
+Three cold runs sampled the peak resident set of 136 worker processes. One reached 258 MiB, above its
+budget of 256; the next were 253 and 233 MiB. The cause was not investigated.
+
+Not covered: power loss on real processes, DDL, reference tables and advisory locks under faults, the
+memory limit's 53200 during a failure, and the duration of P4's pauses. SERIALIZABLE is checked with one
+phantom and one write skew pattern only.
+
+### Commit c2c2d1a made the suite less strict
+
+It let faults come before the failback, which is stricter than b2e1871. But it also lost checks:
+
+| Change | Weaker than | Now |
+|---|---|---|
+| Every healing waited for the catch-up, so even brief and overlapping faults could not interrupt one | Both earlier versions | With `--partitions`, only a fault with an expectation or a lost disk waits |
+| The 30 s for verdicts and progress started after that wait | Both | With `--partitions`, they start before it |
+| The failback was checked once, at the end, where a later restart could hide its absence | b2e1871 | Also before every second worker fault with an expectation |
+
+Without `--partitions`, the first two remain, because `cluster start` itself waits for up to 10 s.
+Compared with the suite before b2e1871, a fault that expects availability still waits for the catch-up.
+That is the documented limit: an earlier fault is a second failure.
+
+### Mutations
+
+All 78 applied on 5244772, and 76 were detected. These three were repaired and are detected now, as are
+the two that were added later. The other 76 were not run again.
+
+- `failed_sync_retried` depended on the random seeds. A directed test now fails exactly one sync.
+- `second_incarnation_is_kept`: the controller also discards its heartbeats when the metadata goes back,
+  and either protection is enough for the scenario. The mutation removes both; neither has its own test
+  in that scenario.
+- `index_scan_ignores_prepared_rows` had been deleted because no seed detected it. It has a directed
+  scenario now.

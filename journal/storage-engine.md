@@ -137,3 +137,31 @@ speed up only misses, and still double the writes of three replicas.
 ## Not tried
 
 RocksDB's user-defined timestamps, and universal compaction.
+
+## RocksDB dropped our "would block" error, and scans lost rows
+
+After ten moves of a 4.5 GB shard between real machines, `count(*)` returned 14,447,997 rows instead of
+14,448,150. A second scan found every row, so the moves were not at fault. Scans with an emptied page
+cache were exact too, which nearly ruled out the right suspect; the blocks that matter had entered the
+block cache by then. On a replica that had never been scanned, with an empty page cache, 459 rows were
+missing.
+
+A read on the event loop fails with `Busy` if the block is not in the page cache, and the cursor relied
+on the iterator's status to show that. RocksDB 7.8.3 loses a child iterator's error in two places: when
+it crosses into the next file of a level, and when a range tombstone makes it seek again (fixed upstream
+by pull requests 11783 and 11786, in 8.5.2). The iterator then continues without that level. Elsewhere
+those are rare disk errors; here they are routine. Any read of data outside the page cache could miss a
+row or see an old version. No earlier test had both several files per level and a cold cache, and the
+simulation replaces RocksDB.
+
+The file layer now records the refusal itself, and the cursor checks that after every move.
+`RocksDbStore.NeverOmitsEntriesThatAreNotInThePageCache` fails without it. A real read error now stops
+the process, since a compaction could drop it in the same way. A checksum mismatch in the first block of
+a file can still be dropped by this RocksDB version; the file layer cannot see those.
+
+That remainder was a wrong answer too: with a corrupt file above a
+range tombstone, a seek skipped the file and reported no error
+(`RocksDbStore.NeverOmitsEntriesOfACorruptBlock`). The file layer now verifies the checksum of each
+block that a cursor reads, which ties it to format version 5 with XXH3. Corruption discards the worker's
+data, so RocksDB's own verification of the file must confirm it; otherwise the worker only exits. The
+cost is a second hash of each block that misses the block cache, and was not measured.
