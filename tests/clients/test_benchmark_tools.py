@@ -45,7 +45,7 @@ def test_pgbench_keeps_balances_consistent(database: ClientDatabase, steps: str)
     ) == [(100_000, 0, 180)]
 
 
-def test_sysbench_runs_oltp_scripts(database: ClientDatabase) -> None:
+def test_sysbench_completes_oltp_scripts(database: ClientDatabase) -> None:
     parameters = database.get_parameters()
     parameters["db"] = parameters.pop("dbname")
 
