@@ -30,8 +30,10 @@ Task<proto::Verdict> ShardParticipant::resolve_transaction(TransactionId id, boo
     const bool was_fenced = state_.get_decisions().is_fenced(id);
     const auto is_in_progress = [&] {
       const ShardTransactionPointer transaction = locks_.find_transaction(id);
-      return !force_abort && !was_fenced && transaction && transaction->connection_id != 0 &&
-             transaction->state != State::kApplying;
+      if (force_abort || was_fenced || !transaction) return false;
+      // Its predecessor's abort has voided the vote, and its coordinator can have stopped asking.
+      if (transaction->has_voted && transaction->state == State::kPrepared) return false;
+      return transaction->connection_id != 0 && transaction->state != State::kApplying;
     };
     if (!is_in_progress()) {
       if (const auto timestamp = co_await state_.get_decisions().find_commit(id)) {

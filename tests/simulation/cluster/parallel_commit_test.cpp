@@ -316,6 +316,28 @@ TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
 INSTANTIATE_TEST_SUITE_P(Predecessor, EarlyRelease, testing::Bool(),
                          [](const auto& info) { return info.param ? "Commits" : "Aborts"; });
 
+TEST(VoidVote, AbortsAfterItsCoordinatorHasStoppedAsking) {
+  ScenarioCluster cluster({.worker_count = 4, .replica_count = 1});
+  const Account& shared = cluster.accounts[0];
+  const Account& unavailable = cluster.find_remote_account(shared);
+  const Account& third = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+    return account.primary != shared.primary && account.primary != unavailable.primary;
+  });
+  SqlClient& predecessor = open_client(cluster);
+  SqlClient& successor = open_client(cluster, 1);
+  cluster.run_query(predecessor, "BEGIN;" + make_deposit(shared) + make_deposit(unavailable));
+  unavailable.primary->crash_process({.is_silent = true});
+  ScenarioCluster::start_query(predecessor, "COMMIT");
+  cluster.simulator.run_for(kSettleDuration);
+  ASSERT_EQ(cluster.run_query(successor, "BEGIN;" + make_deposit(third) + make_deposit(shared)),
+            "");
+  const Reply commit = ScenarioCluster::start_query(successor, "COMMIT");
+  cluster.simulator.run_for(60s);
+  ASSERT_EQ(*commit, "error 08007");
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.run_query(successor, make_balance_query(third)), "0");
+}
+
 TEST(EarlyReleaseInOneLog, AutocommitUpdatesShareOneSyncAndOneFate) {
   for (const bool loses_primary : {false, true}) {
     ScenarioCluster cluster;
