@@ -204,3 +204,24 @@ transaction stayed in doubt, which is the regression test.
 - Old metadata together with an old disk in one run.
 - Fences of an id block are deleted only when a later decision of that block expires, so the last
   ones of a dead coordinator, and those of ids that a client made up, stay in the shard's state.
+
+## After parallel commit, early release and indexes
+
+About 120,000 seeds of the six random workloads at 06a89df had 7 failures, all of them a workload that
+did not resume. Two changes made each of the 7 seeds pass; I traced one seed for each.
+
+**A void vote looked open** (SchemaChangeFaults 7260043; the other four of that workload and
+KeepEveryPromise 8111133 were not traced). A transaction voted on the condition that its predecessor commits. The
+predecessor was in doubt for so long that the coordinator answered 08007 and stopped asking. The
+predecessor then aborted, which voids the vote. Recovery found a transaction without a vote and with a
+connected coordinator, answered "in progress", and so its rows stayed locked. A prepared transaction whose
+vote is void is now fenced. `VoidVote.AbortsAfterItsCoordinatorHasStoppedAsking` fails without that.
+
+**Entries of a dropped index** (IndexFaults 7250113). `REINDEX CONCURRENTLY` drops the old index while
+statements that were planned with it still run and write entries, which newer statements no longer
+delete. An upsert found such a global entry, found no row for it, and tried again forever. Reading the code
+suggested a wrong answer as well, and `Scenario.OutdatedEntryOfADroppedIndexIsNoUniqueViolation` confirmed
+it: 23505 for a key that no row had. A conflict now first checks that the index still exists, and gives 40001
+otherwise. Ignoring the entry would spare the retry, but a mistake in that check would then admit
+duplicates. Retiring the index through the states of a build in reverse would be cleaner, and needs a way to
+invalidate its readers without dropping its data.

@@ -7,6 +7,15 @@ namespace tessera {
 
 using Kind = GlobalEntryOperation::Kind;
 
+void check_index_exists(const BoundIndex& index, ShardId shard_id, ShardAccess& access) {
+  if (index.descriptor.state == IndexState::kValid &&
+      access.is_relation_missing(shard_id, index.descriptor.id)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(index "{}" was dropped or rebuilt during the statement)",
+                   index.descriptor.name);
+  }
+}
+
 Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
                                    std::span<const Value> row, int64_t ordinal) {
   for (const BoundIndex& index : indexes_) {
@@ -93,6 +102,7 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
       co_await access.lock_newest_row(shard_id, index_id, entry_key) == key) {
     co_return false;
   }
+  check_index_exists(index, shard_id, access);
   throw make_unique_violation_error(table_, index, new_entry_.get_values(), context_.functions);
 }
 

@@ -47,4 +47,8 @@ class IndexWriter {
   std::string new_key_;
 };
 
+// To be called before acting on another row's entry. A statement can outlast the concurrent removal
+// of an index, whose entries newer statements no longer maintain; this then throws 40001.
+void check_index_exists(const BoundIndex& index, ShardId shard_id, ShardAccess& access);
+
 }  // namespace tessera

@@ -119,15 +119,24 @@ Task<> Execution::confirm_leases() {
   }
 }
 
+ShardState::Relation Execution::get_visible_relation(const Target& target, RelationId relation_id) {
+  ShardState::Relation relation = target.primary->get_relation(relation_id);
+  if (target.transaction) {
+    const auto* lock = target.transaction->find_relation_lock(relation_id);
+    if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
+  }
+  return relation;
+}
+
+bool Execution::is_relation_missing(ShardId shard_id, RelationId relation_id) {
+  return get_visible_relation(get_target(shard_id), relation_id).version == 0;
+}
+
 std::optional<SqlError> Execution::find_version_error(const Target& target,
                                                       bool has_started) const {
   std::optional<SqlError> error;
   const auto check_version = [&](RelationId relation_id, uint64_t version) {
-    ShardState::Relation relation = target.primary->get_relation(relation_id);
-    if (target.transaction) {
-      const auto* lock = target.transaction->find_relation_lock(relation_id);
-      if (lock != nullptr && lock->new_version) relation.version = *lock->new_version;
-    }
+    const ShardState::Relation relation = get_visible_relation(target, relation_id);
     if (!is_version_accepted(relation.version, version) &&
         !(has_started && relation.version != 0)) {
       error = SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,

@@ -84,6 +84,7 @@ class Execution final : public ShardAccess {
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            IncrementCallback decide_increment) override;
   std::string generate_row_key(ShardId shard_id) override;
+  bool is_relation_missing(ShardId shard_id, RelationId relation_id) override;
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override;
   Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,
                                     size_t key_count) override;
@@ -109,6 +110,7 @@ class Execution final : public ShardAccess {
   Task<> delay_writer(const Target& target);
   // Settles all targets of a read before it starts, because it can reach one after that has moved.
   Task<> settle_targets();
+  static ShardState::Relation get_visible_relation(const Target& target, RelationId relation_id);
   // Returns the error for a relation that the request cannot use. Once it has started, only a
   // relation that has been dropped or is newer than the snapshot is one.
   [[nodiscard]] std::optional<SqlError> find_version_error(const Target& target,

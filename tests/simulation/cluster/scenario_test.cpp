@@ -142,6 +142,33 @@ TEST(Scenario, IndexScanWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
       "1");
 }
 
+// Two insertions are planned before the index is dropped, and wait for different rows.
+TEST(Scenario, OutdatedEntryOfADroppedIndexIsNoUniqueViolation) {
+  ScenarioCluster cluster;
+  cluster.run_with_retries(
+      "CREATE TABLE cards (id int PRIMARY KEY, code int);"
+      "CREATE UNIQUE INDEX by_code ON cards (code)");
+  const std::array blockers = {&open_client(cluster), &open_client(cluster)};
+  std::vector<ScenarioCluster::Reply> insertions;
+  for (size_t id = 0; id < blockers.size(); ++id) {
+    cluster.run_query(*blockers.at(id), fmt::format("BEGIN; INSERT INTO cards VALUES ({})", id));
+    insertions.push_back(ScenarioCluster::start_query(
+        open_client(cluster),
+        fmt::format("INSERT INTO cards VALUES ({}, NULL), ({}, 7) ON CONFLICT (id) DO NOTHING", id,
+                    id + 10)));
+  }
+  cluster.simulator.run_for(100ms);
+  const auto removal =
+      ScenarioCluster::start_query(open_client(cluster), "DROP INDEX CONCURRENTLY by_code");
+  cluster.simulator.run_for(100ms);
+  cluster.run_query(*blockers[0], "COMMIT");
+  ASSERT_EQ(cluster.wait_for_reply(insertions[0]), "");
+  ASSERT_EQ(cluster.run_with_retries("DELETE FROM cards WHERE id = 10 RETURNING code"), "7");
+  cluster.run_query(*blockers[1], "COMMIT");
+  EXPECT_EQ(cluster.wait_for_reply(insertions[1]), "error 40001");
+  EXPECT_EQ(cluster.wait_for_reply(removal), "");
+}
+
 TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {
   ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
   // The primary of shard 0 runs the expiry rounds, and must still reach the participant.
