@@ -35,4 +35,4 @@ sixteenth statement four times with other constants.
 
 ## Measurements
 
-See [performance.md](../docs/performance.md#bulk-operations-and-literals).
+See [benchmarks.md](../docs/benchmarks.md#the-marketplace-mix).
