@@ -61,3 +61,14 @@ coordinators had one loop each, so 42,280 is not the peak of that cluster.
 
 A worker's cost is flat. That of a controller or coordinator is linear, at about 6 packets/s per worker
 for an idle coordinator, and is what would limit a larger cluster.
+
+## The history check with hundreds of processes
+
+`bench/many_processes.py` has not completed it. With 300 workers, `ShardMover.restore_placement` timed
+out after the first fault, once on 32 cores at a load average of 313 and once on 8 cores at over 120. I do not
+know whether the moves were slow or stuck. The mix beside it had an exact audit, but ran only 414
+transactions/s on 8 cores. With 500 workers on 8 cores, the recorded clients made no progress in time
+for the first fault, while the mix ran 704 transactions/s. Why so little load saturates these machines is not profiled.
+
+On machines whose range of ephemeral ports is 16384 to 32767, `cluster start` with 300 workers failed twice
+with "Address already in use", because its block of ports assumes Linux's default range.

@@ -225,3 +225,6 @@ it: 23505 for a key that no row had. A conflict now first checks that the index 
 otherwise. Ignoring the entry would spare the retry, but a mistake in that check would then admit
 duplicates. Retiring the index through the states of a build in reverse would be cleaner, and needs a way to
 invalidate its readers without dropping its data.
+
+With both fixes, 148,750 seeds of the six workloads pass. They start from the same numbers as the
+first round.
