@@ -65,10 +65,14 @@ for an idle coordinator, and is what would limit a larger cluster.
 ## The history check with hundreds of processes
 
 `bench/many_processes.py` has not completed it. With 300 workers, `ShardMover.restore_placement` timed
-out after the first fault, once on 32 cores at a load average of 313 and once on 8 cores at over 120. I do not
-know whether the moves were slow or stuck. The mix beside it had an exact audit, but ran only 414
-transactions/s on 8 cores. With 500 workers on 8 cores, the recorded clients made no progress in time
-for the first fault, while the mix ran 704 transactions/s. Why so little load saturates these machines is not profiled.
+out after the first fault in three runs, the last on 32 otherwise idle cores. There the moves were slow and
+not stuck: about two finished per second, each within 10 s, at a load average of 400. The mix beside them had an
+exact audit, but ran only 746 of the offered 1,000 transactions/s (414 on 8 cores). A profile of 4 s was mostly
+the kernel's scheduling and wakeups, with 20% I/O wait. Every change of the map reaches all 300 workers,
+which each sync it to the one disk; that is the first suspect.
+
+With 500 workers on 8 cores, the recorded clients made no progress in time
+for the first fault, while the mix ran 704 transactions/s.
 
 On machines whose range of ephemeral ports is 16384 to 32767, `cluster start` with 300 workers failed twice
 with "Address already in use", because its block of ports assumes Linux's default range.
