@@ -27,7 +27,7 @@ CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
 SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
-TYPED_PYTHON_FILES = $(wildcard bench/*.py) tests/simulation/mutations/mutation_check.py
+TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build build-tests build-asan build-tsan demo packages test test-asan test-tsan fuzz \

@@ -35,7 +35,7 @@ node's log. In two runs on a full tmpfs, all six workers exited with the cause.
 
 ## Ten times the budget
 
-`bench/large_data.py --workers 3 --threads 1 --memory-mib 256 --seconds 90 --interval 5`, once, on a
+`bench/cluster/large_data.py --workers 3 --threads 1 --memory-mib 256 --seconds 90 --interval 5`, once, on a
 machine with a load average above 100, so throughput and latency say little.
 
 | | |

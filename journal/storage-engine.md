@@ -9,7 +9,7 @@ The event loops must also never block.
 
 ## How it was measured
 
-`storage_benchmark DIR 2048` (a CMake target; bench/storage_benchmark.cpp): 4 loops, 2,048 shards,
+`storage_benchmark DIR 2048` (a CMake target; bench/micro/storage_benchmark.cpp): 4 loops, 2,048 shards,
 5 million rows of 168 bytes, a 2 GiB budget, then 5 million random updates and the reads. The
 memtable rows come from a throwaway program with the same row counts and sizes, no compression and
 no garbage collection. Figures are µs of CPU per operation. "All" includes flushes and compactions.

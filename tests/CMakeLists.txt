@@ -22,7 +22,10 @@ add_tessera_test(replication unit/replication tessera_replication ${simulated_no
 add_tessera_test(transaction unit/transaction tessera_transaction ${simulated_node})
 add_tessera_test(pgwire unit/pgwire tessera_pgwire tessera_simulated_runtime pq)
 add_tessera_test(coordinator unit/coordinator tessera_coordinator)
-add_tessera_test(controller unit/controller
+add_tessera_test(controller unit/controller tessera_controller)
+add_tessera_test(replication_simulation simulation/replication
+  tessera_replication ${simulated_node})
+add_tessera_test(controller_simulation simulation/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
 add_tessera_test(simulation simulation/cluster PARTS 32
@@ -30,9 +33,6 @@ add_tessera_test(simulation simulation/cluster PARTS 32
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
-
-add_executable(executor_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/executor_benchmark.cpp)
-target_link_libraries(executor_benchmark PRIVATE tessera_sql_planner jemalloc)
 
 # Without the fuzzer instrumentation, the fuzz targets are only compiled.
 add_custom_target(fuzzers)
@@ -50,23 +50,14 @@ foreach(source IN LISTS fuzzer_sources)
   add_dependencies(fuzzers ${name})
 endforeach()
 
-add_executable(storage_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/storage_benchmark.cpp)
-target_link_libraries(storage_benchmark PRIVATE tessera_storage jemalloc)
-
-add_executable(planner_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/planner_benchmark.cpp)
-target_link_libraries(planner_benchmark PRIVATE tessera_sql_planner jemalloc)
-
-add_executable(rpc_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/rpc_benchmark.cpp)
-target_link_libraries(rpc_benchmark PRIVATE tessera_rpc jemalloc)
-
-add_executable(replication_benchmark EXCLUDE_FROM_ALL
-  ${PROJECT_SOURCE_DIR}/bench/replication_benchmark.cpp)
-target_link_libraries(replication_benchmark PRIVATE tessera_replication jemalloc)
-
-add_executable(types_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/types_benchmark.cpp)
-target_link_libraries(types_benchmark PRIVATE tessera_sql_functions jemalloc)
-
-add_executable(hot_row_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/hot_row_benchmark.cpp
+file(GLOB benchmark_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/micro/*_benchmark.cpp)
+add_custom_target(benchmarks)
+foreach(source IN LISTS benchmark_sources)
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(${name} PRIVATE
+    tessera_worker tessera_coordinator tessera_controller ${simulated_node} jemalloc)
+  add_dependencies(benchmarks ${name})
+endforeach()
+target_sources(hot_row_benchmark PRIVATE
   simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)
-target_link_libraries(hot_row_benchmark PRIVATE
-  tessera_worker tessera_coordinator tessera_controller ${simulated_node})

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/plan.h"
 #include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

@@ -1,7 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/catalog/invalidation.h"
-#include "coordinator/catalog/temporary_tables.h"
+#include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"

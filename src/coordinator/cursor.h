@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/row_spool.h"
+#include "sql/executor/spill/row_spool.h"
 #include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
 

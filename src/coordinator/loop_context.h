@@ -11,7 +11,7 @@
 #include "coordinator/sequences/sequence_state.h"
 #include "coordinator/setting_definitions.h"
 #include "sql/binder/stored_expressions.h"
-#include "sql/executor/spill_storage.h"
+#include "sql/executor/spill/spill_storage.h"
 #include "transaction/distributed_transaction.h"
 
 namespace tessera {

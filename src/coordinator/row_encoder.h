@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "pgwire/session.h"
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 #include "types/value_io.h"
 
 namespace tessera {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/catalog/distribution.h"
+#include "coordinator/ddl/distribution.h"
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"

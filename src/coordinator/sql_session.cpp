@@ -6,7 +6,7 @@
 #include "coordinator/literals/literal_statement.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
-#include "sql/executor/constraints.h"
+#include "sql/executor/dml/constraints.h"
 #include "types/utf8.h"
 
 namespace tessera {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/catalog/enums.h"
+#include "coordinator/ddl/enums.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"

@@ -1,6 +1,6 @@
 #include "coordinator/transaction_block.h"
 
-#include "coordinator/catalog/temporary_tables.h"
+#include "coordinator/ddl/temporary_tables.h"
 
 namespace tessera {
 namespace {

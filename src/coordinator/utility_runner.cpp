@@ -6,8 +6,8 @@
 
 #include "common/check.h"
 #include "coordinator/buffered_rows.h"
-#include "coordinator/catalog/definition_runner.h"
-#include "coordinator/catalog/temporary_tables.h"
+#include "coordinator/ddl/definition_runner.h"
+#include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/explain_runner.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"

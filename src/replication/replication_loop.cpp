@@ -5,8 +5,8 @@
 
 #include "common/check.h"
 #include "common/corruption_error.h"
+#include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
-#include "replication/shard_replica.h"
 
 namespace tessera {
 namespace {

@@ -7,13 +7,13 @@
 #include <tuple>
 #include <vector>
 
-#include "replication/lease.h"
-#include "replication/log_writer.h"
-#include "replication/peer_link.h"
+#include "replication/consensus/lease.h"
+#include "replication/consensus/peer_link.h"
+#include "replication/log/log_writer.h"
+#include "replication/log/shard_log.h"
+#include "replication/log/shared_log.h"
 #include "replication/replica.h"
-#include "replication/shard_copier.h"
-#include "replication/shard_log.h"
-#include "replication/shared_log.h"
+#include "replication/transfer/shard_copier.h"
 
 namespace tessera {
 

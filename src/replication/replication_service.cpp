@@ -2,9 +2,9 @@
 #include <vector>
 
 #include "common/check.h"
+#include "replication/log/shared_log.h"
 #include "replication/replica.h"
 #include "replication/replication_loop.h"
-#include "replication/shared_log.h"
 
 namespace tessera {
 namespace {

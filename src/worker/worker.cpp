@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "sql/executor/spill_storage.h"
-#include "transaction/participant/participant_service.h"
+#include "sql/executor/spill/spill_storage.h"
+#include "worker/participant_service.h"
 
 namespace tessera {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "common/check.h"
-#include "replication/log_format.h"
+#include "replication/log/log_format.h"
 
 // Parses the input as a segment, and as the body of a frame with valid checksums.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "coordinator/catalog/temporary_tables.h"
+#include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/copy/copy_parser.h"
-#include "sql/executor/constraints.h"
+#include "sql/executor/dml/constraints.h"
 #include "sql/planner/planner.h"
 #include "types/utf8.h"
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "sql/executor/reference_changes.h"
+#include "sql/plan/reference_changes.h"
 
 namespace tessera {
 

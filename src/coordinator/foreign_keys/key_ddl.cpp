@@ -6,7 +6,7 @@
 #include <set>
 
 #include "common/check.h"
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 

@@ -4,7 +4,7 @@
 #include <exception>
 
 #include "catalog/table_indexes.h"
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/indexes/online_changes.h"
 

@@ -4,7 +4,7 @@
 
 #include "coordinator/session_context.h"
 #include "sql/binder/index_definition.h"
-#include "sql/executor/global_index_requests.h"
+#include "sql/executor/index/global_index_requests.h"
 
 namespace tessera {
 namespace {

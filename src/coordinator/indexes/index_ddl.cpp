@@ -3,8 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "catalog/table_indexes.h"
-#include "coordinator/catalog/create_table.h"
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/create_table.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/indexes/concurrent_index_ddl.h"
 #include "coordinator/indexes/index_storage.h"

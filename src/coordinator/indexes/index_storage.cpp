@@ -6,6 +6,7 @@
 
 #include "coordinator/indexes/online_changes.h"
 #include "sql/binder/index_definition.h"
+#include "sql/fragment/plan_finalizer.h"
 
 namespace tessera {
 namespace {

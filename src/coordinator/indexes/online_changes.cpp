@@ -2,7 +2,7 @@
 
 #include <exception>
 
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/table_storage.h"
 
 namespace tessera {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sql/executor/evaluator.h"
-#include "sql/executor/plan_traversal.h"
+#include "sql/plan/evaluator.h"
+#include "sql/plan/plan_traversal.h"
 #include "types/utf8.h"
 
 namespace tessera {

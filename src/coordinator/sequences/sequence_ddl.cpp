@@ -1,9 +1,9 @@
 #include "coordinator/sequences/sequence_ddl.h"
 
 #include "common/check.h"
-#include "coordinator/catalog/create_table.h"
-#include "coordinator/catalog/object_lookup.h"
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/create_table.h"
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/sequences/sequence_options.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <set>
-#include "coordinator/catalog/dependencies.h"
+#include "coordinator/ddl/dependencies.h"
 #include "coordinator/session_context.h"
 #include "sql/parser/ast_schema_change.h"
 

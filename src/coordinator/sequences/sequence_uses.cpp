@@ -1,6 +1,6 @@
 
-#include "coordinator/catalog/object_lookup.h"
-#include "coordinator/catalog/table_storage.h"
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "common/check.h"
-#include "sql/executor/evaluator.h"
+#include "sql/plan/evaluator.h"
 
 namespace tessera {
 namespace {

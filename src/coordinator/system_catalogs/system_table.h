@@ -10,8 +10,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/session_services.h"
 #include "sql/parser/ast.h"
+#include "sql/plan/session_services.h"
 
 // The tables and views of pg_catalog and information_schema, whose rows the coordinator computes.
 namespace tessera {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/relation_descriptor.h"
-#include "sql/executor/expression.h"
+#include "sql/plan/expression.h"
 #include "types/value_io.h"
 
 namespace tessera {

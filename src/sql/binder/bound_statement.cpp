@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sql/executor/plan_traversal.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 

@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 // Statements with resolved names and types. They say what to compute, not where or how.
 namespace tessera {

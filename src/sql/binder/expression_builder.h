@@ -13,8 +13,8 @@
 #include "catalog/relation_descriptor.h"
 #include "common/sql_error.h"
 #include "sql/binder/binding_context.h"
-#include "sql/executor/expression.h"
 #include "sql/functions/resolution.h"
+#include "sql/plan/expression.h"
 
 namespace tessera {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/executor/expression.h"
+#include "sql/plan/expression.h"
 
 namespace tessera {
 

@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/plan.h"
 #include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

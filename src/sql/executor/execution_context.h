@@ -5,11 +5,11 @@
 #include <span>
 #include <string_view>
 
-#include "sql/executor/evaluator.h"
-#include "sql/executor/plan.h"
-#include "sql/executor/reference_changes.h"
-#include "sql/executor/session_services.h"
 #include "sql/executor/shard_dispatcher.h"
+#include "sql/plan/evaluator.h"
+#include "sql/plan/plan.h"
+#include "sql/plan/reference_changes.h"
+#include "sql/plan/session_services.h"
 
 namespace tessera {
 

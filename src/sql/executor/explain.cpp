@@ -6,10 +6,10 @@
 
 #include <utility>
 
-#include "sql/executor/escrow_update.h"
 #include "sql/executor/plan_statistics.h"
-#include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/escrow_update.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 

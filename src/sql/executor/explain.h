@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "sql/executor/execution_context.h"
-#include "sql/executor/fragment_codec.h"
+#include "sql/fragment/fragment_codec.h"
 
 // The data that a coordinator and a fragment exchange, built from the encodings of
 // types/row_codec.h. kFragmentFormatVersion covers these formats.

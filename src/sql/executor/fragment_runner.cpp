@@ -4,12 +4,12 @@
 
 #include <utility>
 
-#include "sql/executor/fragment_codec.h"
 #include "sql/executor/fragment_messages.h"
-#include "sql/executor/global_index_requests.h"
+#include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
-#include "sql/executor/plan_traversal.h"
-#include "sql/executor/shard_access.h"
+#include "sql/fragment/fragment_codec.h"
+#include "sql/plan/plan_traversal.h"
+#include "sql/plan/shard_access.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
 

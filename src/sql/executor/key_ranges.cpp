@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string>
 
-#include "sql/executor/index_entries.h"
+#include "sql/executor/index/index_entries.h"
 #include "sql/executor/restrictions.h"
 #include "types/distribution.h"
 #include "types/key_codec.h"

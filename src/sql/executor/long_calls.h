@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "sql/executor/execution_context.h"
-#include "sql/executor/spill_storage.h"
+#include "sql/executor/spill/spill_storage.h"
 
 // One function call on large values can take seconds, in which its event loop would lose its
 // leases. An operator therefore evaluates like this:

@@ -3,10 +3,10 @@
 #include <utility>
 
 #include "sql/executor/broadcast.h"
-#include "sql/executor/conflict_finder.h"
-#include "sql/executor/cte_store.h"
+#include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/plan_statistics.h"
-#include "sql/executor/plan_traversal.h"
+#include "sql/executor/spill/cte_store.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 

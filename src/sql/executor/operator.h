@@ -6,8 +6,8 @@
 #include <span>
 
 #include "sql/executor/execution_context.h"
-#include "sql/executor/plan.h"
-#include "sql/executor/row_batch.h"
+#include "sql/plan/plan.h"
+#include "sql/plan/row_batch.h"
 
 namespace tessera {
 

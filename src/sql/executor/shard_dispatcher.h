@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "sql/executor/shard_access.h"
+#include "sql/plan/shard_access.h"
 
 namespace tessera {
 

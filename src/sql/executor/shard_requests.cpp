@@ -5,7 +5,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/executor/fragment_messages.h"
-#include "sql/executor/global_index_requests.h"
+#include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/plan_statistics.h"
 #include "types/row_codec.h"
 

@@ -7,7 +7,7 @@
 
 #include "sql/executor/execution_context.h"
 #include "sql/executor/restrictions.h"
-#include "sql/executor/row_batch.h"
+#include "sql/plan/row_batch.h"
 
 // The coordinator's side of running a fragment.
 namespace tessera {

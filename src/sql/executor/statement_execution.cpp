@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "sql/executor/broadcast.h"
-#include "sql/executor/cte_store.h"
-#include "sql/executor/global_index_requests.h"
+#include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/shard_requests.h"
+#include "sql/executor/spill/cte_store.h"
 #include "sql/executor/subquery_runner.h"
 
 namespace tessera {

@@ -5,10 +5,10 @@
 #include <limits>
 #include <memory>
 
-#include "sql/executor/plan.h"
-#include "sql/executor/row_batch.h"
-#include "sql/executor/session_services.h"
 #include "sql/executor/shard_dispatcher.h"
+#include "sql/plan/plan.h"
+#include "sql/plan/row_batch.h"
+#include "sql/plan/session_services.h"
 
 namespace tessera {
 

@@ -4,8 +4,8 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/binder/index_definition.h"
-#include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/plan_traversal.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/scan_methods.h"
 

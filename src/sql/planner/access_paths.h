@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sql/binder/binding_context.h"
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

@@ -2,8 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "sql/executor/plan_traversal.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 namespace {

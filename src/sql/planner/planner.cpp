@@ -4,6 +4,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/table_definition.h"
+#include "sql/fragment/plan_finalizer.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"

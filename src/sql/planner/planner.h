@@ -5,8 +5,8 @@
 
 #include "sql/binder/binding_context.h"
 #include "sql/binder/stored_expressions.h"
-#include "sql/executor/plan.h"
 #include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
 
 // The entry points from syntax trees to plans. All functions are synchronous and throw SqlError.
 // Results keep no reference to the syntax tree.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

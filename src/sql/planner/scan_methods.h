@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "sql/executor/plan.h"
+#include "sql/plan/plan.h"
 
 namespace tessera {
 

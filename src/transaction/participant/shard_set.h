@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "transaction/participant/shard_participant.h"
+#include "transaction/participant/commit/shard_participant.h"
 
 namespace tessera {
 

@@ -13,9 +13,9 @@
 #include "common/ids.h"
 #include "rpc/rpc_node.h"
 #include "storage/transaction_memory.h"
-#include "transaction/participant/escrow_row.h"
-#include "transaction/participant/key_changes.h"
-#include "transaction/participant/lock.h"
+#include "transaction/participant/access/key_changes.h"
+#include "transaction/participant/locks/escrow_row.h"
+#include "transaction/participant/locks/lock.h"
 #include "transaction/read_set.h"
 
 namespace tessera {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "sql/executor/explain.h"
-#include "sql/executor/fragment.pb.h"
-#include "sql/executor/fragment_codec.h"
+#include "sql/fragment/fragment.pb.h"
+#include "sql/fragment/fragment_codec.h"
 #include "types/time_zone.h"
 #include "unit/executor/executor_fixture.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "sql/executor/spill_storage.h"
+#include "sql/executor/spill/spill_storage.h"
 
 namespace tessera {
 

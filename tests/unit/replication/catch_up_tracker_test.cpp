@@ -1,4 +1,4 @@
-#include "replication/catch_up_tracker.h"
+#include "replication/transfer/catch_up_tracker.h"
 
 #include <gtest/gtest.h>
 

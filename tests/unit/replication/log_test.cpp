@@ -4,8 +4,8 @@
 #include <stdexcept>
 
 #include "common/corruption_error.h"
-#include "replication/log_format.h"
-#include "replication/segment_files.h"
+#include "replication/log/log_format.h"
+#include "replication/log/segment_files.h"
 #include "simulation/runtime/simulated_disk.h"
 
 namespace tessera {

@@ -1,0 +1,100 @@
+#!/usr/bin/python3
+"""Runs the marketplace mix on a new local cluster, and prints the servers' CPU per transaction."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
+from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera  # noqa: E402
+
+WARMUP_SECONDS = 3
+THREAD_GROUPS = ["coordinator", "worker", "pool-log"]
+
+
+def parse_cores(text: str) -> set[int]:
+    first, last = text.split("-")
+    return set(range(int(first), int(last) + 1))
+
+
+def read_thread_counters(pids: list[int]) -> Counter[str]:
+    """Returns the nanoseconds of CPU by thread group, and the totals "queued" and "switches"."""
+    counters: Counter[str] = Counter()
+    for pid in pids:
+        for directory in Path(f"/proc/{pid}/task").iterdir():
+            name = (directory / "comm").read_text()
+            group = next((group for group in THREAD_GROUPS if name.startswith(group)), "other")
+            run_time, queued_time, switch_count = (directory / "schedstat").read_text().split()
+            counters[group] += int(run_time)
+            counters["switches"] += int(switch_count)
+            if group != "other":
+                counters["queued"] += int(queued_time)
+    return counters
+
+
+def measure_run(cluster: LocalCluster, seconds: int, bench_flags: list[str]) -> str:
+    ports = [f"--connection=port={node['port']}" for node in cluster.get_nodes("coordinator")]
+    pids = list(cluster.get_pids().values())
+    command = [str(TESSERA_BINARY), "bench", "run", "--json", "--progress=0", *ports, *bench_flags]
+    command += [f"--duration={seconds}", f"--warmup={WARMUP_SECONDS}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.get_environment()) as bench:
+        # The sample starts late and ends early, because the logins take an unknown time.
+        time.sleep(WARMUP_SECONDS + 1.5)
+        before = read_thread_counters(pids)
+        sample_seconds = seconds - 1.5
+        time.sleep(sample_seconds)
+        counters = read_thread_counters(pids) - before
+        result = json.loads(bench.communicate()[0])
+    total = result["total"]
+    transaction_count = total["tps"] * sample_seconds
+    groups = [*THREAD_GROUPS, "other"]
+    costs = {name: counters[name] / 1000 / transaction_count for name in [*groups, "queued"]}
+    return (
+        f"{total['tps']:.0f} tps, p50 {total['p50_ms']:.1f}, p99 {total['p99_ms']:.1f} ms,"
+        f" {sum(costs[name] for name in groups):.0f} us"
+        f" ({'+'.join(f'{costs[name]:.0f}' for name in groups)}), queued {costs['queued']:.0f},"
+        f" {counters['switches'] / transaction_count:.2f} switches"
+        + ("" if result["passed"] else " FAILED")
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="CPU is in microseconds: coordinator loops + worker loops + log threads + others."
+        " Queued is the time for which the first three were runnable without a core.",
+    )
+    parser.add_argument("--server-cores", type=parse_cores, default="0-15")
+    parser.add_argument("--client-cores", type=parse_cores, default="16-31")
+    parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--buyers", type=int, default=1000000)
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE",
+                        help="a flag of `cluster start`, such as worker_threads=3")
+    parser.add_argument("runs", nargs="+", metavar="FLAGS",
+                        help='flags of one `bench run`, such as " -c 512 -j 6 --uniform"')
+    arguments = parser.parse_args()
+    settings: dict[str, int | None] = {"shards": None, "threads": None, "cache_mib": None}
+    settings.update((name, int(value)) for name, value in (x.split("=") for x in arguments.set))
+    with tempfile.TemporaryDirectory(prefix="tessera-mix-") as directory:
+        cluster = LocalCluster(Path(directory), **settings)
+        try:
+            os.sched_setaffinity(0, arguments.server_cores)
+            cluster.start_nodes()
+            os.sched_setaffinity(0, arguments.client_cores)
+            run_tessera("bench", "load", "--buyers", arguments.buyers,
+                        env=cluster.get_environment())
+            for flags in arguments.runs:
+                print(f"{flags.strip()}: {measure_run(cluster, arguments.seconds, flags.split())}",
+                      flush=True)
+        finally:
+            cluster.stop_nodes()
+
+
+if __name__ == "__main__":
+    main()

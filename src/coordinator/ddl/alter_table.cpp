@@ -1,0 +1,158 @@
+#include "coordinator/ddl/alter_table.h"
+
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_alteration.h"
+#include "coordinator/ddl/table_options.h"
+#include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/sequences/sequence_ddl.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ast::AlterAction::Kind;
+
+Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
+                          std::span<const ast::AlterAction> actions) {
+  RelationDescriptor changed = *entry;
+  for (const ast::AlterAction& action : actions) {
+    const bool is_option = action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions;
+    const bool is_default = action.kind == Kind::kSetDefault || action.kind == Kind::kDropDefault;
+    const bool is_view = entry->kind == RelationKind::kView;
+    if (action.kind == Kind::kSetOwner) {
+      check_role(session, action.name);
+    } else if (is_option && is_view) {
+      apply_relation_options(action.options, action.kind == Kind::kResetOptions, changed);
+    } else {
+      const bool is_valid =
+          (is_default && is_view) || (entry->kind == RelationKind::kIndex && is_option);
+      throw SqlError(is_valid ? SqlState::kFeatureNotSupported : SqlState::kWrongObjectType,
+                     "this ALTER action cannot be performed on {}", describe_entry(*entry));
+    }
+  }
+  if (changed != *entry) co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+}  // namespace
+
+Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement) {
+  DescriptorPtr entry = co_await lock_object(session, statement.object, /*requires_kind=*/false);
+  if (!entry) co_return;
+  if (entry->kind != RelationKind::kTable) {
+    co_return co_await alter_other_object(session, std::move(entry), statement.actions);
+  }
+  session.foreign_keys.get_deferred_checks().reject_pending_checks(*entry, "ALTER TABLE");
+  TableAlteration alteration(session, std::move(entry));
+  co_await alteration.run_actions(statement.actions);
+}
+
+Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
+  for (size_t index = 0; index < actions.size(); ++index) {
+    const Kind kind = actions[index].kind;
+    co_await run_action(actions[index]);
+    if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
+    // The values of new and converted columns must not depend on later actions.
+    if (kind == Kind::kAlterType || kind == Kind::kAddColumn) co_await store_changes();
+    for (const ast::TableConstraints* constraints : std::exchange(column_constraints_, {})) {
+      co_await add_constraints(*constraints);
+    }
+  }
+  co_await store_changes();
+}
+
+Task<> TableAlteration::run_action(const ast::AlterAction& action) {
+  switch (action.kind) {
+    case Kind::kDropConstraint:
+      co_return co_await drop_constraint(action);
+    case Kind::kDropColumn:
+      co_return co_await drop_column(action);
+    case Kind::kDropDefault:
+    case Kind::kSetDefault:
+      co_return co_await change_default(action);
+    case Kind::kDropNotNull:
+      co_return drop_not_null(get_column_index(action.name));
+    case Kind::kDropExpression:
+      co_return drop_expression(action);
+    case Kind::kAlterType:
+      co_return co_await change_column_type(action);
+    case Kind::kAddColumn:
+      co_return co_await add_column(action);
+    case Kind::kSetNotNull:
+      co_return set_not_null(get_column_index(action.name));
+    case Kind::kAddIdentity:
+      co_return co_await add_identity(action);
+    case Kind::kAddConstraint:
+      co_return co_await add_constraints(action.constraints);
+    case Kind::kDropIdentity:
+    case Kind::kSetIdentity:
+      co_return co_await change_identity(action);
+    case Kind::kSetColumnOptions:
+    case Kind::kResetColumnOptions:
+    case Kind::kTuneColumn: {
+      const uint32_t index = get_column_index(action.name);
+      for (const ast::Option& option : action.options) {
+        apply_column_option(option, action.kind == Kind::kResetColumnOptions, index, table_);
+      }
+      co_return;
+    }
+    case Kind::kValidateConstraint:
+    case Kind::kAlterConstraint:
+      co_return co_await change_constraint(action);
+    case Kind::kSetOptions:
+    case Kind::kResetOptions:
+      co_return apply_relation_options(action.options, action.kind == Kind::kResetOptions, table_);
+    case Kind::kSetLogged:
+    case Kind::kSetUnlogged:
+      if (table_.persistence == RelationPersistence::kTemporary) {
+        throw SqlError(SqlState::kInvalidTableDefinition,
+                       R"(cannot change logged status of table "{}" because it is temporary)",
+                       table_.name);
+      }
+      table_.persistence = action.kind == Kind::kSetLogged ? RelationPersistence::kPermanent
+                                                           : RelationPersistence::kUnlogged;
+      co_return;
+    case Kind::kSetOwner:
+      co_return check_role(session_, action.name);
+  }
+}
+
+Task<> TableAlteration::store_changes() {
+  if (std::exchange(needs_rewrite_, false)) {
+    stored_ = co_await rewrite_table(session_, stored_, table_, "rewriting",
+                                     std::exchange(new_values_, {}));
+  } else if (table_ != *stored_) {
+    stored_ = co_await store_table_version(session_, stored_, table_);
+  }
+  if (!row_tests_.empty()) co_await lock_table_rows(session_, *stored_, "validating the rows of");
+  for (const RowTest& test : std::exchange(row_tests_, {})) co_await test_rows(test);
+  for (const uint32_t index : std::exchange(retyped_columns_, {})) {
+    co_await revalidate_foreign_keys(session_, stored_, index);
+    co_await reload_table();
+  }
+  table_ = *stored_;
+}
+
+Task<> TableAlteration::reload_table() {
+  stored_ = co_await session_.catalog.lock_entry(get_catalog_key(*stored_));
+  table_ = *stored_;
+}
+
+Task<> TableAlteration::test_rows(const RowTest& test) {
+  const std::string query =
+      fmt::format("SELECT FROM {}.{} WHERE {} LIMIT 1", format_name(stored_->schema),
+                  format_name(stored_->name), test.condition);
+  std::vector<DescriptorPtr> tables{stored_};
+  const auto plan = co_await plan_definition_query(session_, query, std::move(tables));
+  if (!co_await session_.transaction.run_plan(plan)) co_return;
+  SqlError error = test.error;
+  error.schema_name = stored_->schema;
+  error.table_name = stored_->name;
+  throw error;
+}
+
+uint32_t TableAlteration::get_column_index(const std::string& name) const {
+  if (const std::optional<uint32_t> index = table_.find_column(name)) return *index;
+  throw make_undefined_column_error(table_, name);
+}
+
+}  // namespace tessera

@@ -1,0 +1,136 @@
+#include "coordinator/ddl/create_table.h"
+
+#include "coordinator/ddl/distribution.h"
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_constraints.h"
+#include "coordinator/ddl/table_like.h"
+#include "coordinator/ddl/table_options.h"
+#include "coordinator/ddl/table_storage.h"
+#include "coordinator/sequences/sequence_ddl.h"
+#include "sql/binder/table_definition.h"
+#include "sql/binder/view_binder.h"
+#include "sql/planner/planner.h"
+
+namespace tessera {
+namespace {
+
+using CommitAction = ast::CreateTableStatement::CommitAction;
+
+// Returns the new table without columns, or nothing if IF NOT EXISTS skips the statement.
+Task<std::optional<RelationDescriptor>> prepare_table(SessionContext& session,
+                                                      const ast::CreateTableStatement& statement) {
+  RelationDescriptor table = co_await prepare_relation(session, statement.table,
+                                                       RelationKind::kTable, statement.persistence);
+  if (statement.if_not_exists) {
+    if (co_await is_creation_skipped(session, table, /*if_not_exists=*/true))
+      co_return std::nullopt;
+  }
+  if (statement.commit_action != CommitAction::kNone &&
+      table.persistence != RelationPersistence::kTemporary) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   "ON COMMIT can only be used on temporary tables");
+  }
+  apply_relation_options(statement.options, /*is_reset=*/false, table);
+  co_return table;
+}
+
+Task<DescriptorPtr> insert_table(SessionContext& session, RelationDescriptor table,
+                                 CommitAction commit_action) {
+  assign_relation_id(session, table);
+  assign_single_shard(session, table);
+  DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
+  co_await add_sequence_dependencies(session, *stored);
+  co_await create_on_shards(session, *stored);
+  if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
+    session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] =
+        commit_action;
+  }
+  co_return stored;
+}
+
+}  // namespace
+
+Task<RelationDescriptor> prepare_relation(SessionContext& session, const ast::TableName& name,
+                                          RelationKind kind, char persistence) {
+  const auto requested = static_cast<RelationPersistence>(persistence);
+  ast::TableName qualified_name = name;
+  if (requested == RelationPersistence::kTemporary && name.schema.empty())
+    qualified_name.schema = kTemporarySchemaAlias;
+  RelationDescriptor relation = co_await session.catalog.prepare_entry(qualified_name, kind);
+  if (requested == RelationPersistence::kPermanent) co_return relation;
+  if ((requested == RelationPersistence::kTemporary) != is_temporary_schema(relation.schema)) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   "temporary schemas have exactly the temporary relations");
+  }
+  relation.persistence = requested;
+  co_return relation;
+}
+
+Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor& entry,
+                               bool if_not_exists) {
+  const DescriptorPtr existing =
+      co_await session.catalog.find_entry(get_catalog_key(entry), SessionCatalog::Source::kCatalog);
+  if (!existing) co_return false;
+  if (existing->kind == RelationKind::kEnum) throw make_duplicate_entry_error(*existing);
+  if (!if_not_exists) throw make_duplicate_entry_error(entry);
+  send_skip_notice(session, make_duplicate_entry_error(entry));
+  co_return true;
+}
+
+Task<> create_table(SessionContext& session, ast::CreateTableStatement statement) {
+  std::optional<RelationDescriptor> table = co_await prepare_table(session, statement);
+  if (!table) co_return;
+  const std::vector<LikeSource> like_sources = co_await expand_like_clauses(session, statement);
+  for (ast::ColumnDefinition& column : statement.columns) {
+    co_await prepare_column_default(session, *table, column);
+  }
+  bind_table_elements(statement, session.create_binding_context({}), *table);
+  co_await name_primary_key(session, statement.constraints, *table);
+  for (const LikeSource& source : like_sources) co_await copy_like_details(session, source, *table);
+  const DescriptorPtr stored =
+      co_await insert_table(session, std::move(*table), statement.commit_action);
+  // A new table has no rows that could violate a key.
+  for (auto& key : statement.constraints.foreign_keys) key.is_not_valid = false;
+  co_await add_enforcing_constraints(session, stored, statement.constraints);
+}
+
+Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
+                                              const ast::CreateTableAsStatement& statement,
+                                              std::span<const DataType> parameter_types,
+                                              const Row& parameters) {
+  const ast::Statement& query = *statement.query;
+  std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
+      query.referenced_tables, SessionCatalog::Source::kCatalog);
+  const PlannedStatement source = plan_statement(query, session.create_binding_context(tables),
+                                                 parameter_types, ParameterPolicy::kDeclaredOnly);
+  std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
+  if (!table) co_return std::nullopt;
+  std::vector<std::string> column_names;
+  for (const ast::ColumnDefinition& column : statement.definition.columns)
+    column_names.push_back(column.name.name);
+  add_result_columns(source.plan->result_columns, column_names, *table);
+  const DescriptorPtr stored =
+      co_await insert_table(session, std::move(*table), statement.definition.commit_action);
+  if (!statement.has_data) co_return std::nullopt;
+
+  // No identifier is this long, so the new table cannot hide one that the query names.
+  const auto target = std::make_shared<RelationDescriptor>(*stored);
+  target->schema.assign(64, ' ');
+  tables.push_back(target);
+  auto select = std::make_shared<ast::SelectStatement>(std::get<ast::SelectStatement>(query.node));
+  // A modifying WITH query must be at the top level.
+  const ast::Statement insert{
+      .node = ast::InsertStatement{.with = std::exchange(select->with, {}),
+                                   .table = make_table_name(target->get_qualified_name()),
+                                   .source = select}};
+  session.statement_uses_tables = true;
+  const auto execution = session.transaction.start_plan(
+      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan,
+      parameters);
+  RowBatch batch;
+  while (co_await execution->read_rows(batch, kNoRowLimit)) {
+  }
+  co_return execution->get_affected_row_count();
+}
+
+}  // namespace tessera

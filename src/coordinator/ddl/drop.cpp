@@ -1,0 +1,114 @@
+#include "coordinator/ddl/drop.h"
+
+#include <set>
+#include "coordinator/ddl/enums.h"
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_storage.h"
+#include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/sequences/sequence_ddl.h"
+
+namespace tessera {
+namespace {
+
+// The locked entries that one statement drops, without duplicates.
+class DropList {
+ public:
+  DropList(SessionContext& session, DropCascade& cascade) : session_(session), cascade_(cascade) {}
+
+  // Returns false if the entry is in the list already, or no longer exists.
+  Task<bool> add_entry(CatalogKey key) {
+    if (keys_.contains(key)) co_return false;
+    DescriptorPtr entry = co_await session_.catalog.lock_entry(key);
+    if (!entry) co_return false;
+    keys_.insert(std::move(key));
+    entries_.push_back(std::move(entry));
+    co_return true;
+  }
+
+  // Adds what the entries contain or own, and the views that name them, transitively.
+  Task<> add_dependents() {
+    for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      const DescriptorPtr entry = entries_[index];
+      std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
+      if (entry->kind == RelationKind::kSchema) dependents = co_await list_contents(*entry);
+      for (const DescriptorPtr& dependent : dependents) {
+        if (!co_await add_entry(get_catalog_key(*dependent))) continue;
+        cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
+      }
+      const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, *entry);
+      for (const DescriptorPtr& sequence : sequences)
+        co_await add_entry(get_catalog_key(*sequence));
+    }
+  }
+
+  Task<> delete_entries() {
+    co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
+    // Sequences and enums are last, because only the tables that remain depend on them.
+    std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
+      return !entry->sequence && entry->kind != RelationKind::kEnum;
+    });
+    for (const DescriptorPtr& listed : entries_) {
+      // Dropping a foreign key has changed its tables.
+      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
+      for (const ViewSource& source : entry->view_sources) {
+        if (keys_.contains({entry->database_oid, source.relation.schema, source.relation.name}))
+          continue;
+        co_await remove_dependent(session_, source.relation, entry->get_qualified_name());
+      }
+      if (entry->kind == RelationKind::kEnum)
+        co_await drop_enum_columns(session_, *entry, cascade_);
+      if (entry->sequence) co_await drop_sequence_uses(session_, *entry, cascade_);
+      if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
+      co_await session_.catalog.delete_entry(*entry);
+    }
+  }
+
+ private:
+  // Leaves out indexes and owned sequences, which are dropped with their tables.
+  Task<std::vector<DescriptorPtr>> list_contents(const RelationDescriptor& schema) {
+    std::vector<DescriptorPtr> entries =
+        co_await session_.catalog.list_entries(schema.database_oid);
+    std::erase_if(entries, [&](const DescriptorPtr& entry) {
+      return entry->schema != schema.name || entry->kind == RelationKind::kIndex ||
+             (entry->sequence && !entry->sequence->owner_table.empty());
+    });
+    co_return entries;
+  }
+
+  SessionContext& session_;
+  DropCascade& cascade_;
+  std::set<CatalogKey> keys_;
+  std::vector<DescriptorPtr> entries_;
+};
+
+}  // namespace
+
+Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement) {
+  std::vector<DescriptorPtr> entries;
+  for (const ast::ObjectName& object : statement.objects) {
+    try {
+      DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/true);
+      if (entry) entries.push_back(std::move(entry));
+    } catch (SqlError& error) {
+      if (error.sqlstate == SqlState::kUndefinedTable) {
+        error.message =
+            fmt::format(R"({} "{}" does not exist)",
+                        get_kind_name(convert_object_kind(object.kind)), object.name.name);
+      }
+      throw;
+    }
+  }
+  DropCascade cascade(statement.is_cascading);
+  co_await drop_entries(session, std::move(entries), cascade);
+  cascade.send_notice(session);
+}
+
+Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
+                    DropCascade& cascade) {
+  DropList list(session, cascade);
+  for (const DescriptorPtr& entry : entries) co_await list.add_entry(get_catalog_key(*entry));
+  co_await list.add_dependents();
+  co_await list.delete_entries();
+}
+
+}  // namespace tessera

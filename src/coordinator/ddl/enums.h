@@ -1,0 +1,23 @@
+#pragma once
+
+#include "coordinator/ddl/dependencies.h"
+#include "sql/parser/ast_schema_change.h"
+
+// Enum types. The type of a column includes the enum's name and labels, so each change of an enum
+// stores a new version of the tables and views that use it.
+namespace tessera {
+
+Task<> create_enum(SessionContext& session, const ast::CreateEnumStatement& statement);
+Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statement);
+
+// Returns `types` with the current version of each enum that still has its name.
+Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
+                                               std::vector<DataType> types);
+
+// Completes a change of the name or the schema of the locked `entry`.
+Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry);
+// Drops the columns whose type is the locked `entry` or an array of it.
+Task<> drop_enum_columns(SessionContext& session, const RelationDescriptor& entry,
+                         DropCascade& cascade);
+
+}  // namespace tessera

@@ -1,0 +1,110 @@
+#include "coordinator/ddl/schema_change_runner.h"
+
+#include <absl/strings/ascii.h>
+#include "coordinator/ddl/alter_table.h"
+#include "coordinator/ddl/comment.h"
+#include "coordinator/ddl/create_table.h"
+#include "coordinator/ddl/drop.h"
+#include "coordinator/ddl/enums.h"
+#include "coordinator/ddl/namespaces.h"
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/rename.h"
+#include "coordinator/ddl/views.h"
+#include "coordinator/sequences/sequence_ddl.h"
+
+namespace tessera {
+namespace {
+
+Task<> validate_grant(SessionContext& session, const ast::GrantStatement& statement) {
+  for (const ast::ObjectName& object : statement.objects)
+    co_await lock_object(session, object, /*requires_kind=*/false);
+  for (const std::string& role : statement.roles) check_role(session, role);
+}
+
+// Runs each kind of statement, and returns its command tag.
+class ChangeRunner {
+ public:
+  ChangeRunner(SessionContext& session, const TransactionBlock& block,
+               std::span<const DataType> parameter_types, const Row& parameters)
+      : session_(session),
+        block_(block),
+        parameter_types_(parameter_types),
+        parameters_(parameters) {}
+
+  Task<std::string> operator()(const ast::DropStatement& statement) {
+    const ast::ObjectKind kind = statement.objects.front().kind;
+    if (kind != ast::ObjectKind::kDatabase)
+      return run_command(make_tag("DROP", kind), drop_objects(session_, statement));
+    block_.reject_inside_block("DROP DATABASE");
+    return run_command("DROP DATABASE", drop_database(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterStatement& statement) {
+    return run_command(make_tag("ALTER", statement.object.kind), alter_object(session_, statement));
+  }
+  Task<std::string> operator()(const ast::RenameStatement& statement) {
+    return run_command(make_tag("ALTER", statement.object.kind),
+                       rename_object(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterSequenceStatement& statement) {
+    return run_command("ALTER SEQUENCE", alter_sequence(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateEnumStatement& statement) {
+    return run_command("CREATE TYPE", create_enum(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
+    return run_command("ALTER TYPE", alter_enum(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CommentStatement& statement) {
+    return run_command("COMMENT", store_comment(session_, statement));
+  }
+  Task<std::string> operator()(const ast::GrantStatement& statement) {
+    return run_command(statement.is_revoke ? "REVOKE" : "GRANT",
+                       validate_grant(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
+    return run_command("CREATE SCHEMA", create_schema(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateDatabaseStatement& statement) {
+    block_.reject_inside_block("CREATE DATABASE");
+    return run_command("CREATE DATABASE", create_database(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateViewStatement& statement) {
+    return run_command("CREATE VIEW", create_view(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateTableAsStatement& statement) {
+    session_.transaction.check_writable("CREATE TABLE AS");
+    const std::optional<uint64_t> row_count =
+        co_await create_table_as(session_, statement, parameter_types_, parameters_);
+    co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
+  }
+
+ private:
+  static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
+    return fmt::format(
+        "{} {}", verb,
+        absl::AsciiStrToUpper(std::string(get_kind_name(convert_object_kind(kind)))));
+  }
+
+  Task<std::string> run_command(std::string tag, Task<> command) {
+    session_.transaction.check_writable(tag);
+    co_await command;
+    co_return tag;
+  }
+
+  SessionContext& session_;
+  const TransactionBlock& block_;
+  std::span<const DataType> parameter_types_;
+  const Row& parameters_;
+};
+
+}  // namespace
+
+Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
+                                    const ast::SchemaChange& change,
+                                    std::span<const DataType> parameter_types,
+                                    const Row& parameters) {
+  ChangeRunner runner(session, block, parameter_types, parameters);
+  co_return co_await std::visit(runner, change.node);
+}
+
+}  // namespace tessera

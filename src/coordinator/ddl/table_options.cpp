@@ -1,0 +1,98 @@
+#include "coordinator/ddl/table_options.h"
+
+#include <absl/strings/numbers.h>
+#include "coordinator/setting_definitions.h"
+
+namespace tessera {
+namespace {
+
+bool parse_escrow_option(const ast::Option& option, bool is_reset) {
+  if (option.name == "n_distinct" || option.name == "n_distinct_inherited") {
+    throw SqlError(SqlState::kFeatureNotSupported, "column option {} is not supported",
+                   option.name);
+  }
+  if (option.name != "escrow") {
+    throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")", option.name);
+  }
+  const bool has_value = option.value || !option.list.empty();
+  if (is_reset && has_value) {
+    throw SqlError(SqlState::kSyntaxError, "RESET must not include values for parameters");
+  }
+  if (!has_value) return !is_reset;
+  const std::string text = option.value ? *option.value : option.list.front();
+  const std::optional<bool> is_enabled = parse_boolean_word(text);
+  if (!is_enabled) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   R"(invalid value for boolean option "escrow": {})", text);
+  }
+  return *is_enabled;
+}
+
+void validate_relation_option(std::string_view name, const std::string& value, RelationKind kind) {
+  constexpr std::string_view kBooleanOptions[] = {"autovacuum_enabled", "vacuum_truncate",
+                                                  "user_catalog_table"};
+  constexpr std::string_view kViewOptions[] = {"security_barrier", "security_invoker"};
+  constexpr std::string_view kNumericPrefixes[] = {
+      "autovacuum_vacuum_",    "autovacuum_analyze_",         "autovacuum_freeze_",
+      "autovacuum_multixact_", "log_autovacuum_min_duration", "parallel_workers",
+      "toast_tuple_target"};
+  if (name == "check_option") {
+    throw SqlError(SqlState::kFeatureNotSupported, "WITH CHECK OPTION is not supported");
+  }
+  const bool is_table = kind == RelationKind::kTable;
+  const std::string_view base_name =
+      name.starts_with("toast.") ? name.substr(name.find('.') + 1) : name;
+  bool is_valid = false;
+  double number = 0;
+  if (is_table ? std::ranges::count(kBooleanOptions, base_name) > 0
+               : std::ranges::count(kViewOptions, name) > 0) {
+    is_valid = parse_boolean_word(value).has_value();
+  } else if (is_table && name == "fillfactor") {
+    is_valid = absl::SimpleAtod(value, &number) && number >= 10 && number <= 100;
+  } else if (is_table && std::ranges::any_of(kNumericPrefixes, [&](std::string_view prefix) {
+               return base_name.starts_with(prefix);
+             })) {
+    is_valid = absl::SimpleAtod(value, &number);
+  } else {
+    throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")", name);
+  }
+  if (!is_valid) {
+    throw SqlError(SqlState::kInvalidParameterValue, R"(invalid value for option "{}": {})", name,
+                   value);
+  }
+}
+
+}  // namespace
+
+void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
+                            RelationDescriptor& relation) {
+  for (const ast::Option& option : options) {
+    if (is_reset) {
+      relation.options.erase(option.name);
+      continue;
+    }
+    const std::string value = option.value.value_or("true");
+    if (option.name == "oids" && parse_boolean_word(value) == false) continue;
+    validate_relation_option(option.name, value, relation.kind);
+    relation.options[option.name] = value;
+  }
+}
+
+void apply_column_option(const ast::Option& option, bool is_reset, uint32_t column_index,
+                         RelationDescriptor& relation) {
+  ColumnDescriptor& column = relation.columns[column_index];
+  column.is_escrow = parse_escrow_option(option, is_reset);
+  if (!column.is_escrow) return;
+  if (!is_integer_type(column.type.id) && column.type.id != TypeId::kNumeric) {
+    throw SqlError(SqlState::kDatatypeMismatch, R"(column "{}" of type {} cannot use escrow)",
+                   column.name, format_type_name(column.type.id))
+        .with_hint("Escrow columns have the type smallint, integer, bigint or numeric.");
+  }
+  if (relation.is_key_column(column_index)) {
+    throw SqlError(SqlState::kInvalidTableDefinition, R"(key column "{}" cannot use escrow)",
+                   column.name)
+        .with_detail("It is the distribution column or part of the primary key.");
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,151 @@
+#include "coordinator/ddl/table_storage.h"
+
+#include <absl/strings/str_join.h>
+
+#include "catalog/table_indexes.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint64_t kNoVersion = 0;
+constexpr uint64_t kFirstVersion = 1;
+
+Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
+                      uint64_t old_version, uint64_t new_version) {
+  if (session.catalog.record_locked_relation(relation.id) && old_version != kNoVersion) {
+    co_await change_table_storage(session, relation,
+                                  {.relation_id = relation.id,
+                                   .old_version = old_version,
+                                   .new_version = old_version,
+                                   .is_tentative = true});
+  }
+  co_await change_table_storage(session, relation, {relation.id, old_version, new_version});
+}
+
+Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDescriptor target,
+                 const ColumnValues& new_values) {
+  // Both keep their name, which errors show.
+  source.schema = "source";
+  target.schema = "target";
+  // The caller checks these if values change.
+  target.foreign_keys.clear();
+  target.referencing_keys.clear();
+  std::erase_if(target.check_constraints, [&](const CheckConstraint& check) {
+    return new_values.empty() || !check.is_validated;
+  });
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (uint32_t index = 0; index < source.columns.size(); ++index) {
+    ColumnDescriptor& column = target.columns[index];
+    if (column.is_dropped) continue;
+    column.default_expression.clear();
+    column.identity = ColumnIdentity::kNone;
+    column.is_generated = false;
+    names.push_back(format_name(column.name));
+    const auto value = new_values.find(index);
+    values.push_back(value != new_values.end() ? value->second
+                                               : format_name(source.columns[index].name));
+  }
+  std::string text =
+      fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
+                  names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
+                  absl::StrJoin(values, ", "), format_name(source.name));
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(source)),
+                                    std::make_shared<RelationDescriptor>(std::move(target))};
+  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
+  co_await session.transaction.run_plan(plan);
+}
+
+}  // namespace
+
+Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
+    SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
+  std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
+  try {
+    co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),
+                             {}, ParameterPolicy::kDeclaredOnly)
+        .plan;
+  } catch (SqlError& error) {
+    // The client does not have this text.
+    error.position = 0;
+    throw;
+  }
+}
+
+Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
+                            RelationChange change) {
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(table, session.loop.cluster_view.get_shard_count());
+  session.transaction.begin_statement();
+  co_await session.transaction.get_distributed_transaction().change_relation(change, shard_ids);
+}
+
+Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::TableName& name) {
+  if (DescriptorPtr table = co_await session.catalog.lock_table(name)) co_return table;
+  co_await session.catalog.check_schema(name);
+  throw make_undefined_table_error(name);
+}
+
+void assign_relation_id(SessionContext& session, RelationDescriptor& relation) {
+  relation.id = session.loop.id_allocator.allocate_unique_id();
+  relation.version = kFirstVersion;
+  assign_index_ids(relation, [&] { return session.loop.id_allocator.allocate_unique_id(); });
+}
+
+Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation) {
+  session.catalog.record_created_relation(relation.id);
+  co_await change_version(session, relation, kNoVersion, relation.version);
+  for (const auto& [id, version] : list_index_storage(relation)) {
+    co_await change_table_storage(session, relation, {id, kNoVersion, version});
+  }
+}
+
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation) {
+  co_await change_version(session, relation, relation.version, kNoVersion);
+  for (const auto& [id, version] : list_index_storage(relation)) {
+    co_await change_table_storage(session, relation, {id, version, kNoVersion});
+  }
+}
+
+Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
+                       std::string_view action) {
+  // The rows must be read at a snapshot that is taken after the lock, unless nobody else can have
+  // written them.
+  if (session.transaction.is_repeatable_read() && !session.catalog.has_created_relation(table.id)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "{} an existing table under REPEATABLE READ is not supported", action)
+        .with_hint("Use a READ COMMITTED transaction.");
+  }
+  return change_version(session, table, table.version, table.version);
+}
+
+Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
+                                        RelationDescriptor changed) {
+  changed.version = table->version + 1;
+  co_await change_version(session, *table, table->version, changed.version);
+  co_return co_await session.catalog.replace_entry(*table, std::move(changed));
+}
+
+Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
+                                  RelationDescriptor changed, std::string_view action,
+                                  ColumnValues new_values) {
+  co_await lock_table_rows(session, *table, action);
+  assign_relation_id(session, changed);
+  co_await create_on_shards(session, changed);
+  changed.missing_values.clear();
+  co_await copy_rows(session, *table, changed, new_values);
+  co_await drop_from_shards(session, *table);
+  co_return co_await session.catalog.replace_entry(*table, std::move(changed));
+}
+
+Task<DescriptorPtr> replace_with_empty_table(SessionContext& session, DescriptorPtr table) {
+  RelationDescriptor empty_table = *table;
+  assign_relation_id(session, empty_table);
+  co_await drop_from_shards(session, *table);
+  co_await create_on_shards(session, empty_table);
+  co_return co_await session.catalog.replace_entry(*table, std::move(empty_table));
+}
+
+}  // namespace tessera

@@ -1,0 +1,145 @@
+#include "coordinator/ddl/temporary_tables.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/ddl/drop.h"
+#include "coordinator/ddl/table_storage.h"
+#include "pgwire/null_client.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kFirstRetryInterval = 1s;
+constexpr Duration kMaxRetryInterval = 60s;
+
+Task<> drop_with_dependents(SessionContext& session, CatalogKey key) {
+  const DescriptorPtr entry = co_await session.catalog.lock_entry(std::move(key));
+  if (!entry) co_return;
+  DropCascade cascade(/*is_cascading=*/true);
+  std::vector<DescriptorPtr> entries{entry};
+  co_await drop_entries(session, std::move(entries), cascade);
+}
+
+// Runs `work` as one transaction of an idle session. Returns its error, or null.
+Task<std::unique_ptr<SqlError>> run_transaction(SessionContext& session, Task<> work) {
+  std::unique_ptr<SqlError> failure;
+  try {
+    co_await work;
+    if (session.transaction.has_started()) co_await session.transaction.commit_transaction();
+  } catch (SqlError& error) {
+    failure = std::make_unique<SqlError>(std::move(error));
+    session.transaction.abort_transaction();
+  }
+  // After an error, the outcome can be unknown.
+  if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
+  co_return failure;
+}
+
+// Runs `work` in a new session until it succeeds.
+Task<> run_in_background(LoopContext& loop, uint32_t database_oid,
+                         std::function<Task<>(SessionContext&)> work) {
+  // The caller can be a session's destructor, which has yet to release its locks.
+  co_await loop.event_loop.yield_thread();
+  NullClient client;
+  for (Duration interval = kFirstRetryInterval;;
+       interval = std::min(2 * interval, kMaxRetryInterval)) {
+    {
+      SessionContext session(loop, {}, client);
+      session.catalog.select_database(database_oid, "");
+      const std::unique_ptr<SqlError> failure = co_await run_transaction(session, work(session));
+      if (!failure) co_return;
+      spdlog::info("will try again to remove temporary tables: {}", failure->message);
+    }
+    co_await loop.event_loop.sleep_for(interval);
+  }
+}
+
+bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
+  const std::vector<std::string> parts = absl::StrSplit(schema_name, '_');
+  NodeId node_id = 0;
+  uint64_t incarnation = 0;
+  if (parts.size() != 5 || !absl::SimpleAtoi(parts[2], &node_id) ||
+      !absl::SimpleAtoi(parts[3], &incarnation)) {
+    return false;
+  }
+  const auto node = map.nodes.find(node_id);
+  if (node != map.nodes.end()) return node->second.incarnation > incarnation;
+  // The map can be older than a node, but then has none with a higher id.
+  return std::ranges::any_of(map.nodes, [&](const auto& other) { return other.first > node_id; });
+}
+
+Task<> remove_abandoned_schemas(SessionContext& session) {
+  const std::vector<Row> rows = co_await session.transaction.read_rows_separately(
+      session.loop.catalog_plans.select_temporary_schemas, {});
+  for (const Row& row : rows) {
+    const RelationDescriptor schema = decode_relation_descriptor(row[0].get_string());
+    if (is_abandoned(schema.name, session.loop.cluster_view.get_map())) {
+      start_schema_removal(session.loop, get_catalog_key(schema));
+    }
+  }
+}
+
+Task<> apply_commit_actions(SessionContext& session) {
+  TemporarySchema& schema = session.catalog.get_temporary_schema();
+  for (const auto& [table_key, action] : std::map(schema.commit_actions)) {
+    CatalogKey key = session.catalog.make_key({schema.name, table_key.second});
+    const DescriptorPtr table =
+        co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
+    if (!table || table->oid != table_key.first) {
+      schema.commit_actions.erase(table_key);
+    } else if (action == ast::CreateTableStatement::CommitAction::kDrop) {
+      co_await drop_with_dependents(session, std::move(key));
+    } else {
+      std::vector<DescriptorPtr> tables{table};
+      std::string text =
+          fmt::format("DELETE FROM {}.{}", format_name(schema.name), format_name(table->name));
+      const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
+      co_await session.transaction.run_plan(plan);
+    }
+  }
+}
+
+}  // namespace
+
+std::string make_temporary_schema_name(const ClusterView& cluster_view, uint64_t unique_id) {
+  return fmt::format("{}_{}_{}_{}", kTemporarySchemaAlias, cluster_view.get_local_node_id(),
+                     cluster_view.get_local_incarnation(), unique_id);
+}
+
+Task<> discard_temporary_relations(SessionContext& session) {
+  const std::string& name = session.catalog.get_temporary_schema().name;
+  if (!name.empty()) co_await drop_with_dependents(session, session.catalog.make_key({"", name}));
+}
+
+Task<> run_commit_actions(SessionContext& session) {
+  if (const auto failure = co_await run_transaction(session, apply_commit_actions(session))) {
+    session.send_notice(NoticeSeverity::kWarning,
+                        {failure->sqlstate, "could not apply ON COMMIT to a temporary table: {}",
+                         failure->message});
+  }
+}
+
+void start_schema_removal(LoopContext& loop, CatalogKey schema) {
+  const uint32_t database_oid = schema.database_oid;
+  loop.event_loop.spawn_task(
+      run_in_background(loop, database_oid, [key = std::move(schema)](SessionContext& session) {
+        return drop_with_dependents(session, key);
+      }));
+}
+
+void watch_for_abandoned_schemas(LoopContext& loop) {
+  // The first map follows this process's own restart.
+  loop.cluster_view.add_listener([&loop, known_count = SIZE_MAX]() mutable {
+    const auto count = static_cast<size_t>(std::ranges::count_if(
+        loop.cluster_view.get_map().nodes,
+        [](const auto& node) { return node.second.role == NodeRole::kCoordinator; }));
+    if (count >= std::exchange(known_count, count)) return;
+    loop.event_loop.spawn_task(
+        run_in_background(loop, kInitialDatabaseOid, remove_abandoned_schemas));
+  });
+}
+
+}  // namespace tessera

@@ -1,0 +1,29 @@
+#include "coordinator/ddl/truncate.h"
+
+#include "coordinator/ddl/table_storage.h"
+#include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/sequences/sequence_ddl.h"
+
+namespace tessera {
+
+Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
+  session.transaction.check_writable("TRUNCATE TABLE");
+  std::vector<DescriptorPtr> tables;
+  for (const ast::TableName& name : statement.tables) {
+    tables.push_back(co_await lock_existing_table(session, name));
+  }
+  co_await add_truncated_tables(session, tables, statement.is_cascading);
+  for (const DescriptorPtr& table : tables) {
+    co_await replace_with_empty_table(session, table);
+    if (!statement.restarts_identity) continue;
+    // A new id has no state yet, and a rollback returns to the old one.
+    const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
+    for (const DescriptorPtr& sequence : sequences) {
+      RelationDescriptor restarted = *sequence;
+      assign_relation_id(session, restarted);
+      co_await session.catalog.replace_entry(*sequence, std::move(restarted));
+    }
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,169 @@
+#include "replication/consensus/peer_link.h"
+
+#include <algorithm>
+
+#include "replication/consensus/shard_replica.h"
+#include "replication/protocol_constants.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+
+PeerLink::PeerLink(ReplicationLoop& loop, const NodeInfo& node, RpcPeer& rpc_peer)
+    : loop_(loop), rpc_peer_(rpc_peer) {
+  request_.set_version(kReplicationProtocolVersion);
+  request_.set_sender_id(loop.get_local_node_id());
+  request_.set_sender_incarnation(loop.get_view().get_local_incarnation());
+  request_.set_sender_loop(loop.get_loop_index());
+  request_.set_receiver_id(node.id);
+  request_.set_receiver_incarnation(node.incarnation);
+}
+
+void PeerLink::enqueue_append(ShardReplica& replica) {
+  append_queue_.push_back(&replica);
+  loop_.request_flush();
+}
+
+void PeerLink::enqueue_fence(ShardReplica& replica, const proto::ShardFence& fence) {
+  fence_queue_.push_back({&replica, fence});
+  mark_used();
+  loop_.request_flush();
+}
+
+void PeerLink::enqueue_removal_query(ShardReplica& replica) {
+  mark_used();
+  if (!is_reachable_) return;
+  removal_query_queue_.push_back({&replica, replica.get_request_count()});
+  loop_.request_flush();
+}
+
+bool PeerLink::can_send_appends() const {
+  return !append_queue_.empty() && !is_congested_ && in_flight_byte_count_ < kMaxInFlightBytes &&
+         in_flight_partial_count_ < kMaxInFlightPartialRequests;
+}
+
+void PeerLink::send_requests() {
+  const Timestamp ceiling = loop_.get_requested_ceiling();
+  while (is_reachable_) {
+    const bool needs_ceiling = remaining_used_ticks_ > 0 && sent_ceiling_ < ceiling;
+    if (!needs_ceiling && !can_send_appends() && fence_queue_.empty() &&
+        removal_query_queue_.empty()) {
+      return;
+    }
+    // Every append carries the ceiling. A replica that catches up therefore stores a ceiling above
+    // all timestamps served so far, even if it is new or has lost its disk.
+    SentRequest sent{.ceiling = ceiling};
+    sent_ceiling_ = ceiling;
+    if (can_send_appends()) add_appends(sent);
+    sent.fences.swap(fence_queue_);
+    for (const Fence& fence : sent.fences) *request_.add_fences() = fence.message;
+    sent.removal_queries.swap(removal_query_queue_);
+    for (const RemovalQuery& query : sent.removal_queries) {
+      request_.add_removal_queries(query.replica->get_shard_id());
+    }
+    send_request(std::move(sent));
+  }
+}
+
+void PeerLink::add_appends(SentRequest& sent) {
+  sent.appends.reserve(append_queue_.size());
+  while (!append_queue_.empty() && sent.entry_byte_count < kMaxMessageEntryBytes) {
+    ShardPrimary* primary = append_queue_.front()->get_primary();
+    append_queue_.pop_front();
+    if (primary == nullptr) continue;
+    if (const std::optional<SentAppend> append =
+            primary->add_append(*this, request_, sent.entry_byte_count)) {
+      sent.appends.push_back(*append);
+    }
+  }
+}
+
+void PeerLink::handle_tick(TimePoint now) {
+  if (remaining_used_ticks_ == 0) return;
+  --remaining_used_ticks_;
+  const Duration interval = loop_.is_idle(now) ? kIdleLeaseRenewalInterval : kLeaseRenewalInterval;
+  if (is_heartbeat_in_flight_ ||
+      (is_reachable_ && !is_congested_ && now - interval < heartbeat_time_)) {
+    return;
+  }
+  is_heartbeat_in_flight_ = true;
+  heartbeat_time_ = now;
+  send_request({.is_heartbeat = true});
+}
+
+void PeerLink::send_request(SentRequest sent) {
+  sent.send_time = loop_.get_time();
+  in_flight_byte_count_ += sent.entry_byte_count;
+  if (sent.is_partial()) ++in_flight_partial_count_;
+  request_.set_timestamp_ceiling(sent.ceiling);
+  rpc_peer_.start_call<proto::ReplicationResponse>(
+      request_, kNoTimeout,
+      [this, sent = std::move(sent)](RpcResult<proto::ReplicationResponse> result) {
+        in_flight_byte_count_ -= sent.entry_byte_count;
+        if (sent.is_partial()) --in_flight_partial_count_;
+        if (sent.is_heartbeat) is_heartbeat_in_flight_ = false;
+        is_reachable_ = result.status == RpcStatus::kOk &&
+                        result.response.votes_size() == std::ssize(sent.fences) &&
+                        result.response.removals_size() == std::ssize(sent.removal_queries);
+        if (!is_reachable_) return handle_failure(sent);
+        handle_response(sent, result.response);
+        if (can_send_appends() || !fence_queue_.empty() ||
+            sent_ceiling_ < loop_.get_requested_ceiling()) {
+          loop_.request_flush();
+        }
+      });
+  for (proto::ShardAppend& append : *request_.mutable_appends()) {
+    ShardLog::reclaim_entries(*append.mutable_entries());
+  }
+  request_.clear_appends();
+  request_.clear_fences();
+  request_.clear_removal_queries();
+}
+
+void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationResponse& response) {
+  // A revoked shard's primary is deposed here, before the renewal takes effect.
+  for (const proto::LeaseRevocation& revocation : response.revocations()) {
+    if (ShardReplica* replica = loop_.find_replica(revocation.shard_id())) {
+      replica->raise_epoch(revocation.epoch());
+    }
+  }
+  request_.set_revocation_count(std::max(request_.revocation_count(), response.revocation_count()));
+  lease_expiry_ = std::max(lease_expiry_, sent.send_time + kLeaseHoldDuration);
+  granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
+  is_congested_ = response.is_congested();
+
+  auto rejection = response.rejections().begin();
+  for (size_t index = 0; index < sent.appends.size(); ++index) {
+    const SentAppend& append = sent.appends[index];
+    if (rejection != response.rejections().end() && rejection->append_index() == index) {
+      append.replica->raise_epoch(rejection->epoch());
+      if (ShardPrimary* primary = append.replica->get_primary()) {
+        primary->handle_rejection(append, *rejection);
+      }
+      ++rejection;
+    } else if (ShardPrimary* primary = append.replica->get_primary()) {
+      primary->handle_acknowledgement(
+          append, std::ranges::binary_search(response.backlogged_append_indexes(), index));
+    }
+  }
+  for (int index = 0; index < response.votes_size(); ++index) {
+    const Fence& fence = sent.fences[index];
+    fence.replica->handle_vote(*this, fence.message, response.mutable_votes(index));
+  }
+  for (int index = 0; index < response.removals_size(); ++index) {
+    const RemovalQuery& query = sent.removal_queries[index];
+    query.replica->handle_removal(response.removals(index), query.request_count);
+  }
+}
+
+void PeerLink::handle_failure(const SentRequest& sent) {
+  sent_ceiling_ = granted_ceiling_;
+  for (const SentAppend& append : sent.appends) {
+    if (ShardPrimary* primary = append.replica->get_primary()) primary->handle_failure(append);
+  }
+  // Queued fences fail too, so that a takeover can turn to other replicas.
+  std::vector<Fence> fences = std::exchange(fence_queue_, {});
+  fences.insert(fences.end(), sent.fences.begin(), sent.fences.end());
+  for (const Fence& fence : fences) fence.replica->handle_vote(*this, fence.message, nullptr);
+}
+
+}  // namespace tessera

@@ -1,0 +1,324 @@
+#include "replication/consensus/shard_primary.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "replication/consensus/shard_replica.h"
+#include "replication/protocol_constants.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+namespace {
+
+// A learner becomes a member when it lacks at most this many entries, so commits do not stall.
+constexpr LogIndex kMaxPromotionLag = 1000;
+
+}  // namespace
+
+ShardPrimary::ShardPrimary(ReplicationLoop& loop, ShardReplica& replica,
+                           EarlierLeases earlier_leases)
+    : loop_(loop),
+      replica_(replica),
+      log_(replica.get_log()),
+      earlier_leases_(std::move(earlier_leases)),
+      start_index_(log_.get_last_index() + 1) {
+  // Passes the earlier ceilings on to the replicas that catch up from this primary.
+  loop_.request_ceiling(earlier_leases_.get_bound().ceiling);
+}
+
+void ShardPrimary::append_membership(const std::vector<NodeId>& members) {
+  must_repeat_membership_ =
+      !std::ranges::all_of(log_.get_members(replica_.get_commit_index()),
+                           [&](NodeId node_id) { return contains_node(members, node_id); });
+  proto::LogEntry entry;
+  entry.mutable_members()->Add(members.begin(), members.end());
+  replica_.append_local_entry(std::move(entry));
+  update_followers();
+  replicate_entries();
+}
+
+void ShardPrimary::update_followers() {
+  const MemberList members = log_.get_latest_members();
+  majority_size_ = members.size() / 2 + 1;
+  is_local_member_ = contains_node(members, loop_.get_local_node_id());
+
+  const auto previous_followers = std::exchange(followers_, {});
+  for (const MemberList nodes : {members, MemberList(replica_.get_placement().replicas)}) {
+    for (const NodeId node_id : nodes) {
+      if (node_id == loop_.get_local_node_id() ||
+          std::ranges::find(followers_, node_id, &Follower::node_id) != followers_.end()) {
+        continue;
+      }
+      PeerLink* link = loop_.find_link(node_id, replica_.get_shard_id());
+      const auto* previous = std::ranges::find(previous_followers, node_id, &Follower::node_id);
+      if (previous != previous_followers.end() && previous->link == link) {
+        followers_.push_back(*previous);
+      } else {
+        followers_.push_back({.node_id = node_id,
+                              .link = link,
+                              .stream_id = loop_.allocate_stream_id(),
+                              .next_index = log_.get_last_index(),
+                              .catch_up_index = log_.get_last_index()});
+        if (link != nullptr) link->mark_used();
+        enqueue_follower(followers_.back());
+      }
+      followers_.back().is_member = contains_node(members, node_id);
+    }
+  }
+  for (const Follower& previous : previous_followers) {
+    if (std::ranges::find(followers_, previous.stream_id, &Follower::stream_id) ==
+        followers_.end()) {
+      replica_.get_catch_up_tracker().remove_receiver(previous.node_id);
+      replica_.get_catch_up_tracker().forget_copy(previous.node_id);
+    }
+  }
+  update_transfer_target();
+}
+
+void ShardPrimary::replicate_entries() {
+  for (Follower& follower : followers_) enqueue_follower(follower);
+}
+
+void ShardPrimary::enqueue_follower(Follower& follower) {
+  if (follower.is_queued || follower.link == nullptr ||
+      follower.mode == Follower::Mode::kProbeInFlight ||
+      follower.mode == Follower::Mode::kAwaitingCopy) {
+    return;
+  }
+  follower.is_queued = true;
+  follower.link->enqueue_append(replica_);
+}
+
+std::optional<SentAppend> ShardPrimary::add_append(PeerLink& link,
+                                                   proto::ReplicationRequest& request,
+                                                   size_t& entry_byte_count) {
+  auto* follower = std::ranges::find(followers_, &link, &Follower::link);
+  if (follower == followers_.end() || !std::exchange(follower->is_queued, false) ||
+      follower->mode == Follower::Mode::kAwaitingCopy) {
+    return std::nullopt;
+  }
+  if (follower->next_index <= log_.get_base_index()) {
+    follower->next_index = log_.get_base_index() + 1;
+    follower->mode = Follower::Mode::kProbeDue;
+  }
+
+  const LogIndex previous_index = follower->next_index - 1;
+  proto::ShardAppend& append = *request.add_appends();
+  if (follower->mode == Follower::Mode::kStreaming) {
+    entry_byte_count += log_.lend_entries(
+        follower->next_index, kMaxMessageEntryBytes - entry_byte_count, *append.mutable_entries());
+  } else {
+    follower->mode = Follower::Mode::kProbeInFlight;
+  }
+  const LogIndex last_index = previous_index + append.entries_size();
+  append.set_shard_id(replica_.get_shard_id());
+  append.set_epoch(replica_.get_epoch());
+  append.set_previous_index(previous_index);
+  append.set_previous_epoch(log_.get_epoch(previous_index));
+  append.set_commit_index(replica_.get_commit_index());
+  append.set_replicated_index(replicated_index_);
+  append.set_is_log_start(previous_index == log_.get_base_index());
+  append.set_completes_catch_up(last_index >= follower->catch_up_index);
+
+  follower->next_index = last_index + 1;
+  follower->sent_commit_index = replica_.get_commit_index();
+  follower->sent_replicated_index = replicated_index_;
+  if (last_index < log_.get_last_index()) enqueue_follower(*follower);
+  return SentAppend{&replica_, follower->stream_id, previous_index, last_index};
+}
+
+ShardPrimary::Follower* ShardPrimary::find_follower(const SentAppend& append) {
+  auto* follower = std::ranges::find(followers_, append.stream_id, &Follower::stream_id);
+  return follower == followers_.end() ? nullptr : follower;
+}
+
+void ShardPrimary::rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode) {
+  follower.stream_id = loop_.allocate_stream_id();
+  follower.next_index = std::min(next_index, log_.get_last_index() + 1);
+  follower.mode = mode;
+  enqueue_follower(follower);
+}
+
+void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_backlogged) {
+  Follower* follower = find_follower(append);
+  if (follower == nullptr) return;
+  follower->is_backlogged = is_backlogged;
+  follower->is_attached = true;
+  follower->match_index = std::max(follower->match_index, append.last_index);
+  if (follower->mode == Follower::Mode::kProbeInFlight &&
+      append.last_index + 1 == follower->next_index) {
+    follower->mode = Follower::Mode::kStreaming;
+    if (append.last_index < log_.get_last_index()) enqueue_follower(*follower);
+  }
+  advance_commit_index();
+}
+
+void ShardPrimary::handle_rejection(const SentAppend& append,
+                                    const proto::AppendRejection& rejection) {
+  Follower* follower = find_follower(append);
+  if (follower == nullptr) return;
+  follower->is_attached = true;
+  const LogIndex matching_index =
+      log_.contains_entry(rejection.last_index(), rejection.last_epoch())
+          ? rejection.last_index()
+          : rejection.commit_index();
+  // A probe that would repeat the rejected one waits for a tick, as during a copy.
+  const bool is_repeated = std::max(matching_index, log_.get_base_index()) == append.previous_index;
+  rewind_follower(*follower, matching_index + 1,
+                  rejection.is_copying() || is_repeated ? Follower::Mode::kAwaitingCopy
+                                                        : Follower::Mode::kProbeDue);
+}
+
+void ShardPrimary::handle_failure(const SentAppend& append) {
+  if (Follower* follower = find_follower(append)) {
+    rewind_follower(*follower, append.previous_index + 1, Follower::Mode::kProbeDue);
+  }
+}
+
+void ShardPrimary::advance_commit_index() {
+  // Each unsynced record of a primary holds one entry.
+  const LogIndex local_index = log_.get_last_index() - replica_.get_unsynced_record_count();
+  absl::InlinedVector<LogIndex, 6> member_indexes;
+  if (is_local_member_) member_indexes.push_back(local_index);
+  replicated_index_ = local_index;
+  LogIndex learner_index = local_index;
+  for (const Follower& follower : followers_) {
+    if (follower.is_member) member_indexes.push_back(follower.match_index);
+    LogIndex& minimum = follower.is_member ? replicated_index_ : learner_index;
+    minimum = std::min(minimum, follower.match_index);
+  }
+  std::ranges::sort(member_indexes, std::greater());
+  const LogIndex majority_index = member_indexes[majority_size_ - 1];
+  if (majority_index >= start_index_ && is_addition_known(local_index)) {
+    replica_.raise_commit_index(majority_index);
+  }
+  replica_.set_replicated_index(std::min(replicated_index_, learner_index));
+  start_serving_if_ready();
+}
+
+// When two members become three, the new one and the primary are a majority. If the primary then
+// lost its disk, the other old member would not know that the new one has the committed entries.
+bool ShardPrimary::is_addition_known(LogIndex local_index) const {
+  const LogIndex membership_index = log_.get_membership_index();
+  if (membership_index <= replica_.get_commit_index()) return true;
+  const MemberList old_members = log_.get_members(replica_.get_commit_index());
+  if (log_.get_latest_members().size() != old_members.size() + 1 || old_members.empty())
+    return true;
+  const size_t informed_count = std::ranges::count_if(old_members, [&](NodeId node_id) {
+    if (node_id == loop_.get_local_node_id()) return local_index >= membership_index;
+    const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+    return follower != followers_.end() && follower->match_index >= membership_index;
+  });
+  return informed_count > old_members.size() / 2;
+}
+
+bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {
+  // The local vote lasts until this primary is deposed.
+  size_t grant_count =
+      is_local_member_ && loop_.get_log_writer().get_durable_ceiling() >= timestamp ? 1 : 0;
+  for (const Follower& follower : followers_) {
+    if (follower.is_member && follower.is_attached && follower.link->get_lease_expiry() > time &&
+        follower.link->get_granted_ceiling() >= timestamp) {
+      ++grant_count;
+    }
+  }
+  return grant_count >= majority_size_;
+}
+
+bool ShardPrimary::has_lease(Timestamp timestamp) {
+  const TimePoint now = loop_.get_time();
+  loop_.use_ceiling(timestamp, now);
+  if (!is_lease_granted(now, timestamp)) return false;
+  served_timestamp_ = std::max(served_timestamp_, timestamp);
+  return true;
+}
+
+void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
+  earlier_leases_.add_release(vote.lease());
+  start_serving_if_ready();
+}
+
+void ShardPrimary::start_serving_if_ready() {
+  if (is_serving_ || log_.get_applied_index() < log_.get_last_index()) return;
+  const TimePoint now = loop_.get_time();
+  if (!is_lease_granted(now, 0)) return;
+  if (!has_served_) {
+    const LeaseBound bound = earlier_leases_.get_bound();
+    if (now < bound.expiry) return;
+    has_served_ = true;
+    served_timestamp_ = bound.ceiling;
+    loop_.get_context().clock.observe_timestamp(bound.ceiling);
+  }
+  is_serving_ = true;
+  loop_.use_ceiling(loop_.get_context().clock.generate_timestamp(), now);
+  replica_.get_state_machine().start_primary(replica_.get_epoch());
+}
+
+void ShardPrimary::stop_serving() {
+  cutover_.reset();
+  if (std::exchange(is_serving_, false)) replica_.get_state_machine().stop_primary();
+}
+
+void ShardPrimary::handle_tick(TimePoint now) {
+  for (Follower& follower : followers_) {
+    if (follower.link == nullptr) continue;
+    follower.link->mark_used();
+    if (follower.mode == Follower::Mode::kAwaitingCopy) follower.mode = Follower::Mode::kProbeDue;
+    if (follower.mode == Follower::Mode::kProbeDue || follower.is_backlogged ||
+        follower.sent_commit_index != replica_.get_commit_index() ||
+        follower.sent_replicated_index != replicated_index_) {
+      enqueue_follower(follower);
+    }
+  }
+  if (is_serving_ && !is_lease_granted(now - kLeaseLossTimeout, 0)) stop_serving();
+  start_serving_if_ready();
+  if (!is_serving_) return;
+  if (unreported_membership_index_ > 0 &&
+      unreported_membership_index_ <= replica_.get_commit_index()) {
+    unreported_membership_index_ = 0;
+    loop_.get_context().request_report();
+  }
+  advance_move(now);
+  change_membership();
+}
+
+void ShardPrimary::change_membership() {
+  const MemberList current_members = log_.get_latest_members();
+  const std::vector<NodeId>& replicas = replica_.get_placement().replicas;
+  if (log_.get_membership_index() > replica_.get_commit_index()) return;
+  if (must_repeat_membership_)
+    return append_membership({current_members.begin(), current_members.end()});
+  // A placement of another epoch was not made for this primary.
+  if (replica_.get_placement().epoch != replica_.get_epoch() ||
+      std::ranges::is_permutation(current_members, replicas)) {
+    return;
+  }
+  std::vector<NodeId> members(current_members.begin(), current_members.end());
+  bool has_learner = false;
+  for (const NodeId node_id : replicas) {
+    if (contains_node(members, node_id)) continue;
+    has_learner = true;
+    const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+    if (follower == followers_.end() ||
+        (follower->match_index >= follower->catch_up_index &&
+         follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
+         follower->link->get_lease_expiry() > loop_.get_time())) {
+      members.push_back(node_id);
+      unreported_membership_index_ = log_.get_last_index() + 1;
+      return append_membership(members);
+    }
+  }
+  // Members are removed only after their replacements have been added.
+  if (has_learner) return;
+  members.erase(std::ranges::find_if(
+      members, [&](NodeId node_id) { return !contains_node(replicas, node_id); }));
+  unreported_membership_index_ = log_.get_last_index() + 1;
+  append_membership(members);
+}
+
+bool ShardPrimary::is_replica_removed(NodeId node_id) const {
+  return log_.get_membership_index() <= replica_.get_commit_index() &&
+         std::ranges::find(followers_, node_id, &Follower::node_id) == followers_.end();
+}
+
+}  // namespace tessera

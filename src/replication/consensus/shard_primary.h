@@ -1,0 +1,131 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "metadata/cluster_client.h"
+#include "replication/consensus/lease.h"
+#include "replication/consensus/peer_link.h"
+#include "replication/log/shard_log.h"
+#include "replication/transfer/shard_cutover.h"
+
+namespace tessera {
+
+// The primary of one shard in one epoch, from the adoption of its log until it is deposed. It
+// streams entries to the followers, commits them, checks the lease and changes the membership.
+//
+// Invariants:
+// - Only an entry of this epoch is committed by counting replicas; earlier ones commit with it.
+// - Majorities are those of the latest membership in the log. A change adds or removes one member,
+//   and starts only while serving and after the previous change has committed. The majorities of
+//   successive memberships therefore intersect.
+class ShardPrimary {
+ public:
+  // append_membership must follow, for the first entry of the epoch.
+  ShardPrimary(ReplicationLoop& loop, ShardReplica& replica, EarlierLeases earlier_leases);
+
+  void append_membership(const std::vector<NodeId>& members);
+  // Call it after appending to the log.
+  void replicate_entries();
+  // Makes the followers equal to the members and the replicas of the placement.
+  void update_followers();
+  void advance_commit_index();
+  void start_serving_if_ready();
+  void stop_serving();
+  void handle_tick(TimePoint now);
+  void handle_late_vote(const proto::ShardVote& vote);
+
+  // Adds this shard's part to `request` for `link`, and the size of its entries, which are lent
+  // from the log, to `entry_byte_count`.
+  std::optional<SentAppend> add_append(PeerLink& link, proto::ReplicationRequest& request,
+                                       size_t& entry_byte_count);
+  void handle_acknowledgement(const SentAppend& append, bool is_backlogged);
+  void handle_rejection(const SentAppend& append, const proto::AppendRejection& rejection);
+  void handle_failure(const SentAppend& append);
+
+  bool has_lease(Timestamp timestamp);
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] bool has_served() const { return has_served_; }
+  // Returns a bound on the timestamps served in this and all earlier epochs.
+  [[nodiscard]] Timestamp get_served_timestamp() const { return served_timestamp_; }
+  // True if `node_id` is neither a follower nor in the committed membership.
+  [[nodiscard]] bool is_replica_removed(NodeId node_id) const;
+  // True if `node_id` is a learner or the transfer target.
+  [[nodiscard]] bool is_move_target(NodeId node_id) const;
+  // True if the transfer target has synced every entry, and all of them are committed.
+  [[nodiscard]] bool has_target_whole_log() const;
+  // Returns nothing if the shard has reached its placement. Requires is_serving.
+  [[nodiscard]] std::optional<ShardProgress> create_progress_report() const;
+
+ private:
+  // One process of another replica.
+  struct Follower {
+    NodeId node_id = 0;
+    // Null if the cluster map does not list the node.
+    PeerLink* link = nullptr;
+    // Replaced when `next_index` moves back, which invalidates the appends in flight.
+    uint64_t stream_id = 0;
+    LogIndex next_index = 0;
+    // The follower has synced this log up to here.
+    LogIndex match_index = 0;
+    // The last index when this process of the follower became known. Its earlier processes cannot
+    // have acknowledged a later entry.
+    LogIndex catch_up_index = 0;
+    LogIndex sent_commit_index = 0;
+    LogIndex sent_replicated_index = 0;
+    bool is_member = false;
+    // The follower has answered an append of this epoch, so the lease of `link` covers this shard.
+    bool is_attached = false;
+    bool is_queued = false;
+    // It has many committed entries to apply, which a takeover would have to wait for.
+    bool is_backlogged = false;
+    enum class Mode : uint8_t {
+      kStreaming,
+      // The next append has no entries, and tests whether the entry before `next_index` matches.
+      kProbeDue,
+      kProbeInFlight,
+      // The next probe is due at the next tick.
+      kAwaitingCopy,
+    } mode = Mode::kStreaming;
+  };
+
+  Follower* find_follower(const SentAppend& append);
+  void enqueue_follower(Follower& follower);
+  void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
+  [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
+  // False while a member is being added and no majority of the old members has synced that entry.
+  [[nodiscard]] bool is_addition_known(LogIndex local_index) const;
+  void change_membership();
+  [[nodiscard]] const Follower* find_transfer_target() const;
+  // Makes `transfer_target_` that of the placement, and ends a cutover to another target.
+  void update_transfer_target();
+  void advance_move(TimePoint now);
+
+  ReplicationLoop& loop_;
+  ShardReplica& replica_;
+  ShardLog& log_;
+  EarlierLeases earlier_leases_;
+  // The index of the first entry of this epoch.
+  const LogIndex start_index_;
+  absl::InlinedVector<Follower, 2> followers_;
+  size_t majority_size_ = 0;
+  bool is_local_member_ = false;
+  // The last membership entry removes a member. Once it has committed it is repeated, which logs
+  // the commit index on every replica: a takeover after a restart then ignores the removed member.
+  bool must_repeat_membership_ = false;
+  // The index up to which all members have synced the log.
+  LogIndex replicated_index_ = 0;
+  // A change of the membership whose commit the controller has to learn of, or 0.
+  LogIndex unreported_membership_index_ = 0;
+  NodeId transfer_target_ = 0;
+  // Exists only while serving with a transfer target.
+  std::optional<ShardCutover> cutover_;
+  bool is_serving_ = false;
+  bool has_served_ = false;
+  Timestamp served_timestamp_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,77 @@
+// The parts of ShardPrimary that serve a move: progress reports, catch-up and the cutover's start.
+
+#include <algorithm>
+
+#include "replication/consensus/shard_primary.h"
+#include "replication/consensus/shard_replica.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+
+void ShardPrimary::update_transfer_target() {
+  const ShardPlacement& placement = replica_.get_placement();
+  const NodeId target = placement.epoch == replica_.get_epoch() ? placement.transfer_target : 0;
+  if (std::exchange(transfer_target_, target) == target || !cutover_) return;
+  cutover_.reset();
+  replica_.get_state_machine().set_draining(false);
+}
+
+const ShardPrimary::Follower* ShardPrimary::find_transfer_target() const {
+  const auto* follower = std::ranges::find(followers_, transfer_target_, &Follower::node_id);
+  return follower == followers_.end() ? nullptr : follower;
+}
+
+bool ShardPrimary::is_move_target(NodeId node_id) const {
+  const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+  return follower != followers_.end() && (!follower->is_member || node_id == transfer_target_);
+}
+
+bool ShardPrimary::has_target_whole_log() const {
+  const Follower* target = find_transfer_target();
+  return target != nullptr && target->match_index == log_.get_last_index() &&
+         replica_.get_commit_index() == log_.get_last_index();
+}
+
+void ShardPrimary::advance_move(TimePoint now) {
+  CatchUpTracker& tracker = replica_.get_catch_up_tracker();
+  const auto is_streaming = [](const Follower& follower) {
+    return follower.mode == Follower::Mode::kStreaming && follower.match_index > 0;
+  };
+  for (const Follower& follower : followers_) {
+    if (!is_streaming(follower)) continue;
+    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id),
+                         follower.is_backlogged, now);
+  }
+  const Follower* target = find_transfer_target();
+  if (target == nullptr || !target->is_member || !is_streaming(*target) || target->is_backlogged ||
+      target->link->get_lease_expiry() <= now || target->match_index < target->catch_up_index ||
+      log_.get_membership_index() > replica_.get_commit_index() ||
+      !tracker.is_lag_small(target->node_id, target->match_index)) {
+    return;
+  }
+  if (!cutover_) cutover_.emplace(loop_, replica_);
+  cutover_->try_start(now);
+}
+
+std::optional<ShardProgress> ShardPrimary::create_progress_report() const {
+  const MemberList members = log_.get_members(replica_.get_commit_index());
+  if (transfer_target_ == 0 &&
+      std::ranges::is_permutation(members, replica_.get_placement().replicas)) {
+    return std::nullopt;
+  }
+  ShardProgress progress{.shard_id = replica_.get_shard_id(),
+                         .epoch = replica_.get_epoch(),
+                         .members = {members.begin(), members.end()},
+                         .is_drained = cutover_ && cutover_->is_drained()};
+  const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
+  for (const Follower& follower : followers_) {
+    const LogIndex lag =
+        log_.get_last_index() - std::max(follower.match_index, log_.get_base_index());
+    if (!is_move_target(follower.node_id) || lag < progress.lag_entry_count) continue;
+    progress.lag_entry_count = lag;
+    progress.copied_byte_count = tracker.get_copied_byte_count(follower.node_id);
+  }
+  return progress;
+}
+
+}  // namespace tessera

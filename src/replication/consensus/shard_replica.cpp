@@ -1,0 +1,320 @@
+#include "replication/consensus/shard_replica.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/check.h"
+#include "replication/protocol_constants.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kUnlimitedByteCount = std::numeric_limits<size_t>::max();
+// A loop with more unapplied bytes would delay a takeover, so its replicas count as lagging.
+constexpr size_t kLaggingBacklogBytes = size_t{16} << 20;
+// Applying this many entries delays a takeover by a few milliseconds.
+constexpr LogIndex kMaxBacklogEntryCount = 1000;
+
+}  // namespace
+
+ShardReplica::ShardReplica(ReplicationLoop& loop, ShardId shard_id)
+    : loop_(loop), shard_id_(shard_id), log_(loop.get_memory_usage()) {
+  lease_history_.record_grant(loop.get_initial_epoch(shard_id), loop.get_inherited_lease_bound());
+  state_machine_ = loop.get_context().create_state_machine(shard_id, *this);
+}
+
+const ShardPlacement& ShardReplica::get_placement() const {
+  return loop_.get_view().get_map().shards[shard_id_];
+}
+
+bool ShardReplica::is_lagging() const {
+  const bool has_apply_backlog =
+      is_apply_queued_ && loop_.get_memory_usage().unapplied_byte_count > kLaggingBacklogBytes;
+  return !is_current_ || is_behind_ || is_data_missing_ || has_apply_backlog ||
+         !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
+}
+
+bool ShardReplica::is_backlogged() const {
+  return commit_index_ > log_.get_applied_index() + kMaxBacklogEntryCount;
+}
+
+size_t ShardReplica::get_pinned_byte_count() const {
+  return catch_up_tracker_.find_needed_index() ? log_.get_applied_byte_count() : 0;
+}
+
+Duration ShardReplica::get_write_delay() {
+  return catch_up_tracker_.is_limiting() ? catch_up_tracker_.get_write_delay(loop_.get_time())
+                                         : Duration::zero();
+}
+
+Duration ShardReplica::reserve_write_slot() {
+  return catch_up_tracker_.reserve_write_slot(loop_.get_time());
+}
+
+LogIndex ShardReplica::append_entry(std::string payload) {
+  TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
+  TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",
+                payload.size());
+  proto::LogEntry entry;
+  entry.set_payload(std::move(payload));
+  const LogIndex index = append_local_entry(std::move(entry));
+  primary_->replicate_entries();
+  if (catch_up_tracker_.is_limiting()) catch_up_tracker_.charge_entry(loop_.get_time());
+  return index;
+}
+
+bool ShardReplica::has_lease(Timestamp timestamp) {
+  return is_serving() && primary_->has_lease(timestamp);
+}
+
+LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
+  entry.set_epoch(epoch_);
+  log_.append_entry(std::move(entry));
+  write_record(log_.get_last_index());
+  return log_.get_last_index();
+}
+
+void ShardReplica::write_record(LogIndex first_index) {
+  proto::LogRecord& record = loop_.get_scratch_record();
+  record.set_sequence(++record_sequence_);
+  record.set_epoch(epoch_);
+  record.set_commit_index(commit_index_);
+  record.set_first_index(first_index);
+  if (first_index != 0) {
+    log_.lend_entries(first_index, kUnlimitedByteCount, *record.mutable_entries());
+  }
+  loop_.get_log_writer().write_record(shard_id_, record);
+  ShardLog::reclaim_entries(*record.mutable_entries());
+  needs_checkpoint_ = true;
+  if (is_appointed()) await_record_sync();
+}
+
+void ShardReplica::await_record_sync() {
+  ++unsynced_record_count_;
+  loop_.get_log_writer().call_when_durable([this] {
+    --unsynced_record_count_;
+    if (primary_ != nullptr) primary_->advance_commit_index();
+    advance_takeover();
+  });
+}
+
+void ShardReplica::raise_epoch(Epoch epoch) {
+  if (epoch <= epoch_) return;
+  if (primary_ != nullptr) {
+    primary_->stop_serving();
+    catch_up_tracker_.remove_all_receivers();
+    if (primary_->has_served()) {
+      lease_history_.record_release(epoch_, primary_->get_served_timestamp());
+    }
+  }
+  primary_.reset();
+  takeover_.reset();
+  lease_history_.detach_session(shard_id_, epoch_, epoch);
+  epoch_ = epoch;
+  write_record(0);
+}
+
+void ShardReplica::handle_map_change() {
+  const ShardPlacement& placement = get_placement();
+  raise_epoch(placement.epoch);
+  if (placement.epoch == epoch_ && epoch_ > used_epoch_ &&
+      placement.primary == loop_.get_local_node_id() &&
+      placement.primary_incarnation == loop_.get_view().get_local_incarnation()) {
+    used_epoch_ = epoch_;
+    takeover_ = std::make_unique<ShardTakeover>(loop_, *this);
+    await_record_sync();
+  }
+  if (primary_ != nullptr) primary_->update_followers();
+  advance_takeover();
+}
+
+void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
+  if (primary_ != nullptr) primary_->handle_tick(now);
+  if (catch_up_tracker_.find_needed_index() || catch_up_tracker_.is_limiting()) {
+    const size_t limit = loop_.get_catch_up_limit();
+    catch_up_tracker_.handle_tick(
+        now, limit - std::min(limit, loop_.get_memory_usage().pinned_byte_count),
+        [this](NodeId node_id) {
+          return primary_ != nullptr && primary_->is_move_target(node_id);
+        });
+    trim_log();
+  }
+  if (takeover_ != nullptr) takeover_->handle_tick();
+  advance_takeover();
+  if (is_removal_check_due && !is_appointed() && !is_copying_ &&
+      (log_.get_last_index() > 0 || is_data_missing_) &&
+      !contains_node(get_placement().replicas, loop_.get_local_node_id())) {
+    if (PeerLink* link = loop_.find_link(get_placement().primary, shard_id_)) {
+      link->enqueue_removal_query(*this);
+    }
+  }
+}
+
+void ShardReplica::advance_takeover() {
+  if (takeover_ == nullptr) return;
+  const std::optional<std::vector<NodeId>> members = takeover_->advance_takeover();
+  if (!members) return;
+  is_current_ = true;
+  is_behind_ = false;
+  primary_ = std::make_unique<ShardPrimary>(loop_, *this, takeover_->get_earlier_leases());
+  takeover_.reset();
+  primary_->append_membership(*members);
+}
+
+void ShardReplica::handle_vote(PeerLink& link, const proto::ShardFence& fence,
+                               proto::ShardVote* vote) {
+  if (vote != nullptr) raise_epoch(vote->epoch());
+  if (fence.epoch() != epoch_) return;
+  if (primary_ != nullptr && vote != nullptr) primary_->handle_late_vote(*vote);
+  if (takeover_ != nullptr) takeover_->handle_vote(link, vote);
+  advance_takeover();
+}
+
+proto::ShardVote ShardReplica::create_vote() const {
+  proto::ShardVote vote;
+  vote.set_epoch(epoch_);
+  vote.set_last_index(log_.get_last_index());
+  vote.set_last_epoch(log_.get_last_epoch());
+  for (const NodeId member : log_.get_latest_members()) vote.add_members(member);
+  for (const NodeId member : log_.get_members(commit_index_)) vote.add_committed_members(member);
+  vote.set_is_current(is_current_);
+  vote.set_is_data_missing(is_data_missing_);
+  *vote.mutable_lease() = lease_history_.create_report(epoch_, loop_.get_time());
+  return vote;
+}
+
+void ShardReplica::handle_fence(const proto::ShardFence& fence, proto::ShardVote& vote,
+                                size_t& entry_byte_count) {
+  ++request_count_;
+  raise_epoch(fence.epoch());
+  vote = create_vote();
+  if (fence.epoch() != epoch_ || !fence.is_fetch() || is_data_missing_ ||
+      entry_byte_count >= kMaxMessageEntryBytes) {
+    return;
+  }
+  const LogIndex previous_index =
+      std::clamp(fence.fetch_index(), log_.get_base_index(), log_.get_last_index());
+  proto::ShardAppend& fetched = *vote.mutable_fetched();
+  fetched.set_previous_index(previous_index);
+  fetched.set_previous_epoch(log_.get_epoch(previous_index));
+  fetched.set_commit_index(commit_index_);
+  fetched.set_is_log_start(previous_index == log_.get_base_index());
+  EntryList entries;
+  entry_byte_count +=
+      log_.lend_entries(previous_index + 1, kMaxMessageEntryBytes - entry_byte_count, entries);
+  *fetched.mutable_entries() = entries;
+  ShardLog::reclaim_entries(entries);
+}
+
+std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAppend& append,
+                                                                  NodeId sender_id,
+                                                                  LeaseSession& session) {
+  raise_epoch(append.epoch());
+  if (append.epoch() == epoch_) {
+    TESSERA_CHECK(!is_appointed(), "shard {} has two primaries in epoch {}", shard_id_, epoch_);
+    ++request_count_;
+    lease_history_.attach_session(session);
+    const LogIndex last_index = append.previous_index() + append.entries_size();
+    const bool is_accepted = accept_entries(append, sender_id);
+    // A delayed append must not leave the replica of an idle shard marked as behind.
+    is_behind_ = commit_index_ < append.commit_index();
+    if (is_accepted) {
+      is_current_ |= append.completes_catch_up() && last_index >= removal_index_;
+      set_replicated_index(append.replicated_index());
+      return std::nullopt;
+    }
+  }
+  proto::AppendRejection rejection;
+  rejection.set_epoch(epoch_);
+  rejection.set_last_index(log_.get_last_index());
+  rejection.set_last_epoch(log_.get_last_epoch());
+  rejection.set_commit_index(commit_index_);
+  rejection.set_is_copying(is_copying_);
+  return rejection;
+}
+
+bool ShardReplica::accept_entries(proto::ShardAppend& append, NodeId sender_id) {
+  if (is_copying_) return false;
+  // The entries up to the base are committed, and so equal to the sender's.
+  const bool is_match = append.previous_index() < log_.get_base_index() ||
+                        log_.contains_entry(append.previous_index(), append.previous_epoch());
+  if (is_data_missing_ || (!is_match && append.is_log_start())) {
+    if (PeerLink* link = loop_.find_link(sender_id, shard_id_)) start_copy(*link);
+    return false;
+  }
+  if (!is_match) return false;
+
+  LogIndex index = append.previous_index();
+  LogIndex first_new_index = 0;
+  for (proto::LogEntry& entry : *append.mutable_entries()) {
+    ++index;
+    if (index <= log_.get_base_index() || log_.contains_entry(index, entry.epoch())) continue;
+    if (first_new_index == 0) {
+      TESSERA_CHECK(index > commit_index_, "shard {}: conflict at index {} with commit index {}",
+                    shard_id_, index, commit_index_);
+      first_new_index = index;
+      log_.truncate_entries(index);
+    }
+    log_.append_entry(std::move(entry));
+  }
+  raise_commit_index(std::min(append.commit_index(), index));
+  if (first_new_index != 0) write_record(first_new_index);
+  return true;
+}
+
+void ShardReplica::raise_commit_index(LogIndex index) {
+  if (index <= commit_index_) return;
+  commit_index_ = index;
+  if (is_serving()) {
+    apply_entries(TimePoint::max());
+  } else {
+    enqueue_apply();
+  }
+}
+
+void ShardReplica::enqueue_apply() {
+  if (!std::exchange(is_apply_queued_, true)) loop_.enqueue_apply(*this);
+}
+
+void ShardReplica::apply_queued_entries(TimePoint deadline) {
+  is_apply_queued_ = false;
+  if (is_data_missing_) return;
+  apply_entries(deadline);
+  if (log_.get_applied_index() < commit_index_) enqueue_apply();
+  if (primary_ != nullptr) primary_->start_serving_if_ready();
+}
+
+void ShardReplica::apply_entries(TimePoint deadline) {
+  while (log_.get_applied_index() < commit_index_) {
+    log_.mark_next_entry_applied();
+    needs_checkpoint_ = true;
+    const proto::LogEntry& entry = log_.get_entry(log_.get_applied_index());
+    if (entry.members().empty()) {
+      state_machine_->apply_entry(log_.get_applied_index(), entry.epoch(), entry.payload());
+    }
+    if (log_.get_applied_index() < commit_index_ && loop_.get_time() >= deadline) break;
+  }
+  trim_log();
+}
+
+void ShardReplica::set_replicated_index(LogIndex index) {
+  if (std::exchange(replicated_index_, index) != index) trim_log();
+}
+
+void ShardReplica::trim_log() {
+  const LogMemoryUsage& usage = loop_.get_memory_usage();
+  LogIndex max_index = log_.get_applied_index();
+  // Slowing the writers keeps the pinned entries near the limit. Far above it, the copy fails.
+  if (usage.pinned_byte_count / 2 <= loop_.get_catch_up_limit()) {
+    max_index = std::min(max_index, catch_up_tracker_.find_needed_index().value_or(max_index));
+  }
+  // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
+  const size_t limit = loop_.get_retention_limit() / (is_appointed() ? 1 : 2);
+  const bool is_over_limit =
+      usage.applied_byte_count > limit + usage.pinned_byte_count ||
+      (usage.pinned_byte_count / 2 > loop_.get_catch_up_limit() && get_pinned_byte_count() > 0);
+  log_.trim_entries(is_over_limit ? max_index : std::min(replicated_index_, max_index));
+}
+
+}  // namespace tessera

@@ -1,0 +1,152 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/consensus/lease.h"
+#include "replication/consensus/shard_primary.h"
+#include "replication/consensus/shard_takeover.h"
+#include "replication/log/shard_log.h"
+#include "replication/replica.h"
+#include "replication/transfer/catch_up_tracker.h"
+
+namespace tessera {
+
+// One worker's replica of one shard: its log, its state machine and its behavior as a follower.
+// While it is the appointed primary it owns a ShardTakeover, and then a ShardPrimary.
+//
+// Invariants:
+// - Two logs with an entry of equal index and epoch are equal up to that entry, because an epoch
+//   has one primary process and entries are accepted only after a matching predecessor.
+// - The epoch never decreases, and requests of lower epochs are refused. After a restart it is at
+//   least the epoch in the first cluster map, which bounds every epoch that an earlier process can
+//   have accepted, whatever the disk contains.
+// - Every change of the epoch or the log is written as a LogRecord, and no response reveals it
+//   before that record is durable.
+class ShardReplica final : public Replica {
+ public:
+  ShardReplica(ReplicationLoop& loop, ShardId shard_id);
+
+  LogIndex append_entry(std::string payload) override;
+  bool has_lease(Timestamp timestamp) override;
+  Duration get_write_delay() override;
+  Duration reserve_write_slot() override;
+
+  // ---- Durable state (shard_replica_storage.cpp) ----
+
+  // Restores the state from the checkpoint and the later log records. Throws std::runtime_error if
+  // they are corrupt.
+  Task<> recover_state(std::optional<std::string> encoded_checkpoint, std::string records);
+  // Writes a checkpoint to the store unless nothing has changed since the last one.
+  void write_checkpoint();
+  // Replaces the data by a copy from `source`, unless a copy is running.
+  void start_copy(PeerLink& source);
+  // Deletes the data if `removal` is of this epoch and get_request_count is still `request_count`.
+  void handle_removal(const proto::ReplicaRemoval& removal, uint64_t request_count);
+  // Returns the saved state and its last entry, or nothing if the state does not include the
+  // committed entry (`commit_index`, `commit_epoch`) yet.
+  std::optional<std::pair<proto::LogBase, std::string>> save_state_for_copy(LogIndex commit_index,
+                                                                            Epoch commit_epoch);
+
+  // ---- Events ----
+
+  void handle_map_change();
+  void handle_tick(TimePoint now, bool is_removal_check_due);
+  // Does nothing unless `epoch` is higher than the current one. Deposes a primary.
+  void raise_epoch(Epoch epoch);
+  std::optional<proto::AppendRejection> handle_append(proto::ShardAppend& append, NodeId sender_id,
+                                                      LeaseSession& session);
+  // Adds the size of the fetched entries to `entry_byte_count`.
+  void handle_fence(const proto::ShardFence& fence, proto::ShardVote& vote,
+                    size_t& entry_byte_count);
+  // `vote` is null if the request failed.
+  void handle_vote(PeerLink& link, const proto::ShardFence& fence, proto::ShardVote* vote);
+  // Applies committed entries until `deadline`, and queues the replica again if more remain. The
+  // size of an entry says nothing about the work that it causes.
+  void apply_queued_entries(TimePoint deadline);
+
+  // ---- For ShardTakeover and ShardPrimary ----
+
+  [[nodiscard]] proto::ShardVote create_vote() const;
+  // Adds the entries of `append`, whose sender has every committed entry. Returns false if the
+  // preceding entry does not match, after starting a copy from `sender_id` if that is necessary.
+  bool accept_entries(proto::ShardAppend& append, NodeId sender_id);
+  LogIndex append_local_entry(proto::LogEntry&& entry);
+  void raise_commit_index(LogIndex index);
+  void set_replicated_index(LogIndex index);
+  // Returns the number of records written as the appointed primary that are not durable yet.
+  [[nodiscard]] uint64_t get_unsynced_record_count() const { return unsynced_record_count_; }
+
+  // ---- State ----
+
+  [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] const ShardPlacement& get_placement() const;
+  [[nodiscard]] bool is_copying() const { return is_copying_; }
+  [[nodiscard]] bool is_appointed() const { return takeover_ != nullptr || primary_ != nullptr; }
+  [[nodiscard]] bool is_serving() const { return primary_ != nullptr && primary_->is_serving(); }
+  [[nodiscard]] bool is_lagging() const;
+  [[nodiscard]] bool is_backlogged() const;
+  // Returns the size of the applied entries if other replicas are catching up from them, or 0.
+  [[nodiscard]] size_t get_pinned_byte_count() const;
+  // Counts the appends and fences that this replica has handled.
+  [[nodiscard]] uint64_t get_request_count() const { return request_count_; }
+  ShardLog& get_log() { return log_; }
+  CatchUpTracker& get_catch_up_tracker() { return catch_up_tracker_; }
+  ShardStateMachine& get_state_machine() { return *state_machine_; }
+  ShardPrimary* get_primary() { return primary_.get(); }
+
+ private:
+  // Writes a record with the entries from `first_index` on, or without entries if it is 0.
+  void write_record(LogIndex first_index);
+  void replay_record(proto::LogRecord record);
+  void await_record_sync();
+  void advance_takeover();
+  void enqueue_apply();
+  void apply_entries(TimePoint deadline);
+  void trim_log();
+  Task<> mark_data_missing();
+  Task<> copy_shard(PeerLink& source);
+  Task<> delete_data(LogIndex removal_index);
+
+  ReplicationLoop& loop_;
+  const ShardId shard_id_;
+  ShardLog log_;
+  Epoch epoch_ = 0;
+  // This process must not become the primary of this or a lower epoch (again).
+  Epoch used_epoch_ = 0;
+  LogIndex commit_index_ = 0;
+  LogIndex replicated_index_ = 0;
+  uint64_t record_sequence_ = 0;
+  uint64_t unsynced_record_count_ = 0;
+  uint64_t request_count_ = 0;
+  // An append that ends below this index predates the deletion of this replica's data.
+  LogIndex removal_index_ = 0;
+  CatchUpTracker catch_up_tracker_{log_};
+
+  // The log has every entry that this worker has ever acknowledged and that can be committed. False
+  // from the start of the process until a catch-up: the disk can be old or empty.
+  bool is_current_ = false;
+  // The last append showed that committed entries are missing here.
+  bool is_behind_ = false;
+  // The store and the state machine are invalid until a copy ends. The log is kept, across restarts
+  // too: its membership can be a takeover's only reference to the replicas that have the data.
+  bool is_data_missing_ = false;
+  // A copy or a deletion is running, during which no entries are accepted.
+  bool is_copying_ = false;
+  bool needs_checkpoint_ = false;
+  bool is_apply_queued_ = false;
+
+  LeaseHistory lease_history_;
+  std::unique_ptr<ShardTakeover> takeover_;
+  std::unique_ptr<ShardPrimary> primary_;
+  std::unique_ptr<ShardStateMachine> state_machine_;
+};
+
+// Returns the checkpoint of `shard_id` in `store`, if it has one.
+Task<std::optional<std::string>> read_checkpoint(MvccStore& store, ShardId shard_id);
+
+}  // namespace tessera

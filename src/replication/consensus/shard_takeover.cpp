@@ -1,0 +1,140 @@
+#include "replication/consensus/shard_takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/consensus/shard_replica.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+namespace {
+
+std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
+  return {vote.last_epoch(), vote.last_index()};
+}
+
+}  // namespace
+
+ShardTakeover::ShardTakeover(ReplicationLoop& loop, ShardReplica& replica)
+    : loop_(loop), replica_(replica) {
+  spdlog::debug("taking over shard {} in epoch {}", replica.get_shard_id(), replica.get_epoch());
+  earlier_leases_.add_report(replica.create_vote().lease(), loop.get_time());
+}
+
+std::optional<std::vector<NodeId>> ShardTakeover::advance_takeover() {
+  const proto::ShardVote local_vote = replica_.create_vote();
+  const proto::ShardVote* best_vote = &local_vote;
+  Voter* best_voter = nullptr;
+  for (auto& [node_id, voter] : voters_) {
+    // A restarted node must vote again: entries cannot be fetched from its previous process.
+    PeerLink* link = loop_.find_link(node_id, replica_.get_shard_id());
+    if (link != voter.link) voter = {.link = link};
+    if (voter.vote && get_log_position(*voter.vote) > get_log_position(*best_vote)) {
+      best_vote = &*voter.vote;
+      best_voter = &voter;
+    }
+  }
+  // Only a new shard has an empty log.
+  std::vector<NodeId> members(best_vote->members().begin(), best_vote->members().end());
+  if (members.empty()) members = replica_.get_placement().replicas;
+  std::vector<NodeId> all_nodes = replica_.get_placement().replicas;
+  all_nodes.insert(all_nodes.end(), members.begin(), members.end());
+  all_nodes.insert(all_nodes.end(), best_vote->committed_members().begin(),
+                   best_vote->committed_members().end());
+  request_votes(all_nodes);
+  if (!has_quorum(members, all_nodes, local_vote) || replica_.is_copying()) return std::nullopt;
+
+  // A replica whose data is missing lacks a committed entry, so it is never the best of a quorum.
+  if (best_voter == nullptr) {
+    if (local_vote.is_data_missing() || replica_.get_unsynced_record_count() > 0) {
+      return std::nullopt;
+    }
+    return members;
+  }
+  if (fetch_source_ != best_voter->link) {
+    fetch_source_ = best_voter->link;
+    fetched_index_ = 0;
+  }
+  send_fence(*best_voter, /*is_fetch=*/true);
+  return std::nullopt;
+}
+
+void ShardTakeover::request_votes(MemberList nodes) {
+  for (const NodeId node_id : nodes) {
+    if (node_id == loop_.get_local_node_id()) continue;
+    const auto [position, is_new] = voters_.try_emplace(node_id);
+    Voter& voter = position->second;
+    if (is_new) voter.link = loop_.find_link(node_id, replica_.get_shard_id());
+    if (!voter.vote) send_fence(voter, /*is_fetch=*/false);
+  }
+}
+
+void ShardTakeover::send_fence(Voter& voter, bool is_fetch) {
+  if (voter.link == nullptr || voter.is_request_pending || voter.is_delayed) return;
+  voter.is_request_pending = true;
+  proto::ShardFence fence;
+  fence.set_shard_id(replica_.get_shard_id());
+  fence.set_epoch(replica_.get_epoch());
+  fence.set_is_fetch(is_fetch);
+  if (is_fetch) fence.set_fetch_index(std::max(fetched_index_, replica_.get_commit_index()));
+  voter.link->enqueue_fence(replica_, fence);
+}
+
+bool ShardTakeover::has_quorum(MemberList members, MemberList all_nodes,
+                               const proto::ShardVote& local_vote) const {
+  const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
+    if (node_id == loop_.get_local_node_id()) return &local_vote;
+    const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
+    return vote ? &*vote : nullptr;
+  };
+  const size_t current_count = std::ranges::count_if(members, [&](NodeId node_id) {
+    const proto::ShardVote* vote = find_vote(node_id);
+    return vote != nullptr && vote->is_current();
+  });
+  return current_count > members.size() / 2 || std::ranges::all_of(all_nodes, find_vote);
+}
+
+void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {
+  const auto position = voters_.find(link.get_node_id());
+  if (position == voters_.end() || position->second.link != &link) return;
+  Voter& voter = position->second;
+  voter.is_request_pending = false;
+  if (vote == nullptr) {
+    // Without its vote, another quorum can replace an unreachable source of entries.
+    voter.vote.reset();
+    voter.is_delayed = true;
+    return;
+  }
+  earlier_leases_.add_report(vote->lease(), loop_.get_time());
+  const bool is_unchanged = voter.vote && get_log_position(*voter.vote) == get_log_position(*vote);
+  if (&link == fetch_source_ && !is_unchanged) fetched_index_ = 0;
+  // The source was the best of a quorum, so local entries that conflict with it are uncommitted.
+  if (&link == fetch_source_ && is_unchanged && vote->has_fetched()) {
+    proto::ShardAppend& fetched = *vote->mutable_fetched();
+    const bool is_accepted = replica_.accept_entries(fetched, link.get_node_id());
+    fetched_index_ = is_accepted ? fetched.previous_index() + fetched.entries_size() : 0;
+    voter.is_delayed = !is_accepted;
+  }
+  voter.is_delayed |= vote->is_data_missing();
+  vote->clear_fetched();
+  voter.vote = std::move(*vote);
+}
+
+void ShardTakeover::handle_copy_end(PeerLink& source) {
+  fetched_index_ = 0;
+  // After a failed copy, the next fetch shows whether the source is still reachable.
+  const auto position = voters_.find(source.get_node_id());
+  if (position != voters_.end()) {
+    position->second.is_delayed = replica_.create_vote().is_data_missing();
+  }
+}
+
+void ShardTakeover::handle_tick() {
+  for (auto& [node_id, voter] : voters_) {
+    voter.is_delayed = false;
+    if (voter.link != nullptr) voter.link->mark_used();
+  }
+}
+
+}  // namespace tessera

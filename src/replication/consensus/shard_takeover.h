@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "replication/consensus/lease.h"
+#include "replication/consensus/peer_link.h"
+#include "replication/log/shard_log.h"
+
+namespace tessera {
+
+// The first phase of an appointed primary: it fences the other replicas and adopts the most
+// advanced log among their votes, by last epoch and then last index.
+//
+// The adopted log has every committed entry if the voters include one of:
+// - A majority of that log's membership, counting only current replicas. One of them has
+//   acknowledged the entry and still has it, as in a Raft election.
+// - All members. A committed entry was on a majority of disks, one of which is assumed to have
+//   survived. This includes the replicas of the placement, since an old disk can name an old
+//   membership, and the last committed membership, under which later epochs can have committed.
+class ShardTakeover {
+ public:
+  ShardTakeover(ReplicationLoop& loop, ShardReplica& replica);
+
+  // Sends the requests that are due. Returns the membership once the local log is the adopted one
+  // and is durable.
+  std::optional<std::vector<NodeId>> advance_takeover();
+  // `vote` is null if the request failed.
+  void handle_vote(PeerLink& link, proto::ShardVote* vote);
+  void handle_copy_end(PeerLink& source);
+  void handle_tick();
+
+  [[nodiscard]] const EarlierLeases& get_earlier_leases() const { return earlier_leases_; }
+
+ private:
+  struct Voter {
+    // Null if the cluster map does not list the node.
+    PeerLink* link = nullptr;
+    std::optional<proto::ShardVote> vote;
+    bool is_request_pending = false;
+    // The next request waits for a tick.
+    bool is_delayed = false;
+  };
+
+  void request_votes(MemberList nodes);
+  void send_fence(Voter& voter, bool is_fetch);
+  [[nodiscard]] bool has_quorum(MemberList members, MemberList all_nodes,
+                                const proto::ShardVote& local_vote) const;
+
+  ReplicationLoop& loop_;
+  ShardReplica& replica_;
+  std::map<NodeId, Voter> voters_;
+  EarlierLeases earlier_leases_;
+  // The local log equals that of `fetch_source_` up to `fetched_index_`.
+  PeerLink* fetch_source_ = nullptr;
+  LogIndex fetched_index_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,57 @@
+#include "replication/log/log_writer.h"
+
+#include "replication/log/log_format.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kInitialBatchCapacity = 4096;
+
+}  // namespace
+
+LogWriter::LogWriter(SharedLog& shared_log, size_t loop_index, Callback request_flush)
+    : shared_log_(shared_log),
+      loop_index_(loop_index),
+      request_flush_(std::move(request_flush)),
+      ceiling_(shared_log.get_recovered_ceiling()),
+      durable_ceiling_(ceiling_) {}
+
+void LogWriter::open_batch() {
+  if (std::exchange(is_batch_open_, true)) return;
+  ++opened_batch_count_;
+  records_.reserve(kInitialBatchCapacity);
+  request_flush_();
+}
+
+void LogWriter::write_record(ShardId shard_id, const proto::LogRecord& record) {
+  open_batch();
+  append_record(shard_id, record, records_);
+}
+
+void LogWriter::raise_ceiling(Timestamp timestamp_ceiling) {
+  if (timestamp_ceiling <= ceiling_) return;
+  ceiling_ = timestamp_ceiling;
+  open_batch();
+  call_when_durable([this, timestamp_ceiling] { durable_ceiling_ = timestamp_ceiling; });
+}
+
+void LogWriter::call_when_durable(Callback callback) {
+  if (durable_batch_count_ == opened_batch_count_) return callback();
+  waiters_.push_back({opened_batch_count_, std::move(callback)});
+}
+
+void LogWriter::submit_batch() {
+  if (!std::exchange(is_batch_open_, false)) return;
+  shared_log_.submit_batch(loop_index_, std::exchange(records_, {}), ceiling_);
+}
+
+void LogWriter::handle_durable_batches(size_t batch_count) {
+  durable_batch_count_ += batch_count;
+  while (!waiters_.empty() && waiters_.front().batch_number <= durable_batch_count_) {
+    Callback callback = std::move(waiters_.front().callback);
+    waiters_.pop_front();
+    callback();
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+
+#include "replication/log/shared_log.h"
+#include "replication/replication.pb.h"
+
+namespace tessera {
+
+// Collects the records of one event loop iteration into one batch of the SharedLog.
+class LogWriter {
+ public:
+  // `request_flush` is called when a batch gets its first content, and must lead to submit_batch.
+  LogWriter(SharedLog& shared_log, size_t loop_index, Callback request_flush);
+
+  void write_record(ShardId shard_id, const proto::LogRecord& record);
+  void raise_ceiling(Timestamp timestamp_ceiling);
+  [[nodiscard]] Timestamp get_durable_ceiling() const { return durable_ceiling_; }
+  // Runs `callback` once all earlier records and ceilings are durable, which can be at once.
+  void call_when_durable(Callback callback);
+
+  void submit_batch();
+  void handle_durable_batches(size_t batch_count);
+
+ private:
+  struct Waiter {
+    uint64_t batch_number = 0;
+    Callback callback;
+  };
+
+  void open_batch();
+
+  SharedLog& shared_log_;
+  const size_t loop_index_;
+  Callback request_flush_;
+  std::string records_;
+  Timestamp ceiling_;
+  Timestamp durable_ceiling_;
+  bool is_batch_open_ = false;
+  uint64_t opened_batch_count_ = 0;
+  uint64_t durable_batch_count_ = 0;
+  std::deque<Waiter> waiters_;
+};
+
+}  // namespace tessera

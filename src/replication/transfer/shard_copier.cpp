@@ -1,0 +1,254 @@
+#include "replication/transfer/shard_copier.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "replication/consensus/shard_replica.h"
+#include "replication/protocol_constants.h"
+#include "replication/replication_loop.h"
+#include "runtime/task_group.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kMinFlushInterval = 500ms;
+constexpr Duration kMaxFlushDelay = 8s;
+// Compacting a flush can rewrite all of the loop's data. Flushes that many copies and deletions
+// share are spaced so that this happens at this rate at most (journal/rebalancing.md).
+constexpr double kRewrittenBytesPerSecond = 10e6;
+constexpr size_t kMaxConcurrentImports = 4;
+constexpr size_t kStatePartSize = size_t{1} << 20;
+// An export keeps table files on the disk.
+constexpr Duration kExportIdleTimeout = 60s;
+constexpr Duration kResumeTimeout = 10s;
+
+}  // namespace
+
+Task<> CopyRateLimiter::acquire_bytes(EventLoop& loop, size_t byte_count) {
+  const TimePoint now = loop.get_time();
+  Duration delay{};
+  {
+    const std::lock_guard lock(mutex_);
+    next_time_ = std::max(next_time_, now);
+    delay = next_time_ - now;
+    next_time_ += Duration(byte_count * Duration(1s).count() / bytes_per_second_);
+  }
+  if (delay > Duration::zero()) co_await loop.sleep_for(delay);
+}
+
+Task<> ShardCopier::acquire_import_slot() {
+  while (import_count_ >= kMaxConcurrentImports) {
+    co_await import_finished_.wait_for_notification(loop_.get_event_loop());
+  }
+  ++import_count_;
+}
+
+void ShardCopier::release_import_slot() {
+  --import_count_;
+  import_finished_.notify_all();
+}
+
+Task<> ShardCopier::flush_store(bool can_wait) {
+  const TimePoint deadline = loop_.get_time() + (can_wait ? kMaxFlushDelay : 0s);
+  // A flush that is already running can have missed the caller's writes.
+  const uint64_t required_count = started_flush_count_ + 1;
+  ++flush_waiter_count_;
+  while (finished_flush_count_ < required_count) {
+    if (started_flush_count_ > finished_flush_count_) {
+      co_await flush_finished_.wait_for_notification(loop_.get_event_loop());
+      continue;
+    }
+    const TimePoint now = loop_.get_time();
+    const Duration interval =
+        std::clamp(rewrite_interval_, kMinFlushInterval, flush_waiter_count_ * kMinFlushInterval);
+    if (now < deadline &&
+        (now < flush_end_time_ + interval || loop_.get_store().has_compaction_backlog())) {
+      co_await flush_finished_.wait_for_notification(loop_.get_event_loop(),
+                                                     now + kReplicationTickInterval);
+      continue;
+    }
+    ++started_flush_count_;
+    co_await loop_.get_store().flush_writes();
+    ++finished_flush_count_;
+    flush_end_time_ = loop_.get_time();
+    flush_finished_.notify_all();
+    if (can_wait) co_await measure_rewrite_interval();
+  }
+  --flush_waiter_count_;
+}
+
+Task<> ShardCopier::measure_rewrite_interval() {
+  std::vector<ShardId> shard_ids;
+  for (ShardId shard_id = 0; shard_id < loop_.get_view().get_shard_count(); ++shard_id) {
+    if (loop_.find_replica(shard_id) != nullptr) shard_ids.push_back(shard_id);
+  }
+  const std::vector<uint64_t> sizes =
+      co_await loop_.get_store().estimate_shard_sizes(std::move(shard_ids), {});
+  rewrite_interval_ = std::chrono::duration_cast<Duration>(
+      std::accumulate(sizes.begin(), sizes.end(), 0.0) / kRewrittenBytesPerSecond * 1s);
+}
+
+Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
+    PeerLink& source, ShardReplica& replica, const proto::ShardCopyRequest& request) {
+  const Epoch epoch = replica.get_epoch();
+  std::optional<TimePoint> deadline;
+  while (true) {
+    RpcResult<proto::ShardCopyResponse> result =
+        co_await source.get_rpc_peer().call_method<proto::ShardCopyResponse>(request);
+    if (result.status == RpcStatus::kOk) {
+      co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), result.response.chunk().size());
+      co_return std::move(result.response);
+    }
+    spdlog::debug("could not copy shard {} from node {}: {}", request.shard_id(),
+                  source.get_node_id(), result.error->message);
+    if (!deadline) deadline = loop_.get_time() + kResumeTimeout;
+    // A takeover, or a new epoch, calls for another source.
+    if (result.status == RpcStatus::kRemoteError || loop_.get_time() >= *deadline ||
+        replica.is_appointed() || replica.get_epoch() != epoch) {
+      co_return std::nullopt;
+    }
+    co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
+  }
+}
+
+Task<std::optional<std::pair<proto::LogBase, std::string>>> ShardCopier::import_shard(
+    PeerLink& source, ShardReplica& replica) {
+  MvccStore& store = loop_.get_store();
+  const ShardId shard_id = replica.get_shard_id();
+  proto::ShardCopyRequest request;
+  request.set_version(kReplicationProtocolVersion);
+  request.set_sender_id(loop_.get_local_node_id());
+  request.set_receiver_id(source.get_node_id());
+  request.set_receiver_incarnation(source.get_incarnation());
+  request.set_shard_id(shard_id);
+  request.set_copy_id(loop_.get_event_loop().generate_random());
+  request.set_commit_index(replica.get_commit_index());
+  request.set_commit_epoch(replica.get_log().get_epoch(replica.get_commit_index()));
+  co_await store.clear_shard(shard_id);
+  while (store.is_overloaded()) co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
+
+  std::string state;
+  bool was_placed = false;
+  std::optional<proto::ShardCopyResponse> part = co_await fetch_part(source, replica, request);
+  while (part) {
+    state += part->state_part();
+    if (part->is_finished()) co_return std::pair(part->base(), std::move(state));
+    // The move has been canceled if this worker has left the placement.
+    const bool is_placed =
+        contains_node(replica.get_placement().replicas, loop_.get_local_node_id());
+    if (std::exchange(was_placed, is_placed) && !is_placed) break;
+    request.set_part_index(request.part_index() + 1);
+    const std::string chunk = std::move(*part->mutable_chunk());
+    TaskGroup steps(loop_.get_event_loop());
+    steps.start_task(fetch_part(source, replica, request), part);
+    if (!chunk.empty()) steps.start_task(store.import_shard_chunk(shard_id, chunk));
+    co_await steps.wait_for_tasks();
+  }
+  request.set_is_cancellation(true);
+  source.get_rpc_peer().send_message(request);
+  co_return std::nullopt;
+}
+
+void ShardCopier::refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
+  if (request.is_cancellation()) return;
+  loop_.get_context().rpc_node.send_error(
+      caller, SqlError(SqlState::kConnectionFailure, "copy {} of shard {} is not available",
+                       request.copy_id(), request.shard_id()));
+}
+
+void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
+  if (const auto found = exports_.find(request.copy_id()); found != exports_.end()) {
+    Export& shard_export = *found->second;
+    if (shard_export.request.is_cancellation() ||
+        (request.part_index() < shard_export.request.part_index() && !request.is_cancellation())) {
+      return refuse_request(request, caller);
+    }
+    shard_export.request = request;
+    if (!request.is_cancellation()) shard_export.caller = caller;
+    return shard_export.request_arrived.notify_all();
+  }
+  ShardReplica* replica = loop_.find_replica(request.shard_id());
+  if (replica == nullptr || request.part_index() != 0 || request.is_cancellation()) {
+    return refuse_request(request, caller);
+  }
+  loop_.get_event_loop().spawn_task(serve_export(*replica, request, caller));
+}
+
+Task<> ShardCopier::serve_export(ShardReplica& replica, proto::ShardCopyRequest request,
+                                 RpcCaller caller) {
+  Export shard_export{.request = request, .caller = caller};
+  exports_.emplace(request.copy_id(), &shard_export);
+  const absl::Cleanup unregister_export = [&] { exports_.erase(request.copy_id()); };
+  co_await loop_.get_store().limit_buffered_writes(request.shard_id());
+  if (auto saved = replica.save_state_for_copy(request.commit_index(), request.commit_epoch())) {
+    shard_export.exporter = loop_.get_store().export_shard(request.shard_id());
+    std::tie(shard_export.base, shard_export.state) = std::move(*saved);
+    co_await send_parts(replica, shard_export);
+  }
+  if (shard_export.caller) refuse_request(request, *shard_export.caller);
+}
+
+Task<> ShardCopier::send_parts(ShardReplica& replica, Export& shard_export) {
+  uint64_t byte_count = 0;
+  const auto record_progress = [&] {
+    replica.get_catch_up_tracker().record_copy(
+        shard_export.request.sender_id(), shard_export.base.index(), byte_count,
+        shard_export.exporter->get_progress(), loop_.get_time());
+  };
+  record_progress();
+  proto::ShardCopyResponse sent_part;
+  uint64_t part_index = 0;
+  for (; !sent_part.is_finished(); ++part_index) {
+    proto::ShardCopyResponse part = co_await read_part(shard_export);
+    co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), part.chunk().size());
+    if (!co_await wait_for_request(shard_export, part_index, sent_part, kExportIdleTimeout)) {
+      co_return;
+    }
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+    loop_.get_context().rpc_node.send_response(*std::exchange(shard_export.caller, {}), part);
+    byte_count += part.state_part().size() + part.chunk().size();
+    record_progress();
+    sent_part = std::move(part);
+  }
+  shard_export.exporter.reset();
+  shard_export.state = std::string();
+  co_await wait_for_request(shard_export, part_index, sent_part, kResumeTimeout);
+}
+
+Task<proto::ShardCopyResponse> ShardCopier::read_part(Export& shard_export) {
+  proto::ShardCopyResponse part;
+  *part.mutable_base() = shard_export.base;
+  part.set_state_part(shard_export.state.substr(shard_export.sent_state_size, kStatePartSize));
+  shard_export.sent_state_size += part.state_part().size();
+  if (shard_export.sent_state_size < shard_export.state.size()) co_return part;
+  if (std::optional<std::string> chunk = co_await shard_export.exporter->read_chunk()) {
+    part.set_chunk(std::move(*chunk));
+  } else {
+    part.set_is_finished(true);
+  }
+  co_return part;
+}
+
+Task<bool> ShardCopier::wait_for_request(Export& shard_export, uint64_t part_index,
+                                         const proto::ShardCopyResponse& previous_part,
+                                         Duration timeout) {
+  const TimePoint deadline = loop_.get_time() + timeout;
+  while (!shard_export.request.is_cancellation()) {
+    if (const std::optional<RpcCaller> caller = shard_export.caller) {
+      if (shard_export.request.part_index() == part_index) co_return true;
+      if (shard_export.request.part_index() + 1 != part_index) break;
+      shard_export.caller.reset();
+      loop_.get_context().rpc_node.send_response(*caller, previous_part);
+    }
+    if (!co_await shard_export.request_arrived.wait_for_notification(loop_.get_event_loop(),
+                                                                     deadline)) {
+      break;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace tessera

@@ -1,0 +1,82 @@
+#include "replication/transfer/shard_cutover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/consensus/shard_replica.h"
+#include "replication/replication_loop.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+// The drain timeout is the time since the first try divided by kDrainTimeoutDivisor, within bounds.
+constexpr Duration kMinDrainTimeout = 30ms;
+constexpr Duration kMaxDrainTimeout = 400ms;
+constexpr int kDrainTimeoutDivisor = 50;
+// Failed drains take at most 1 / (1 + kRetryDelayFactor) of the time.
+constexpr int kRetryDelayFactor = 5;
+constexpr Duration kAbortTimeout = 30s;
+// The longest attempt. An appointment after it still succeeds, but fails the open transactions.
+constexpr Duration kMaxPause = 1s;
+// The controller or the metadata store is down, so attempts become rare.
+constexpr Duration kMinAppointmentRetryDelay = 2s;
+constexpr Duration kMaxAppointmentRetryDelay = 16s;
+
+}  // namespace
+
+ShardCutover::~ShardCutover() { loop_.get_event_loop().cancel_timer(timer_id_); }
+
+void ShardCutover::try_start(TimePoint now) {
+  if (phase_ != Phase::kOpen || now < next_attempt_time_) return;
+  if (!first_try_time_) first_try_time_ = now;
+  const Duration elapsed = now - *first_try_time_;
+  drain_timeout_ = std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
+  must_abort_ = elapsed >= kAbortTimeout;
+  ShardStateMachine& state_machine = replica_.get_state_machine();
+  // A transaction that has been open for longer than the timeout is unlikely to end within it.
+  if (!must_abort_ && state_machine.get_oldest_transaction_age() > drain_timeout_) return;
+  phase_ = Phase::kDraining;
+  attempt_start_time_ = now;
+  state_machine.set_draining(true);
+  poll_attempt();
+}
+
+void ShardCutover::poll_attempt() {
+  const TimePoint now = loop_.get_time();
+  const Duration pause = now - attempt_start_time_;
+  if (phase_ == Phase::kDraining) {
+    ShardStateMachine& state_machine = replica_.get_state_machine();
+    if (state_machine.is_drained() && replica_.get_primary()->has_target_whole_log()) {
+      spdlog::debug("drained shard {} in {} us", replica_.get_shard_id(), pause / 1us);
+      phase_ = Phase::kDrained;
+      first_try_time_.reset();
+      loop_.get_context().request_report();
+    } else if (pause >= drain_timeout_) {
+      if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
+        spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
+        return end_attempt(kRetryDelayFactor * drain_timeout_);
+      }
+      state_machine.abort_unprepared_transactions();
+    }
+  } else if (pause >= kMaxPause) {
+    spdlog::warn("shard {} resumes writes: no new primary was appointed within {} ms",
+                 replica_.get_shard_id(), pause / 1ms);
+    appointment_retry_delay_ = std::clamp(2 * appointment_retry_delay_, kMinAppointmentRetryDelay,
+                                          kMaxAppointmentRetryDelay);
+    end_attempt(appointment_retry_delay_);
+    return loop_.get_context().request_report();
+  }
+  timer_id_ = loop_.get_event_loop().start_timer(
+      is_drained() ? attempt_start_time_ + kMaxPause : now + kPollInterval,
+      [this] { poll_attempt(); });
+}
+
+void ShardCutover::end_attempt(Duration retry_delay) {
+  phase_ = Phase::kOpen;
+  next_attempt_time_ = loop_.get_time() + retry_delay;
+  replica_.get_state_machine().set_draining(false);
+}
+
+}  // namespace tessera

@@ -1,0 +1,79 @@
+#include "sql/executor/dml/conflict_finder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "types/row_codec.h"
+
+namespace tessera {
+namespace {
+
+// Each further attempt needs another transaction that takes the key away from its row.
+constexpr int kMaxAttemptCount = 1000;
+
+}  // namespace
+
+// An updater locks a row before its entries, so waiting for a row while holding the lock of an
+// existing entry could deadlock. The entry is therefore verified once the row is locked.
+Task<std::optional<ConflictFinder::Conflict>> ConflictFinder::find_conflict(
+    ShardId shard_id, std::string_view key, std::span<const Value> row) {
+  ShardAccess& access = *context_.access;
+  const RelationId table_id = node_.relation->id;
+  const bool is_update = !action_.assignments.empty();
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    locked_keys_.clear();
+    if (std::ranges::count(action_.arbiters, BoundIndex::kPrimaryKey) > 0) {
+      if (auto found = co_await access.find_conflicting_row(shard_id, table_id, key, is_update)) {
+        co_return Conflict{std::string(key), std::move(*found)};
+      }
+      locked_keys_.emplace_back(table_id, key);
+    }
+    if (node_.indexes.empty()) co_return std::nullopt;
+    const BoundIndex* index = nullptr;
+    std::optional<std::string> owner = co_await find_entry_owner(shard_id, key, row, index);
+    if (!owner) co_return std::nullopt;
+    release_keys(shard_id);
+    auto found = co_await access.find_conflicting_row(shard_id, table_id, *owner, is_update);
+    if (!found) {
+      access.release_unused_lock(shard_id, table_id, *owner);
+      continue;
+    }
+    IndexEntry owned_entry;
+    owned_entry.assign_row(*index, decode_stored_row(*node_.relation, found->value), *owner,
+                           context_);
+    if (owned_entry.get_local_key() == entry_.get_local_key()) {
+      co_return Conflict{std::move(*owner), std::move(*found)};
+    }
+  }
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not resolve a conflict: the conflicting row changed {} times",
+                 kMaxAttemptCount);
+}
+
+Task<std::optional<std::string>> ConflictFinder::find_entry_owner(ShardId shard_id,
+                                                                  std::string_view key,
+                                                                  std::span<const Value> row,
+                                                                  const BoundIndex*& index) {
+  for (const BoundIndex& arbiter : node_.indexes) {
+    if (arbiter.is_primary_key() || !is_arbiter(action_, arbiter)) continue;
+    entry_.assign_row(arbiter, row, key, context_);
+    if (!entry_.is_unique()) continue;
+    if (auto found = co_await context_.access->find_conflicting_row(shard_id, arbiter.descriptor.id,
+                                                                    entry_.get_local_key(),
+                                                                    /*locks_existing_row=*/false)) {
+      index = &arbiter;
+      co_return std::move(found->value);
+    }
+    locked_keys_.emplace_back(arbiter.descriptor.id, entry_.get_local_key());
+  }
+  co_return std::nullopt;
+}
+
+void ConflictFinder::release_keys(ShardId shard_id) {
+  for (; !locked_keys_.empty(); locked_keys_.pop_back()) {
+    const auto& [relation_id, key] = locked_keys_.back();
+    context_.access->release_unused_lock(shard_id, relation_id, key);
+  }
+}
+
+}  // namespace tessera

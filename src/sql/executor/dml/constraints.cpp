@@ -1,0 +1,125 @@
+#include "sql/executor/dml/constraints.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "catalog/table_indexes.h"
+#include "sql/plan/shard_access.h"
+#include "types/key_codec.h"
+#include "types/utf8.h"
+
+namespace tessera {
+
+namespace {
+
+constexpr std::string_view kInputRowPrefix = "input row ";
+
+// PostgreSQL truncates each value in the description of a failing row to this many bytes.
+constexpr size_t kMaxDescribedValueSize = 64;
+
+SqlError describe_failing_row(SqlError error, const RelationDescriptor& relation,
+                              std::span<const Value> row, const FormatContext& context) {
+  std::vector<std::string> texts;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (relation.columns[index].is_dropped) continue;
+    std::string text = format_value(row[index], relation.columns[index].type.id, context);
+    if (text.size() > kMaxDescribedValueSize) {
+      size_t size = kMaxDescribedValueSize;
+      while (is_continuation_byte(text[size])) --size;
+      text = text.substr(0, size) + "...";
+    }
+    texts.push_back(std::move(text));
+  }
+  error.detail = fmt::format("Failing row contains ({}).", absl::StrJoin(texts, ", "));
+  error.schema_name = relation.schema;
+  error.table_name = relation.name;
+  return error;
+}
+
+std::string quote_column_name(const std::string& name) {
+  const bool is_plain = !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, [](char byte) {
+    return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '_';
+  });
+  return is_plain ? name : fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
+}
+
+}  // namespace
+
+void check_row_constraints(const RelationDescriptor& relation,
+                           const ExpressionList& check_constraints, std::span<const Value> row,
+                           EvaluationContext& context) {
+  for (size_t index = 0; index < row.size(); ++index) {
+    const ColumnDescriptor& column = relation.columns[index];
+    if (!row[index].is_null() || !column.is_not_null) continue;
+    SqlError error(SqlState::kNotNullViolation,
+                   R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                   column.name, relation.name);
+    error.column_name = column.name;
+    throw describe_failing_row(std::move(error), relation, row, context.functions);
+  }
+  for (size_t index = 0; index < check_constraints.size(); ++index) {
+    const Value result = evaluate_expression(*check_constraints[index], row, context);
+    if (result.is_null() || result.get_bool()) continue;
+    const std::string& name = relation.check_constraints[index].name;
+    SqlError error(SqlState::kCheckViolation,
+                   R"(new row for relation "{}" violates check constraint "{}")", relation.name,
+                   name);
+    error.constraint_name = name;
+    throw describe_failing_row(std::move(error), relation, row, context.functions);
+  }
+}
+
+void check_row_size(size_t byte_count) {
+  if (byte_count > kMaxRowSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                   byte_count, kMaxRowSize);
+  }
+}
+
+void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
+                        std::string& key) {
+  key.clear();
+  for (const uint32_t index : relation.primary_key) append_key_value(row[index], key);
+}
+
+SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,
+                                  const FormatContext& context) {
+  std::vector<std::string> texts;
+  for (const uint32_t index : relation.primary_key) {
+    texts.push_back(format_value(row[index], relation.columns[index].type.id, context));
+  }
+  return make_duplicate_key_error(relation, make_primary_key_index(relation), texts);
+}
+
+SqlError make_duplicate_key_error(const RelationDescriptor& relation, const IndexDescriptor& index,
+                                  std::span<const std::string> texts) {
+  std::vector<std::string> names;
+  for (const IndexKey& key : index.keys) {
+    names.push_back(key.column ? quote_column_name(relation.columns[*key.column].name)
+                               : key.expression);
+  }
+  SqlError error(SqlState::kUniqueViolation,
+                 "duplicate key value violates unique constraint \"{}\"", index.name);
+  error.detail = fmt::format("Key ({})=({}) already exists.", absl::StrJoin(names, ", "),
+                             absl::StrJoin(texts, ", "));
+  error.schema_name = relation.schema;
+  error.table_name = relation.name;
+  error.constraint_name = index.name;
+  return error;
+}
+
+void attach_input_row_index(SqlError& error, uint64_t row_index) {
+  error.context = fmt::format("{}{}", kInputRowPrefix, row_index);
+}
+
+std::optional<uint64_t> take_input_row_index(SqlError& error) {
+  if (!error.context.starts_with(kInputRowPrefix)) return std::nullopt;
+  return std::stoull(std::exchange(error.context, {}).substr(kInputRowPrefix.size()));
+}
+
+}  // namespace tessera

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/plan/evaluator.h"
+
+// The rules for a row that is written. Each `row` has exactly the relation's columns.
+namespace tessera {
+
+// Throws 23502 or 23514 for the first violated constraint, in PostgreSQL's order.
+// `check_constraints` is parallel to RelationDescriptor::check_constraints.
+void check_row_constraints(const RelationDescriptor& relation,
+                           const ExpressionList& check_constraints, std::span<const Value> row,
+                           EvaluationContext& context);
+
+// Throws 54000 if an encoded key and row of `byte_count` bytes exceed kMaxRowSize.
+void check_row_size(size_t byte_count);
+
+// Replaces `key` with the encoded primary key of `row`.
+void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
+                        std::string& key);
+
+// Returns the 23505 error for a `row` whose primary key exists.
+SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,
+                                  const FormatContext& context);
+
+// The same for any index, with the key's values as `texts`.
+SqlError make_duplicate_key_error(const RelationDescriptor& relation, const IndexDescriptor& index,
+                                  std::span<const std::string> texts);
+
+// An error that a worker raises for an inserted row carries the row's index in the statement's
+// input as its context, which lets COPY report the line. Taking the index clears the context.
+void attach_input_row_index(SqlError& error, uint64_t row_index);
+std::optional<uint64_t> take_input_row_index(SqlError& error);
+
+}  // namespace tessera

@@ -1,0 +1,195 @@
+// The RoutedInsert of an ON CONFLICT for which spans_shards holds.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "sql/executor/dml/conflict_finder.h"
+#include "sql/executor/dml/constraints.h"
+#include "sql/executor/index/global_index_requests.h"
+#include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/shard_requests.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+namespace {
+
+using Kind = GlobalEntryOperation::Kind;
+
+constexpr size_t kMaxGroupByteCount = size_t{4} << 20;
+
+// Works on groups of consecutive rows that have no arbiter key in common. It probes their global
+// entries, which locks the unused keys. A row whose key is in use goes to the shard of the row that
+// has it, and any other row to its own shard, where the local arbiters decide.
+class GlobalUpsertOperator final : public Operator {
+ public:
+  GlobalUpsertOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node),
+        insert_(std::get<RoutedInsertNode>(node.operation)),
+        input_(std::move(input), context),
+        context_(context) {
+    for (const BoundIndex& index : insert_.indexes) {
+      if (index.is_global && is_arbiter(*insert_.on_conflict, index)) arbiters_.push_back(&index);
+    }
+  }
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (results_.empty()) {
+      if (!input_.has_next_row()) co_await input_.replace_rows(kBatchRowCount);
+      take_group();
+      // A statement without rows sends one request too, which checks the relation's version.
+      if (!group_.empty() || (first_ordinal_ == 0 && input_.is_exhausted())) co_await write_group();
+    }
+    batch.reset_rows(insert_.returning.size());
+    for (; !results_.empty() && batch.get_row_count() < max_row_count;
+         results_.erase(results_.begin())) {
+      std::ranges::move(results_.begin()->second, batch.append_row().begin());
+    }
+    co_return !results_.empty() || !input_.is_exhausted();
+  }
+
+ private:
+  struct ProposedRow {
+    std::span<const Value> values;
+    // Parallel to `arbiters_`.
+    std::vector<IndexEntry> entries;
+    bool is_pending = true;
+    std::optional<ShardId> conflict_shard = std::nullopt;
+  };
+
+  void take_group() {
+    first_ordinal_ += std::ssize(group_);
+    group_.clear();
+    absl::flat_hash_set<std::pair<size_t, std::string>> keys;
+    for (size_t byte_count = 0; input_.has_next_row() && byte_count < kMaxGroupByteCount;
+         input_.skip_row()) {
+      ProposedRow row{input_.get_next_row(), std::vector<IndexEntry>(arbiters_.size())};
+      for (size_t number = 0; number < arbiters_.size(); ++number) {
+        IndexEntry& entry = row.entries[number];
+        entry.assign_row(*arbiters_[number], row.values, /*row_key=*/"-", context_);
+        if (entry.is_unique() && !keys.emplace(number, entry.get_local_key()).second) return;
+      }
+      byte_count += get_row_memory_size(row.values);
+      group_.push_back(std::move(row));
+    }
+  }
+
+  Task<> write_group() {
+    do {
+      for (size_t number = 0; number < arbiters_.size(); ++number) co_await probe_keys(number);
+      co_await send_rows(encode_rows());
+      for (ProposedRow& row : group_) row.is_pending = false;
+      std::vector<ShardInput> relocated_rows = take_worker_operations();
+      if (!relocated_rows.empty()) co_await send_rows(std::move(relocated_rows));
+    } while (std::ranges::any_of(group_, &ProposedRow::is_pending));
+  }
+
+  // Marks the rows to try again, and returns the inputs that insert the relocated ones.
+  std::vector<ShardInput> take_worker_operations() {
+    absl::btree_map<ShardId, std::string> data_by_shard;
+    const std::string operations = std::exchange(context_.upsert_operations, {});
+    for (std::string_view input = operations; !input.empty();) {
+      const auto operation = GlobalEntryOperation::decode_operation(input);
+      if (operation.kind == Kind::kRetryRow) {
+        ProposedRow& row = group_.at(operation.ordinal - first_ordinal_);
+        row.is_pending = true;
+        row.conflict_shard.reset();
+        continue;
+      }
+      std::string& data =
+          data_by_shard[get_row_shard(*insert_.relation, operation.values, context_.shard_count)];
+      encode_value(Value(), data);
+      encode_row(operation.values, data);
+    }
+    return list_shard_inputs(std::move(data_by_shard));
+  }
+
+  [[nodiscard]] GlobalEntryOperation make_operation(Kind kind, size_t row_index,
+                                                    size_t number) const {
+    const IndexEntry& entry = group_[row_index].entries[number];
+    return {.kind = kind,
+            .index_id = arbiters_[number]->descriptor.id,
+            .entry_shard = entry.get_global_shard(context_.shard_count),
+            .key = entry.make_global_key(/*row_shard=*/0),
+            .ordinal = static_cast<int64_t>(row_index)};
+  }
+
+  Task<> probe_keys(size_t number) {
+    std::vector<GlobalEntryOperation> probes;
+    for (size_t index = 0; index < group_.size(); ++index) {
+      const ProposedRow& row = group_[index];
+      if (row.is_pending && !row.conflict_shard && row.entries[number].is_unique()) {
+        probes.push_back(make_operation(Kind::kProbe, index, number));
+      }
+    }
+    for (const auto& [index, row_shard] : co_await run_global_operations(probes, context_)) {
+      group_.at(index).conflict_shard = row_shard;
+    }
+    // With one arbiter, each row with an unused key is inserted.
+    if (insert_.on_conflict->arbiters.size() == 1) co_return;
+    for (GlobalEntryOperation& probe : probes) {
+      if (group_[probe.ordinal].conflict_shard) continue;
+      probe.kind = Kind::kRelease;
+      probe.encode_operation(releases_);
+    }
+  }
+
+  std::vector<ShardInput> encode_rows() {
+    absl::btree_map<ShardId, std::string> data_by_shard;
+    for (size_t index = 0; index < group_.size(); ++index) {
+      const ProposedRow& row = group_[index];
+      if (!row.is_pending) continue;
+      std::string& data = data_by_shard[row.conflict_shard.value_or(
+          get_row_shard(*insert_.relation, row.values, context_.shard_count))];
+      const int64_t ordinal = first_ordinal_ + static_cast<int64_t>(index);
+      encode_value(Value::from_integer(row.conflict_shard ? ~ordinal : ordinal), data);
+      const size_t row_offset = data.size();
+      encode_row(row.values, data);
+      check_row_size(data.size() - row_offset);
+    }
+    if (data_by_shard.empty()) data_by_shard[get_first_shard(*insert_.relation)];
+    return list_shard_inputs(std::move(data_by_shard));
+  }
+
+  Task<> send_rows(std::vector<ShardInput> inputs) {
+    const std::unique_ptr<ShardStream> stream = send_fragment(
+        node_, insert_.fragment, std::move(inputs), /*is_last_request=*/false, context_);
+    RowBatch rows;
+    while (co_await stream->read_batch(decoder_.get_buffer())) {
+      rows.reset_rows(insert_.returning.size() + 1);
+      decoder_.start_batch(context_);
+      decoder_.decode_rows(rows, std::numeric_limits<size_t>::max());
+      for (size_t index = 0; index < rows.get_row_count(); ++index) {
+        const std::span<const Value> row = rows.get_row(index);
+        results_[row.back().get_integer()].assign(row.begin(), row.end() - 1);
+      }
+    }
+    context_.global_entry_changes += std::exchange(releases_, {});
+    co_await write_global_entries(context_);
+  }
+
+  const PlanNode& node_;
+  const RoutedInsertNode& insert_;
+  BufferedInput input_;
+  ExecutionContext& context_;
+  std::vector<const BoundIndex*> arbiters_;
+  std::vector<ProposedRow> group_;
+  int64_t first_ordinal_ = 0;
+  // Encoded operations, which must follow all insertions of the group.
+  std::string releases_;
+  ResultDecoder decoder_;
+  // The RETURNING rows of the group, by ordinal.
+  absl::btree_map<int64_t, Row> results_;
+};
+
+}  // namespace
+
+OperatorPtr create_global_upsert_operator(const PlanNode& node, OperatorPtr input,
+                                          ExecutionContext& context) {
+  return std::make_unique<GlobalUpsertOperator>(node, std::move(input), context);
+}
+
+}  // namespace tessera

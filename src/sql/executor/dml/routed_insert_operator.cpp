@@ -1,0 +1,168 @@
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+#include <utility>
+
+#include "sql/executor/dml/constraints.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/shard_requests.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+// Input rows are sent in chunks, each a request to all of its shards. The coordinator builds one
+// chunk while the workers insert the earlier ones.
+constexpr size_t kChunkByteCount = size_t{4} << 20;
+constexpr size_t kMaxChunksInFlight = 3;
+
+// Encodes rows into one input per shard.
+class ChunkBuilder {
+ public:
+  ChunkBuilder(const RelationDescriptor& relation, uint32_t shard_count)
+      : relation_(relation), shard_count_(shard_count) {}
+
+  void add_row(std::span<const Value> row) {
+    std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
+    const size_t old_size = data.size();
+    if (old_size == 0) data.reserve(get_row_memory_size(row));
+    encode_value(Value::from_integer(row_count_++), data);
+    const size_t row_offset = data.size();
+    encode_row(row, data);
+    // The worker's own check comes too late to bound the size of the request.
+    check_row_size(data.size() - row_offset);
+    byte_count_ += data.size() - old_size;
+  }
+
+  [[nodiscard]] bool is_full() const { return byte_count_ >= kChunkByteCount; }
+
+  // Starts the next chunk. A chunk without rows has one empty input.
+  std::vector<ShardInput> take_inputs() {
+    if (inputs_.empty()) inputs_.push_back({.shard_id = get_first_shard(relation_)});
+    input_numbers_.clear();
+    byte_count_ = 0;
+    return std::exchange(inputs_, {});
+  }
+
+ private:
+  std::string& find_or_add_input(ShardId shard_id) {
+    if (inputs_.empty()) inputs_.push_back({.shard_id = shard_id});
+    if (inputs_[0].shard_id == shard_id) return inputs_[0].data;
+    input_numbers_.resize(shard_count_);
+    uint32_t& number = input_numbers_[shard_id];
+    if (number == 0) {
+      number = inputs_.size();
+      inputs_.push_back({.shard_id = shard_id});
+    }
+    return inputs_[number].data;
+  }
+
+  const RelationDescriptor& relation_;
+  uint32_t shard_count_;
+  std::vector<ShardInput> inputs_;
+  // By shard: its index in `inputs_`, or 0. Allocated only when a second shard appears.
+  std::vector<uint32_t> input_numbers_;
+  int64_t row_count_ = 0;
+  size_t byte_count_ = 0;
+};
+
+class RoutedInsertOperator final : public Operator {
+ public:
+  RoutedInsertOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node),
+        insert_(std::get<RoutedInsertNode>(node.operation)),
+        input_(std::move(input)),
+        context_(context),
+        chunk_(*insert_.relation, context.shard_count) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
+      if (input_ && streams_.size() + queued_chunks_.size() < kMaxChunksInFlight) {
+        const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
+        add_rows(batch, has_more);
+      } else {
+        co_await finish_oldest_chunk();
+      }
+    }
+    batch.reset_rows(insert_.returning.size());
+    while (next_index_ < returned_order_.size() && batch.get_row_count() < max_row_count) {
+      const std::span<Value> row = returned_rows_.get_row(returned_order_[next_index_++]);
+      std::ranges::move(row.first(insert_.returning.size()), batch.append_row().begin());
+    }
+    co_return next_index_ < returned_order_.size() || input_ || !streams_.empty();
+  }
+
+ private:
+  void add_rows(const RowBatch& batch, bool has_more) {
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      if (chunk_.is_full()) send_chunk(/*is_last=*/false);
+      chunk_.add_row(batch.get_row(index));
+    }
+    if (has_more) return;
+    // The last chunk is empty only if the input is. It is sent to check the relation's version.
+    send_chunk(/*is_last=*/true);
+    input_.reset();
+  }
+
+  void send_chunk(bool is_last) {
+    // The result of ON CONFLICT depends on the order of rows, and a worker interleaves requests.
+    if (insert_.on_conflict && !streams_.empty()) {
+      queued_chunks_.push_back(chunk_.take_inputs());
+      return;
+    }
+    streams_.push_back(
+        send_fragment(node_, insert_.fragment, chunk_.take_inputs(), is_last, context_));
+  }
+
+  // Reads all results of the oldest chunk, and orders its RETURNING rows by their last column.
+  Task<> finish_oldest_chunk() {
+    MemoryReservation memory(context_);
+    returned_rows_.reset_rows(insert_.returning.size() + 1);
+    while (co_await streams_.front()->read_batch(decoder_.get_buffer())) {
+      // The first batch is exempt: it can come from a request that has committed.
+      if (returned_rows_.get_row_count() > 0) memory.reserve_bytes(decoder_.get_buffer().size());
+      decoder_.start_batch(context_);
+      decoder_.decode_rows(returned_rows_, std::numeric_limits<size_t>::max());
+    }
+    streams_.erase(streams_.begin());
+    if (!queued_chunks_.empty()) {
+      streams_.push_back(send_fragment(node_, insert_.fragment, std::move(queued_chunks_.front()),
+                                       /*is_last_request=*/false, context_));
+      queued_chunks_.erase(queued_chunks_.begin());
+    }
+    next_index_ = 0;
+    returned_order_.resize(returned_rows_.get_row_count());
+    std::iota(returned_order_.begin(), returned_order_.end(), 0);
+    std::ranges::sort(returned_order_, {}, [&](size_t index) {
+      return returned_rows_.get_row(index).back().get_integer();
+    });
+  }
+
+  const PlanNode& node_;
+  const RoutedInsertNode& insert_;
+  // Null once it has been read.
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  ChunkBuilder chunk_;
+  // The chunks in flight, oldest first.
+  absl::InlinedVector<std::unique_ptr<ShardStream>, kMaxChunksInFlight + 1> streams_;
+  // The chunks that wait for the one in flight.
+  std::vector<std::vector<ShardInput>> queued_chunks_;
+  ResultDecoder decoder_;
+  RowBatch returned_rows_;
+  absl::InlinedVector<size_t, 1> returned_order_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr create_routed_insert_operator(const PlanNode& node, OperatorPtr input,
+                                          ExecutionContext& context) {
+  return std::make_unique<RoutedInsertOperator>(node, std::move(input), context);
+}
+
+}  // namespace tessera

@@ -1,0 +1,94 @@
+#include "sql/executor/dml/row_updater.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/dml/constraints.h"
+#include "sql/executor/restrictions.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
+                       const ExpressionList& check_constraints, ExecutionContext& context)
+    : relation_(relation),
+      assignments_(assignments),
+      check_constraints_(check_constraints),
+      context_(context),
+      assigns_primary_key_(std::ranges::any_of(assignments,
+                                               [&](const Assignment& target) {
+                                                 return std::ranges::count(relation.primary_key,
+                                                                           target.column_index) > 0;
+                                               })),
+      compares_rows_(std::ranges::any_of(assignments, [&](const Assignment& target) {
+        return is_locked_key_column(relation, target.column_index) ||
+               is_reference_column(relation, target.column_index);
+      })) {}
+
+void RowUpdater::compute_row(std::span<Value> row) {
+  if (!has_assigned_) {
+    if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
+    apply_assignments(row);
+    has_assigned_ = true;
+  }
+  for (const auto& [index, value] : assignments_) {
+    if (relation_.columns[index].is_generated)
+      row[index] = evaluate_expression(*value, row, context_);
+  }
+  check_row_constraints(relation_, check_constraints_, row.first(relation_.columns.size()),
+                        context_);
+  has_assigned_ = false;
+}
+
+bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
+  row = row.first(relation_.columns.size());
+  if (compares_rows_) {
+    encode_reference_changes(relation_, old_row_, row, context_.encoded_reference_changes);
+    if (has_changed_key(relation_, old_row_, row)) return false;
+  }
+  return write_row(shard_id, key, row);
+}
+
+bool RowUpdater::write_row(ShardId shard_id, std::string_view key, std::span<const Value> row) {
+  if (relation_.is_hash_distributed() &&
+      get_row_shard(relation_, row, context_.shard_count) != shard_id) {
+    context_.access->delete_relocated_row(shard_id, relation_.id, key);
+    return true;
+  }
+  stored_row_.clear();
+  stored_row_.reserve(get_row_memory_size(row));
+  encode_row(row, stored_row_);
+  if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
+  const std::string_view new_key = assigns_primary_key_ ? new_key_ : key;
+  check_row_size(new_key.size() + stored_row_.size());
+  if (new_key != key) return false;
+  context_.access->write_row(shard_id, relation_.id, key, std::move(stored_row_));
+  return true;
+}
+
+Task<> RowUpdater::change_key(ShardId shard_id, std::string_view key, std::span<const Value> row) {
+  row = row.first(relation_.columns.size());
+  co_await context_.access->upgrade_row_lock(shard_id, relation_.id, key);
+  if (write_row(shard_id, key, row)) co_return;
+  if (!co_await context_.access->move_row(shard_id, relation_.id, key, new_key_,
+                                          std::move(stored_row_))) {
+    throw make_duplicate_key_error(relation_, row, context_.functions);
+  }
+}
+
+// Every assignment sees the old row. Generated columns become NULL.
+void RowUpdater::apply_assignments(std::span<Value> row) {
+  absl::InlinedVector<Value, 8> values;
+  for (const Assignment& assignment : assignments_) {
+    const bool is_generated = relation_.columns[assignment.column_index].is_generated;
+    values.push_back(is_generated ? Value()
+                                  : evaluate_expression(*assignment.value, row, context_));
+  }
+  for (size_t index = 0; index < values.size(); ++index) {
+    row[assignments_[index].column_index] = std::move(values[index]);
+  }
+}
+
+}  // namespace tessera

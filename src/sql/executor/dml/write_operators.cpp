@@ -1,0 +1,241 @@
+// Operators that modify stored rows.
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/dml/conflict_finder.h"
+#include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_updater.h"
+#include "sql/executor/index/index_writer.h"
+#include "sql/executor/long_calls.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/restrictions.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+class InsertOperator final : public Operator {
+ public:
+  InsertOperator(const InsertNode& node, ExecutionContext& context)
+      : node_(node),
+        relation_(*node.relation),
+        context_(context),
+        index_writer_(relation_, node.indexes, context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (next_shard_index_ > 0) co_await context_.yield_if_needed();
+    ShardAccess& access = *context_.access;
+    batch.reset_rows(relation_.columns.size() + 1);
+    for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
+      // The ordinal is complemented for a row that must have a conflict, and NULL for the second
+      // half of
+      // a DO UPDATE that moves a row, which has been counted and returned.
+      const Value sent_ordinal = decode_value(input_);
+      const bool is_relocated = sent_ordinal.is_null();
+      ordinal_ = is_relocated ? 0 : sent_ordinal.get_integer();
+      can_insert_ = ordinal_ >= 0;
+      if (!can_insert_) ordinal_ = ~ordinal_;
+      const std::string_view row_start = input_;
+      decode_next_row(input_, row_);
+      // The coordinator's encoding of the row is also the stored one.
+      std::string stored_row(row_start.substr(0, row_start.size() - input_.size()));
+      try {
+        const auto step = [&] {
+          check_row_constraints(relation_, node_.check_constraints, row_, context_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        if (relation_.primary_key.empty()) {
+          key_ = access.generate_row_key(shard_id_);
+        } else {
+          encode_primary_key(relation_, row_, key_);
+        }
+        check_row_size(key_.size() + stored_row.size());
+        if (node_.on_conflict && !is_relocated) {
+          if (!co_await insert_or_resolve_row(*node_.on_conflict, std::move(stored_row))) continue;
+        } else if (!co_await access.insert_row(shard_id_, relation_.id, key_,
+                                               std::move(stored_row))) {
+          throw make_duplicate_key_error(relation_, row_, context_.functions);
+        } else {
+          encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+          if (index_writer_.has_indexes())
+            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
+        }
+      } catch (SqlError& error) {
+        attach_input_row_index(error, ordinal_);
+        throw;
+      }
+      if (is_relocated) continue;
+      ++context_.affected_row_count;
+      if (!node_.returning.empty()) {
+        *std::ranges::move(row_, batch.append_row().begin()).out = Value::from_integer(ordinal_);
+      }
+    }
+    co_return has_input_row();
+  }
+
+ private:
+  // Returns false if nothing was written. Otherwise `row_` is the written row.
+  Task<bool> insert_or_resolve_row(const ConflictAction& action, std::string stored_row) {
+    const bool is_update = !action.assignments.empty();
+    ConflictFinder finder(node_, action, context_);
+    const auto conflict = co_await finder.find_conflict(shard_id_, key_, row_);
+    if (!conflict && !can_insert_) {
+      finder.release_keys(shard_id_);
+      GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRetryRow, .ordinal = ordinal_}
+          .encode_operation(context_.global_entry_changes);
+      co_return false;
+    }
+    if (!conflict) {
+      if (std::ranges::count(action.arbiters, BoundIndex::kPrimaryKey) > 0) {
+        context_.access->write_row(shard_id_, relation_.id, key_, std::move(stored_row));
+      } else if (!co_await context_.access->insert_row(shard_id_, relation_.id, key_,
+                                                       std::move(stored_row))) {
+        throw make_duplicate_key_error(relation_, row_, context_.functions);
+      }
+      encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+      if (index_writer_.has_indexes())
+        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
+      co_return true;
+    }
+    if (!is_update) co_return false;
+    if (conflict->row.is_written_by_statement) {
+      throw SqlError(SqlState::kCardinalityViolation,
+                     "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .with_hint("Remove the proposed rows that have the same unique key.");
+    }
+    Row row = decode_stored_row(relation_, conflict->row.value);
+    std::ranges::move(row_, std::back_inserter(row));
+    bool is_matching = false;
+    const auto test_step = [&] {
+      is_matching = evaluate_condition(action.condition, row, context_);
+    };
+    if (!try_compute_on_loop(context_, test_step)) co_await compute_on_thread(context_, test_step);
+    if (!is_matching) co_return false;
+    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
+    index_writer_.record_old_row(conflict->key, row);
+    const auto update_step = [&] { updater.compute_row(row); };
+    if (!try_compute_on_loop(context_, update_step))
+      co_await compute_on_thread(context_, update_step);
+    if (!updater.update_row(shard_id_, conflict->key, row))
+      co_await updater.change_key(shard_id_, conflict->key, row);
+    if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);
+    row.resize(relation_.columns.size());
+    row_ = std::move(row);
+    if (get_row_shard(relation_, row_, context_.shard_count) != shard_id_) {
+      GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRelocateRow, .values = row_}
+          .encode_operation(context_.global_entry_changes);
+    }
+    co_return true;
+  }
+
+  // Advances to the next shard that has input, if necessary.
+  bool has_input_row() {
+    while (input_.empty() && next_shard_index_ < context_.inputs.size()) {
+      shard_id_ = context_.access->get_shards()[next_shard_index_];
+      input_ = context_.inputs[next_shard_index_++];
+    }
+    return !input_.empty();
+  }
+
+  const InsertNode& node_;
+  const RelationDescriptor& relation_;
+  ExecutionContext& context_;
+  IndexWriter index_writer_;
+  size_t next_shard_index_ = 0;
+  ShardId shard_id_ = 0;
+  std::string_view input_;
+  Row row_;
+  int64_t ordinal_ = 0;
+  bool can_insert_ = true;
+  std::string key_;
+};
+
+class UpdateOperator final : public Operator {
+ public:
+  UpdateOperator(const UpdateNode& node, const RelationDescriptor& relation, OperatorPtr input,
+                 ExecutionContext& context)
+      : node_(node),
+        input_(std::move(input)),
+        context_(context),
+        updater_(relation, node.assignments, node.check_constraints, context),
+        index_writer_(relation, node.indexes, context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      const ShardId shard_id = get_scanned_shard(row);
+      const std::string_view key = get_scanned_key(row);
+      if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
+      const auto step = [&] { updater_.compute_row(row); };
+      if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+      if (!updater_.update_row(shard_id, key, row))
+        co_await updater_.change_key(shard_id, key, row);
+      if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id, row);
+    }
+    context_.affected_row_count += batch.get_row_count();
+    if (node_.returning.empty()) batch.truncate_rows(0);
+    co_return has_more;
+  }
+
+ private:
+  const UpdateNode& node_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  RowUpdater updater_;
+  IndexWriter index_writer_;
+};
+
+class DeleteOperator final : public Operator {
+ public:
+  DeleteOperator(const DeleteNode& node, const RelationDescriptor& relation, OperatorPtr input,
+                 ExecutionContext& context)
+      : node_(node),
+        relation_(relation),
+        input_(std::move(input)),
+        context_(context),
+        index_writer_(relation, node.indexes, context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<const Value> row = batch.get_row(index);
+      context_.access->write_row(get_scanned_shard(row), relation_.id, get_scanned_key(row),
+                                 std::nullopt);
+      encode_reference_changes(relation_, row, {}, context_.encoded_reference_changes);
+      if (!index_writer_.has_indexes()) continue;
+      index_writer_.record_old_row(get_scanned_key(row), row);
+      co_await index_writer_.delete_entries(get_scanned_shard(row));
+    }
+    context_.affected_row_count += batch.get_row_count();
+    if (node_.returning.empty()) batch.truncate_rows(0);
+    co_return has_more;
+  }
+
+ private:
+  const DeleteNode& node_;
+  const RelationDescriptor& relation_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  IndexWriter index_writer_;
+};
+
+}  // namespace
+
+OperatorPtr create_insert_operator(const InsertNode& node, ExecutionContext& context) {
+  return std::make_unique<InsertOperator>(node, context);
+}
+
+OperatorPtr create_update_operator(const UpdateNode& node, const RelationDescriptor& relation,
+                                   OperatorPtr input, ExecutionContext& context) {
+  return std::make_unique<UpdateOperator>(node, relation, std::move(input), context);
+}
+
+OperatorPtr create_delete_operator(const DeleteNode& node, const RelationDescriptor& relation,
+                                   OperatorPtr input, ExecutionContext& context) {
+  return std::make_unique<DeleteOperator>(node, relation, std::move(input), context);
+}
+
+}  // namespace tessera

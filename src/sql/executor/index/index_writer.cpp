@@ -1,0 +1,133 @@
+#include "sql/executor/index/index_writer.h"
+
+#include "sql/executor/dml/constraints.h"
+#include "sql/executor/restrictions.h"
+
+namespace tessera {
+
+using Kind = GlobalEntryOperation::Kind;
+
+void check_index_exists(const BoundIndex& index, ShardId shard_id, ShardAccess& access) {
+  if (index.descriptor.state == IndexState::kValid &&
+      access.is_relation_missing(shard_id, index.descriptor.id)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(index "{}" was dropped or rebuilt during the statement)",
+                   index.descriptor.name);
+  }
+}
+
+Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
+                                   std::span<const Value> row, int64_t ordinal) {
+  for (const BoundIndex& index : indexes_) {
+    new_entry_.assign_row(index, row, key, context_);
+    if (new_entry_.is_present() && co_await insert_local_entry(index, shard_id, key)) {
+      add_global_change(Kind::kInsert, index, shard_id, new_entry_, ordinal);
+    }
+  }
+}
+
+void IndexWriter::record_old_row(std::string_view key, std::span<const Value> row) {
+  old_key_ = key;
+  for (size_t position = 0; position < indexes_.size(); ++position) {
+    old_entries_[position].assign_row(indexes_[position], row, key, context_);
+  }
+}
+
+Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row) {
+  // The insertion on the row's new shard writes its entries.
+  if (table_.is_hash_distributed() &&
+      get_row_shard(table_, row, context_.shard_count) != shard_id) {
+    co_return co_await delete_entries(shard_id);
+  }
+  if (table_.primary_key.empty()) {
+    new_key_ = old_key_;
+  } else {
+    encode_primary_key(table_, row, new_key_);
+  }
+  for (size_t position = 0; position < indexes_.size(); ++position) {
+    const BoundIndex& index = indexes_[position];
+    const IndexEntry& old_entry = old_entries_[position];
+    new_entry_.assign_row(index, row, new_key_, context_);
+    const bool has_same_key = new_entry_.get_local_key() == old_entry.get_local_key();
+    if (has_same_key && new_key_ == old_key_) continue;
+    const bool is_deleted =
+        old_entry.is_present() && co_await delete_local_entry(index, shard_id, old_entry);
+    const bool is_inserted =
+        new_entry_.is_present() && co_await insert_local_entry(index, shard_id, new_key_);
+    if (has_same_key && is_deleted && is_inserted) continue;
+    if (is_deleted) add_global_change(Kind::kDelete, index, shard_id, old_entry);
+    if (is_inserted) add_global_change(Kind::kInsert, index, shard_id, new_entry_);
+  }
+}
+
+Task<> IndexWriter::delete_entries(ShardId shard_id) {
+  for (size_t position = 0; position < indexes_.size(); ++position) {
+    const IndexEntry& entry = old_entries_[position];
+    if (entry.is_present() && co_await delete_local_entry(indexes_[position], shard_id, entry)) {
+      add_global_change(Kind::kDelete, indexes_[position], shard_id, entry);
+    }
+  }
+}
+
+// Until a unique index is valid, the entry can be missing or belong to a duplicate of the row. A
+// global entry exists exactly if its local entry does.
+Task<bool> IndexWriter::delete_local_entry(const BoundIndex& index, ShardId shard_id,
+                                           const IndexEntry& entry) {
+  if (index.is_primary_key()) co_return true;
+  ShardAccess& access = *context_.access;
+  const RelationId index_id = index.descriptor.id;
+  if (entry.is_unique() && index.descriptor.state != IndexState::kValid) {
+    const std::optional<std::string> owner =
+        co_await access.lock_newest_row(shard_id, index_id, entry.get_local_key());
+    if (owner != old_key_) co_return false;
+  }
+  co_await access.overwrite_row(shard_id, index_id, entry.get_local_key(), std::nullopt);
+  co_return true;
+}
+
+Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shard_id,
+                                           std::string_view key) {
+  if (index.descriptor.state == IndexState::kDeleteOnly) co_return false;
+  if (index.is_primary_key()) co_return true;
+  ShardAccess& access = *context_.access;
+  const RelationId index_id = index.descriptor.id;
+  const std::string& entry_key = new_entry_.get_local_key();
+  if (!new_entry_.is_unique()) {
+    if (new_entry_.is_constrained()) add_verification(index, shard_id);
+    co_await access.overwrite_row(shard_id, index_id, entry_key, std::string(key));
+    co_return true;
+  }
+  if (co_await access.insert_row(shard_id, index_id, entry_key, std::string(key))) co_return true;
+  if (index.descriptor.state != IndexState::kValid &&
+      co_await access.lock_newest_row(shard_id, index_id, entry_key) == key) {
+    co_return false;
+  }
+  check_index_exists(index, shard_id, access);
+  throw make_unique_violation_error(table_, index, new_entry_.get_values(), context_.functions);
+}
+
+void IndexWriter::add_verification(const BoundIndex& index, ShardId shard_id) {
+  GlobalEntryOperation{
+      .kind = Kind::kVerify,
+      .index_id = index.descriptor.id,
+      .entry_shard = index.is_global ? new_entry_.get_global_shard(context_.shard_count) : shard_id,
+      .key = new_entry_.make_key_prefix(index.is_global ? kGlobalEntryTag : kLocalEntryTag),
+      .values = new_entry_.get_values()}
+      .encode_operation(context_.global_entry_changes);
+}
+
+void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId shard_id,
+                                    const IndexEntry& entry, int64_t ordinal) {
+  if (!entry.has_global_entry(index)) return;
+  GlobalEntryOperation{
+      .kind = kind,
+      .index_id = index.descriptor.id,
+      .entry_shard = entry.get_global_shard(context_.shard_count),
+      .key = entry.make_global_key(shard_id),
+      .row_shard = shard_id,
+      .ordinal = ordinal,
+      .values = kind == Kind::kInsert && entry.is_unique() ? entry.get_values() : Row()}
+      .encode_operation(context_.global_entry_changes);
+}
+
+}  // namespace tessera

@@ -1,0 +1,198 @@
+// Coordinator operators that read rows from shards.
+
+#include <absl/container/btree_map.h>
+
+#include <limits>
+#include <utility>
+
+#include "sql/executor/operator.h"
+#include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/shard_requests.h"
+#include "sql/plan/plan_traversal.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+class GatherOperator final : public Operator {
+ public:
+  GatherOperator(const PlanNode& node, ExecutionContext& context)
+      : node_(node), context_(context), column_count_(count_output_columns(node)) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
+    if (stream_) {
+      // A request that takes locks can have committed, and a cancellation would hide that.
+      if (decoder_.has_rows() && !fragment.takes_locks) co_await context_.yield_if_needed();
+    } else {
+      const ShardList shard_ids = select_shards(*find_scan(node_), context_);
+      // With several cursors, the statement has acquired its snapshot before this operator.
+      if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
+        co_await acquire_statement_snapshot(shard_ids, context_);
+      }
+      std::vector<ShardInput> shards(shard_ids.size());
+      for (size_t index = 0; index < shards.size(); ++index) {
+        shards[index].shard_id = shard_ids[index];
+      }
+      stream_ =
+          send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
+    }
+    batch.reset_rows(column_count_);
+    while (!decoder_.has_rows()) {
+      if (!co_await stream_->read_batch(decoder_.get_buffer())) co_return false;
+      decoder_.start_batch(context_);
+    }
+    decoder_.decode_rows(batch, max_row_count);
+    co_return true;
+  }
+
+ private:
+  const PlanNode& node_;
+  ExecutionContext& context_;
+  size_t column_count_;
+  std::unique_ptr<ShardStream> stream_;
+  ResultDecoder decoder_;
+};
+
+// Applications order their locks with ORDER BY to avoid deadlocks, so requests are sent one at a
+// time, each for consecutive input rows of one shard.
+class RoutedLockOperator final : public Operator {
+ public:
+  RoutedLockOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node),
+        lock_(std::get<RoutedLockNode>(node.operation)),
+        input_(std::move(input)),
+        context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (next_index_ == input_rows_.get_row_count()) {
+      next_index_ = 0;
+      has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
+    }
+    batch.reset_rows(count_output_columns(node_));
+    if (next_index_ < input_rows_.get_row_count()) {
+      const std::unique_ptr<ShardStream> stream = send_fragment(
+          node_, lock_.fragment, {take_keys(max_row_count)}, /*is_last_request=*/false, context_);
+      while (co_await stream->read_batch(decoder_.get_buffer())) {
+        decoder_.start_batch(context_);
+        decoder_.decode_rows(batch, max_row_count);
+      }
+    }
+    co_return has_more_input_ || next_index_ < input_rows_.get_row_count();
+  }
+
+ private:
+  [[nodiscard]] ShardId get_next_shard() const {
+    return static_cast<ShardId>(input_rows_.get_row(next_index_)[lock_.shard_column].get_integer());
+  }
+
+  ShardInput take_keys(size_t max_row_count) {
+    ShardInput input{.shard_id = get_next_shard()};
+    const size_t end_index = std::min(input_rows_.get_row_count(), next_index_ + max_row_count);
+    while (next_index_ < end_index && get_next_shard() == input.shard_id) {
+      encode_value(input_rows_.get_row(next_index_++)[lock_.key_column], input.data);
+    }
+    return input;
+  }
+
+  const PlanNode& node_;
+  const RoutedLockNode& lock_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+  RowBatch input_rows_;
+  size_t next_index_ = 0;
+  bool has_more_input_ = true;
+  ResultDecoder decoder_;
+};
+
+class KeyedGatherOperator final : public Operator {
+ public:
+  KeyedGatherOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node),
+        gather_(std::get<KeyedGatherNode>(node.operation)),
+        input_(std::move(input), context),
+        context_(context),
+        memory_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (next_index_ == results_.get_row_count()) {
+      if (!input_.has_next_row()) {
+        input_.clear_rows();
+        co_await input_.buffer_rows(gather_.is_ordered ? max_row_count : kChunkRowCount);
+      }
+      co_await run_fragment(take_inputs(max_row_count));
+    }
+    batch.reset_rows(results_.get_column_count());
+    while (next_index_ < results_.get_row_count() && batch.get_row_count() < max_row_count) {
+      std::ranges::move(results_.get_row(next_index_++), batch.append_row().begin());
+    }
+    co_return next_index_ < results_.get_row_count() || !input_.is_exhausted();
+  }
+
+ private:
+  static constexpr size_t kChunkRowCount = 8192;
+  static constexpr size_t kChunkByteCount = size_t{4} << 20;
+
+  // An ordered request has consecutive rows of one shard.
+  std::vector<ShardInput> take_inputs(size_t max_row_count) {
+    absl::btree_map<ShardId, std::string> data_by_shard;
+    size_t byte_count = 0;
+    for (size_t row_count = 0; input_.has_next_row() && byte_count < kChunkByteCount; ++row_count) {
+      const std::span<const Value> row = input_.get_next_row();
+      const auto shard_id = static_cast<ShardId>(row[0].get_integer());
+      if (gather_.is_ordered && row_count > 0 &&
+          (row_count == max_row_count || !data_by_shard.contains(shard_id))) {
+        break;
+      }
+      for (const Value& value : row.subspan(1)) encode_value(value, data_by_shard[shard_id]);
+      byte_count += get_row_memory_size(row);
+      input_.skip_row();
+    }
+    std::vector<ShardInput> inputs;
+    for (auto& [shard_id, data] : data_by_shard) inputs.push_back({shard_id, std::move(data)});
+    return inputs;
+  }
+
+  // The request takes locks, so it is read to its end.
+  Task<> run_fragment(std::vector<ShardInput> inputs) {
+    results_.reset_rows(count_output_columns(node_));
+    next_index_ = 0;
+    memory_.release_all_bytes();
+    if (inputs.empty()) co_return;
+    const std::unique_ptr<ShardStream> stream = send_fragment(
+        node_, gather_.fragment, std::move(inputs), /*is_last_request=*/false, context_);
+    while (co_await stream->read_batch(decoder_.get_buffer())) {
+      memory_.reserve_bytes(decoder_.get_buffer().size());
+      decoder_.start_batch(context_);
+      decoder_.decode_rows(results_, std::numeric_limits<size_t>::max());
+    }
+  }
+
+  const PlanNode& node_;
+  const KeyedGatherNode& gather_;
+  BufferedInput input_;
+  ExecutionContext& context_;
+  MemoryReservation memory_;
+  ResultDecoder decoder_;
+  RowBatch results_;
+  size_t next_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context) {
+  return std::make_unique<GatherOperator>(node, context);
+}
+
+OperatorPtr create_keyed_gather_operator(const PlanNode& node, OperatorPtr input,
+                                         ExecutionContext& context) {
+  return std::make_unique<KeyedGatherOperator>(node, std::move(input), context);
+}
+
+OperatorPtr create_routed_lock_operator(const PlanNode& node, OperatorPtr input,
+                                        ExecutionContext& context) {
+  return std::make_unique<RoutedLockOperator>(node, std::move(input), context);
+}
+
+}  // namespace tessera

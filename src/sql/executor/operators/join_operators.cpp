@@ -1,0 +1,435 @@
+// Operators that join two inputs.
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "sql/executor/long_calls.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/operators/join_hash_table.h"
+#include "sql/executor/spill/row_spool.h"
+
+namespace tessera {
+
+namespace {
+
+// The left rows whose keys one run of the right input looks up.
+constexpr size_t kMinChunkRowCount = 16;
+constexpr size_t kMaxChunkRowCount = 8192;
+// A scan reads about this many rows in the time of one lookup.
+constexpr size_t kScannedRowsPerLookup = 8;
+// The rows and pairs that a join examines between two yields.
+constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
+
+bool contains_join(const PlanNode& node) {
+  return std::holds_alternative<JoinNode>(node.operation) ||
+         std::ranges::any_of(node.inputs, [](const auto& input) { return contains_join(*input); });
+}
+
+// Tests and outputs pairs of rows. An empty span stands for a row of NULLs.
+class RowPairing {
+ public:
+  RowPairing(const PlanNode& node, const JoinDefinition& join, ExecutionContext& context)
+      : join_(join),
+        context_(context),
+        left_column_count_(count_output_columns(*node.inputs[0])),
+        pair_(join.condition ? left_column_count_ + count_output_columns(*node.inputs[1]) : 0) {}
+
+  // Whether a left row is output at most once.
+  [[nodiscard]] bool is_existence_test() const {
+    return join_.kind == JoinKind::kSemi || join_.kind == JoinKind::kAnti;
+  }
+  [[nodiscard]] bool outputs_unmatched_row(bool is_left) const {
+    return join_.kind == JoinKind::kFull ||
+           (is_left && (join_.kind == JoinKind::kLeft || join_.kind == JoinKind::kAnti));
+  }
+
+  // Returns nullopt if the result needs await_condition.
+  std::optional<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
+    if (!join_.condition) return true;
+    std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
+    std::optional<bool> result;
+    if (join_.condition->can_suspend()) return result;
+    try_compute_on_loop(context_,
+                        [&] { result = evaluate_condition(join_.condition, pair_, context_); });
+    return result;
+  }
+  // Tests the pair of the last test_condition.
+  Task<bool> await_condition() {
+    Value result;
+    if (join_.condition->can_suspend()) {
+      result = co_await evaluate_session_expression(*join_.condition, pair_, context_,
+                                                    *context_.services);
+    } else {
+      const auto step = [&] { result = evaluate_expression(*join_.condition, pair_, context_); };
+      co_await compute_on_thread(context_, step);
+    }
+    co_return result.is_true();
+  }
+
+  void append_pair(std::span<const Value> left, std::span<const Value> right,
+                   RowBatch& batch) const {
+    Value* output = batch.append_row().data();
+    for (const uint32_t index : join_.output_columns) {
+      const bool is_left = index < left_column_count_;
+      const std::span<const Value> row = is_left ? left : right;
+      *output++ = row.empty() ? Value() : row[is_left ? index : index - left_column_count_];
+    }
+  }
+
+ private:
+  const JoinDefinition& join_;
+  ExecutionContext& context_;
+  size_t left_column_count_;
+  Row pair_;
+};
+
+// Plans have no row estimates, so the join chooses its method from the rows that it has read. It
+// runs in passes, each of which indexes buffered rows of one input and streams the other:
+//
+// - A chunk of left rows is joined with the right input restricted to the chunk's keys. That is the
+//   whole join if the left input is small, and it is repeated if the right input is a lookup.
+// - For a large left input, the unrestricted right input is buffered in proportion to it. The input
+//   that ends first is indexed for the last pass.
+// - If neither fits in memory, both are partitioned by their keys, and each pair of partitions is
+//   joined in the same way. A pair that partitioning has not made smaller is joined in chunks.
+class JoinOperator final : public Operator {
+ public:
+  // `right_partition` replaces the right input unless it is null.
+  JoinOperator(const PlanNode& node, OperatorPtr left, RowSpoolPtr right_partition, bool is_chunked,
+               ExecutionContext& context)
+      : node_(node),
+        join_(std::get<JoinNode>(node.operation)),
+        context_(context),
+        pairing_(node, join_, context),
+        left_(std::move(left), context),
+        right_partition_(std::move(right_partition)),
+        is_chunked_(is_chunked),
+        table_(context),
+        probe_key_(join_.keys.size()) {
+    for (const JoinKey& key : join_.keys) {
+      left_keys_.push_back(key.left);
+      right_keys_.push_back(key.right);
+    }
+  }
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (partition_rows_) co_return co_await partition_rows_->read_batch(batch, max_row_count);
+    co_await context_.yield_if_needed();
+    batch.reset_rows(join_.output_columns.size());
+    if (build_ == nullptr) co_await start_pass(max_row_count);
+    if (partition_rows_) co_return true;
+    if (probe_ != nullptr) co_await probe_table(batch, max_row_count);
+    if (probe_ != nullptr || !append_unmatched_rows(batch, max_row_count)) co_return true;
+    const bool has_more = is_left_indexed() && !left_.has_ended();
+    build_ = nullptr;
+    restricted_right_.reset();
+    left_.clear_rows();
+    co_return has_more;
+  }
+
+ private:
+  [[nodiscard]] bool is_left_indexed() const { return build_ == &left_; }
+
+  // Must precede every use of a right input, because two can be open.
+  void enable_key_sets(bool is_enabled) {
+    for (const JoinKey& key : join_.keys) {
+      if (key.key_set_index) context_.subqueries[*key.key_set_index].is_unrestricted = !is_enabled;
+    }
+  }
+
+  std::unique_ptr<BufferedInput> open_right_input() {
+    return std::make_unique<BufferedInput>(right_partition_
+                                               ? open_partition(right_partition_, 1)
+                                               : create_operator(*node_.inputs[1], context_),
+                                           context_);
+  }
+
+  OperatorPtr open_partition(RowSpoolPtr partition, size_t input_index) {
+    return create_spool_operator(std::move(partition),
+                                 count_output_columns(*node_.inputs[input_index]), context_);
+  }
+
+  Task<> buffer_whole_right(size_t row_count) {
+    enable_key_sets(false);
+    if (!whole_right_) whole_right_ = open_right_input();
+    co_await whole_right_->buffer_rows(row_count, can_spill_);
+  }
+
+  [[nodiscard]] bool is_right_buffered() const { return whole_right_ && whole_right_->has_ended(); }
+
+  Task<> buffer_lookup_chunk(size_t max_row_count) {
+    const size_t chunk_row_count =
+        std::clamp(std::max(max_row_count, left_row_count_), kMinChunkRowCount, kMaxChunkRowCount);
+    co_await left_.buffer_rows(chunk_row_count, /*obeys_budget=*/true);
+    left_row_count_ += left_.get_row_count();
+    if (left_.has_ended() || left_row_count_ <= kBatchRowCount || !can_buffer_right_) co_return;
+    co_await buffer_whole_right(left_row_count_ * kScannedRowsPerLookup);
+    // Lookups need no memory, so they remain the method for a right input that does not fit.
+    if (!is_right_buffered() && context_.reserved_byte_count > context_.work_memory) {
+      can_buffer_right_ = false;
+      whole_right_.reset();
+    }
+  }
+
+  // Returns false if neither input fits in memory.
+  Task<bool> buffer_smaller_input() {
+    for (size_t row_count = kMaxChunkRowCount; !is_right_buffered(); row_count += kBatchRowCount) {
+      co_await left_.buffer_rows(row_count, can_spill_);
+      if (left_.has_ended()) break;
+      co_await buffer_whole_right(row_count);
+      if (can_spill_ && !is_right_buffered() && left_.should_spill() &&
+          whole_right_->should_spill()) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
+  // Returns the number of rows.
+  Task<size_t> partition_input(BufferedInput& input, const ExpressionList& keys,
+                               RowPartitions& partitions) {
+    size_t row_count = 0;
+    while (!input.is_exhausted()) {
+      if (!input.has_next_row()) co_await input.replace_rows(kBatchRowCount);
+      for (size_t count = 0; count < kBatchRowCount && input.has_next_row(); ++count) {
+        const auto step = [&] {
+          evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        // A key with a NULL matches nothing, so its row can be in any partition.
+        const bool has_null = std::ranges::any_of(probe_key_, &Value::is_null);
+        partitions.append_row(has_null ? row_count : hash_row(probe_key_), input.get_next_row());
+        input.skip_row();
+        ++row_count;
+      }
+      co_await partitions.write_blocks();
+      co_await context_.yield_if_needed();
+    }
+    input.free_memory();
+    co_return row_count;
+  }
+
+  Task<> partition_inputs() {
+    RowPartitions left(context_);
+    RowPartitions right = left.create_matching_partitions();
+    const size_t left_count = co_await partition_input(left_, left_keys_, left);
+    const size_t right_count = co_await partition_input(*whole_right_, right_keys_, right);
+    auto join_partition = [this, left_count, right_count, left = std::move(left),
+                           right = std::move(right)](size_t index) mutable -> OperatorPtr {
+      RowSpoolPtr left_rows = left.take_partition(index);
+      RowSpoolPtr right_rows = right.take_partition(index);
+      const bool is_chunked = 2 * left_rows->get_row_count() > left_count &&
+                              2 * right_rows->get_row_count() > right_count;
+      return std::make_unique<JoinOperator>(node_, open_partition(std::move(left_rows), 0),
+                                            std::move(right_rows), is_chunked, context_);
+    };
+    partition_rows_ =
+        create_concatenation_operator(RowPartitions::kCount, std::move(join_partition), context_);
+  }
+
+  Task<> start_pass(size_t max_row_count) {
+    if (join_.is_lookup) {
+      co_await buffer_lookup_chunk(max_row_count);
+    } else if (is_chunked_ && can_spill_) {
+      co_await left_.buffer_rows(std::numeric_limits<size_t>::max(), /*obeys_budget=*/true);
+    } else if (!co_await buffer_smaller_input()) {
+      co_return co_await partition_inputs();
+    }
+    build_ = is_right_buffered() ? whole_right_.get() : &left_;
+    co_await table_.index_rows(build_->get_rows(), is_left_indexed() ? left_keys_ : right_keys_);
+    is_matched_.assign(build_->get_row_count(), false);
+    matched_count_ = 0;
+    next_unmatched_index_ = 0;
+    if (!is_left_indexed()) {
+      probe_ = &left_;
+    } else if (whole_right_ && !join_.is_lookup) {
+      probe_ = whole_right_.get();
+    } else if (table_.has_keys() || join_.kind == JoinKind::kFull) {
+      for (size_t index = 0; index < join_.keys.size() && !right_partition_; ++index) {
+        if (const auto key_set_index = join_.keys[index].key_set_index) {
+          context_.subqueries[*key_set_index].values = table_.list_key_values(index);
+        }
+      }
+      enable_key_sets(true);
+      restricted_right_ = open_right_input();
+      probe_ = restricted_right_.get();
+    }
+  }
+
+  // Clears `probe_` at its end.
+  Task<> probe_table(RowBatch& batch, size_t max_row_count) {
+    const bool is_left_probed = !is_left_indexed();
+    const bool is_existence_test = pairing_.is_existence_test();
+    if (!probe_->has_next_row()) {
+      enable_key_sets(probe_ == restricted_right_.get());
+      co_await probe_->replace_rows(kBatchRowCount);
+    }
+    for (size_t step_count = 0; step_count < kMaxStepCount && probe_->has_next_row() &&
+                                batch.get_row_count() < max_row_count;
+         ++step_count) {
+      const std::span<const Value> row = probe_->get_next_row();
+      if (!has_started_row_) {
+        const auto step = [&] {
+          evaluate_expressions(is_left_probed ? left_keys_ : right_keys_, row, context_,
+                               probe_key_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        candidate_ = table_.find_first_row(probe_key_);
+        has_started_row_ = true;
+        has_match_ = false;
+      }
+      if (candidate_ == JoinHashTable::kNoRow) {
+        if (!has_match_ && pairing_.outputs_unmatched_row(is_left_probed)) {
+          append_single_row(row, is_left_probed, batch);
+        }
+        has_started_row_ = false;
+        probe_->skip_row();
+        continue;
+      }
+      const uint32_t index = std::exchange(candidate_, table_.find_next_row(candidate_));
+      if (is_existence_test && !is_left_probed && is_matched_[index]) {
+        // Without a condition, the earlier match has matched all rows with this key.
+        if (!join_.condition) candidate_ = JoinHashTable::kNoRow;
+        continue;
+      }
+      const std::span<const Value> indexed_row = build_->get_rows().get_row(index);
+      const std::span<const Value> left = is_left_probed ? row : indexed_row;
+      const std::span<const Value> right = is_left_probed ? indexed_row : row;
+      std::optional<bool> is_matching = pairing_.test_condition(left, right);
+      if (!is_matching) is_matching = co_await pairing_.await_condition();
+      if (!*is_matching) continue;
+      has_match_ = true;
+      matched_count_ += is_matched_[index] ? 0 : 1;
+      is_matched_[index] = true;
+      if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
+      if (is_existence_test && is_left_probed) candidate_ = JoinHashTable::kNoRow;
+    }
+    if (probe_->is_exhausted() ||
+        (is_existence_test && !is_left_probed && matched_count_ == is_matched_.size())) {
+      probe_ = nullptr;
+      has_started_row_ = false;
+    }
+  }
+
+  void append_single_row(std::span<const Value> row, bool is_left, RowBatch& batch) const {
+    is_left ? pairing_.append_pair(row, {}, batch) : pairing_.append_pair({}, row, batch);
+  }
+
+  // Returns true once all indexed rows have been examined.
+  bool append_unmatched_rows(RowBatch& batch, size_t max_row_count) {
+    if (!pairing_.outputs_unmatched_row(is_left_indexed())) return true;
+    for (; next_unmatched_index_ < is_matched_.size(); ++next_unmatched_index_) {
+      if (is_matched_[next_unmatched_index_]) continue;
+      if (batch.get_row_count() == max_row_count) return false;
+      append_single_row(build_->get_rows().get_row(next_unmatched_index_), is_left_indexed(),
+                        batch);
+    }
+    return true;
+  }
+
+  const PlanNode& node_;
+  const JoinNode& join_;
+  ExecutionContext& context_;
+  RowPairing pairing_;
+  ExpressionList left_keys_;
+  ExpressionList right_keys_;
+  BufferedInput left_;
+  const RowSpoolPtr right_partition_;
+  const bool is_chunked_;
+  // A full join cannot run in chunks, because it must know which right rows have no match in any.
+  const bool can_spill_ = !is_chunked_ || join_.kind != JoinKind::kFull;
+  OperatorPtr partition_rows_;
+  std::unique_ptr<BufferedInput> whole_right_;
+  std::unique_ptr<BufferedInput> restricted_right_;
+  // The rows of all lookup chunks so far.
+  size_t left_row_count_ = 0;
+  // Two open runs of the right input would overwrite each other's key sets if it has a join.
+  bool can_buffer_right_ = join_.is_lookup && !contains_join(*node_.inputs[1]);
+
+  // The current pass. `build_` is null between passes.
+  BufferedInput* build_ = nullptr;
+  BufferedInput* probe_ = nullptr;
+  JoinHashTable table_;
+  std::vector<bool> is_matched_;
+  size_t matched_count_ = 0;
+  size_t next_unmatched_index_ = 0;
+
+  // The current row of `probe_`.
+  Row probe_key_;
+  bool has_started_row_ = false;
+  bool has_match_ = false;
+  uint32_t candidate_ = JoinHashTable::kNoRow;
+};
+
+class LateralJoinOperator final : public Operator {
+ public:
+  LateralJoinOperator(const PlanNode& node, ExecutionContext& context)
+      : node_(node),
+        join_(std::get<LateralJoinNode>(node.operation)),
+        context_(context),
+        pairing_(node, join_, context),
+        left_(create_operator(*node.inputs[0], context), context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    co_await context_.yield_if_needed();
+    batch.reset_rows(join_.output_columns.size());
+    if (!left_.has_next_row()) co_await left_.replace_rows(max_row_count);
+    if (!left_.has_next_row()) co_return !left_.has_ended();
+    const std::span<const Value> left = left_.get_next_row();
+    if (!right_) {
+      for (const auto& [variable_index, value] : join_.bindings) {
+        context_.variables[variable_index] = evaluate_expression(*value, left, context_);
+      }
+      right_ = create_operator(*node_.inputs[1], context_);
+      has_match_ = false;
+    }
+    bool has_more = co_await right_->read_batch(right_rows_, max_row_count);
+    for (size_t index = 0; index < right_rows_.get_row_count(); ++index) {
+      const std::span<const Value> right = right_rows_.get_row(index);
+      std::optional<bool> is_matching = pairing_.test_condition(left, right);
+      if (!is_matching) is_matching = co_await pairing_.await_condition();
+      if (!*is_matching) continue;
+      has_match_ = true;
+      if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
+      if (pairing_.is_existence_test()) {
+        has_more = false;
+        break;
+      }
+    }
+    if (!has_more) {
+      if (!has_match_ && pairing_.outputs_unmatched_row(/*is_left=*/true)) {
+        pairing_.append_pair(left, {}, batch);
+      }
+      right_.reset();
+      left_.skip_row();
+    }
+    co_return !left_.is_exhausted();
+  }
+
+ private:
+  const PlanNode& node_;
+  const LateralJoinNode& join_;
+  ExecutionContext& context_;
+  RowPairing pairing_;
+  BufferedInput left_;
+  // For the current left row.
+  OperatorPtr right_;
+  RowBatch right_rows_;
+  bool has_match_ = false;
+};
+
+}  // namespace
+
+OperatorPtr create_join_operator(const PlanNode& node, ExecutionContext& context) {
+  return std::make_unique<JoinOperator>(node, create_operator(*node.inputs[0], context), nullptr,
+                                        /*is_chunked=*/false, context);
+}
+
+OperatorPtr create_lateral_join_operator(const PlanNode& node, ExecutionContext& context) {
+  return std::make_unique<LateralJoinOperator>(node, context);
+}
+
+}  // namespace tessera

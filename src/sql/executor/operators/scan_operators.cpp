@@ -1,0 +1,235 @@
+// Operators that read and lock stored rows.
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/executor/long_calls.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/operators/batch_sizer.h"
+#include "sql/executor/operators/scan_cursors.h"
+#include "sql/plan/reference_changes.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+
+namespace {
+
+// Decodes the used columns of `stored_row` into `row`. Returns false, without decoding all of
+// them, if the row does not pass `filter`.
+bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
+                         std::string_view stored_row, std::span<Value> row,
+                         ExecutionContext& context) {
+  if (!scan.filter_columns.empty())
+    decode_columns(stored_row, scan.filter_columns, row, scan.relation->missing_values);
+  if (!evaluate_condition(filter, row, context)) return false;
+  if (!scan.output_columns.empty())
+    decode_columns(stored_row, scan.output_columns, row, scan.relation->missing_values);
+  return true;
+}
+
+class ScanOperator final : public Operator {
+ public:
+  ScanOperator(const ScanNode& node, ExecutionContext& context)
+      : node_(node),
+        context_(context),
+        shards_(context.access->get_shards()),
+        cursors_(node, context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (next_shard_index_ > 0) {
+      batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
+      co_await context_.yield_if_needed();
+    }
+    batch.reset_rows(node_.relation->columns.size() + 2);
+    if (next_index_ == stored_rows_.get_row_count()) {
+      if (!cursor_ && !open_next_cursor()) co_return false;
+      // The first fetch is as small as the parent's LIMIT. If the filter rejects rows, they grow.
+      fetch_row_count_ = std::clamp<uint64_t>(
+          2 * fetch_row_count_, std::min<uint64_t>(max_row_count, remaining_row_count_),
+          kBatchRowCount);
+      next_index_ = 0;
+      if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
+    }
+    batch_sizer_.start_batch(context_.get_time());
+    batch_start_index_ = next_index_;
+    const auto step = [&] {
+      decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
+    };
+    if (!try_compute_on_loop(context_, step)) {
+      batch.remove_last_row();
+      co_await compute_on_thread(context_, step);
+    }
+    remaining_row_count_ -= batch.get_row_count();
+    if (remaining_row_count_ == 0) {
+      cursor_.reset();
+      next_index_ = stored_rows_.get_row_count();
+    }
+    co_return next_index_ < stored_rows_.get_row_count() || cursor_ || !input_keys_.empty() ||
+        next_shard_index_ < shards_.size();
+  }
+
+ private:
+  // Returns false if there is none.
+  bool open_next_cursor() {
+    while (!cursor_) {
+      if (!input_keys_.empty()) {
+        // The variables change from key to key, so each needs its own cursor.
+        cursor_ = context_.access->open_cursor(
+            shard_id_, node_.relation->id,
+            {{.start = std::string(decode_value(input_keys_).get_string()),
+              .is_single_key = true}});
+        for (const uint32_t index : node_.input_variables) {
+          context_.parameters[index] = decode_value(input_keys_);
+        }
+        break;
+      }
+      if (next_shard_index_ == shards_.size()) return false;
+      shard_id_ = shards_[next_shard_index_];
+      if (node_.reads_input_keys) {
+        input_keys_ = context_.inputs[next_shard_index_];
+      } else {
+        cursor_ = cursors_.open_shard_cursor(next_shard_index_);
+      }
+      ++next_shard_index_;
+    }
+    remaining_row_count_ = cursors_.get_shard_row_limit();
+    if (node_.shard_row_limit) fetch_row_count_ = 0;
+    return true;
+  }
+
+  void decode_rows(RowBatch& batch, size_t max_row_count) {
+    const ExpressionPtr no_filter;
+    const ExpressionPtr& filter = node_.reads_input_keys ? no_filter : node_.filter;
+    const size_t end_index =
+        std::min(stored_rows_.get_row_count(), batch_start_index_ + batch_sizer_.get_row_limit());
+    batch.reserve_rows(std::min(max_row_count, end_index - next_index_));
+    for (; next_index_ < end_index && batch.get_row_count() < max_row_count; ++next_index_) {
+      const std::span<Value> row = batch.append_row();
+      if (!decode_matching_row(node_, filter, stored_rows_.get_value(next_index_), row, context_)) {
+        batch.remove_last_row();
+        continue;
+      }
+      if (node_.shard_row_limit)
+        cursors_.record_output_row(stored_rows_.get_key(next_index_),
+                                   stored_rows_.get_value(next_index_));
+      if (node_.outputs_row_identity) {
+        row[row.size() - 2] = Value::from_integer(shard_id_);
+        row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
+      }
+    }
+  }
+
+  const ScanNode& node_;
+  ExecutionContext& context_;
+  std::span<const ShardId> shards_;
+  ScanCursors cursors_;
+  // The rows that the current cursor may still output.
+  uint64_t remaining_row_count_ = 0;
+  size_t next_shard_index_ = 0;
+  ShardId shard_id_ = 0;
+  // For ScanNode::reads_input_keys: the current shard's remaining input.
+  std::string_view input_keys_;
+  std::unique_ptr<RowCursor> cursor_;
+  size_t fetch_row_count_ = 0;
+  RowBuffer stored_rows_;
+  size_t next_index_ = 0;
+  size_t batch_start_index_ = 0;
+  BatchSizer batch_sizer_;
+};
+
+class SingleRowOperator final : public Operator {
+ public:
+  explicit SingleRowOperator(std::span<const Value> row) : row_(row) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
+    batch.reset_rows(row_.size());
+    std::ranges::copy(row_, batch.append_row().begin());
+    co_return false;
+  }
+
+ private:
+  std::span<const Value> row_;
+};
+
+// Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
+// if it still passes the filter.
+class LockOperator final : public Operator {
+ public:
+  LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
+               ExecutionContext& context)
+      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    size_t kept_count = 0;
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      LockedRow locked_row;
+      try {
+        locked_row = co_await context_.access->lock_row(get_scanned_shard(row), scan_.relation->id,
+                                                        get_scanned_key(row), policy_);
+      } catch (SqlError& error) {
+        if (error.sqlstate == SqlState::kLockNotAvailable &&
+            policy_.wait_policy == LockWaitPolicy::kNoWait) {
+          error.message =
+              fmt::format("could not obtain lock on row in relation \"{}\"", scan_.relation->name);
+        }
+        throw;
+      }
+      if (locked_row.state == LockedRow::State::kUpdatedAfterSnapshot) {
+        if (has_changed_key(*scan_.relation,
+                            decode_stored_row(*scan_.relation, locked_row.snapshot_value),
+                            decode_stored_row(*scan_.relation, locked_row.value))) {
+          throw SqlError(SqlState::kSerializationFailure,
+                         "could not serialize access due to concurrent update");
+        }
+        locked_row.state = LockedRow::State::kUnchanged;
+      }
+      if (scan_.recheck_guard && locked_row.state == LockedRow::State::kUpdated &&
+          !decode_matching_row(scan_, scan_.recheck_guard, locked_row.value, row, context_)) {
+        throw SqlError(SqlState::kSerializationFailure,
+                       "could not serialize access due to concurrent update")
+            .with_detail("A column that a correlated subquery uses has changed.")
+            .with_hint("The transaction did not commit and can be retried.");
+      }
+      bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
+      if (locked_row.state == LockedRow::State::kUpdated) {
+        const auto step = [&] {
+          is_matching = decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_);
+        };
+        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+      }
+      if (is_matching) {
+        if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);
+        batch.move_row(index, kept_count++);
+      } else if (locked_row.state == LockedRow::State::kUpdated) {
+        co_await context_.access->confirm_provisional_versions();
+      }
+    }
+    batch.truncate_rows(kept_count);
+    co_return has_more;
+  }
+
+ private:
+  const ScanNode& scan_;
+  LockPolicy policy_;
+  OperatorPtr input_;
+  ExecutionContext& context_;
+};
+
+}  // namespace
+
+OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context) {
+  return std::make_unique<ScanOperator>(node, context);
+}
+
+OperatorPtr create_single_row_operator(std::span<const Value> row) {
+  return std::make_unique<SingleRowOperator>(row);
+}
+
+OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
+                                 ExecutionContext& context) {
+  return std::make_unique<LockOperator>(scan, policy, std::move(input), context);
+}
+
+}  // namespace tessera

@@ -1,0 +1,124 @@
+#include "sql/executor/spill/spill_storage.h"
+
+#include <system_error>
+#include <utility>
+
+#include "common/sql_error.h"
+#include "runtime/wait_queue.h"
+
+namespace tessera {
+
+namespace {
+
+constexpr const char* kDirectory = "spill";
+// A worker's log shares the disk, and must never find it full because of a query.
+constexpr uint64_t kMinFreeByteCount = uint64_t{1} << 30;
+
+class DiskSpillFile final : public SpillFile {
+ public:
+  DiskSpillFile(EventLoop& loop, FileSystem& file_system, std::string path)
+      : loop_(loop), file_system_(file_system), path_(std::move(path)) {}
+  DiskSpillFile(const DiskSpillFile&) = delete;
+  DiskSpillFile& operator=(const DiskSpillFile&) = delete;
+  // Closing the file frees its blocks, which can take seconds.
+  ~DiskSpillFile() override {
+    if (file_) loop_.spawn_task(close_file(loop_, std::move(file_)));
+  }
+
+  Task<uint64_t> append_data(std::string data) override {
+    const uint64_t offset = std::exchange(byte_count_, byte_count_ + data.size());
+    co_await access_disk([&] {
+      const uint64_t free_byte_count = file_system_.get_free_byte_count();
+      if (free_byte_count != 0 && free_byte_count < kMinFreeByteCount) {
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
+                                fmt::format("fewer than {} bytes are free", kMinFreeByteCount));
+      }
+      if (!file_) {
+        file_ = file_system_.open_file(path_);
+        file_system_.remove_file(path_);
+      }
+      file_->write_at(offset, data);
+    });
+    co_return offset;
+  }
+
+  Task<std::string> read_data(uint64_t offset, size_t byte_count) override {
+    std::string data(byte_count, '\0');
+    co_await access_disk([&] {
+      if (file_->read_at(offset, data) == byte_count) return;
+      throw std::system_error(std::make_error_code(std::errc::io_error), "the file is too short");
+    });
+    co_return data;
+  }
+
+ private:
+  static Task<> close_file(EventLoop& loop, std::unique_ptr<File> file) {
+    co_await loop.run_blocking(BlockingPool::kRead, [&] { file.reset(); });
+  }
+
+  Task<> access_disk(Callback work) {
+    try {
+      co_await loop_.run_blocking(BlockingPool::kRead, std::move(work));
+    } catch (const std::system_error& error) {
+      const bool is_full = error.code() == std::errc::no_space_on_device;
+      throw SqlError(is_full ? SqlState::kDiskFull : SqlState::kIoError,
+                     "could not use a temporary file: {}", error.what());
+    }
+  }
+
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const std::string path_;
+  std::unique_ptr<File> file_;
+  uint64_t byte_count_ = 0;
+};
+
+class DiskSpillStorage final : public SpillStorage {
+ public:
+  DiskSpillStorage(Runtime& runtime, size_t loop_index)
+      : loop_(runtime.get_loop(loop_index)),
+        file_system_(runtime.get_file_system()),
+        name_prefix_(fmt::format("{}-", loop_index)) {
+    file_system_.create_directory(kDirectory);
+    // A file has a name only between its creation and its first write.
+    for (const std::string& name : file_system_.list_directory(kDirectory)) {
+      file_system_.remove_file(fmt::format("{}/{}", kDirectory, name));
+    }
+  }
+
+  std::shared_ptr<SpillFile> create_file() override {
+    return std::make_shared<DiskSpillFile>(
+        loop_, file_system_, fmt::format("{}/{}{}", kDirectory, name_prefix_, ++file_count_));
+  }
+
+  // One at a time, so that the pool always has threads for reads.
+  Task<> run_computation(Callback work) override {
+    while (is_computing_) co_await computation_ended_.wait_for_notification(loop_);
+    is_computing_ = true;
+    std::exception_ptr error;
+    try {
+      co_await loop_.run_blocking(BlockingPool::kRead, std::move(work));
+    } catch (...) {
+      error = std::current_exception();
+    }
+    is_computing_ = false;
+    computation_ended_.notify_all();
+    if (error) std::rethrow_exception(error);
+  }
+
+ private:
+  EventLoop& loop_;
+  FileSystem& file_system_;
+  const std::string name_prefix_;
+  uint64_t file_count_ = 0;
+  bool is_computing_ = false;
+  WaitQueue computation_ended_;
+};
+
+}  // namespace
+
+std::unique_ptr<SpillStorage> create_spill_storage(Runtime& runtime, size_t loop_index) {
+  return std::make_unique<DiskSpillStorage>(runtime, loop_index);
+}
+
+}  // namespace tessera

@@ -1,0 +1,171 @@
+#include "sql/fragment/plan_finalizer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/sql_error.h"
+#include "sql/fragment/fragment_codec.h"
+#include "sql/plan/plan_traversal.h"
+#include "sql/plan/reference_changes.h"
+
+namespace tessera {
+
+namespace {
+
+// Completes a StatementPlan from its definition.
+class PlanFinalizer {
+ public:
+  explicit PlanFinalizer(StatementPlan& plan) : plan_(plan) {}
+
+  void finalize_plan() {
+    const size_t defined_subquery_count = plan_.subqueries.size();
+    for (uint32_t index = 0; index < defined_subquery_count; ++index) {
+      if (!plan_.subqueries[index].root) continue;
+      finalize_node(*plan_.subqueries[index].root, /*is_in_fragment=*/false);
+      if (plan_.subqueries[index].is_correlated) {
+        repeats_scans_ = true;
+      } else if (plan_.subqueries[index].kind == Subquery::Kind::kBroadcast) {
+        plan_.subquery_order.insert(plan_.subquery_order.begin(), index);
+      } else {
+        plan_.subquery_order.push_back(index);
+      }
+    }
+    for (uint32_t index = 0; index < plan_.ctes.size(); ++index) finalize_cte(index);
+    finalize_node(*plan_.root, /*is_in_fragment=*/false);
+    plan_.has_several_cursors |= plan_.scans.size() > 1 || (repeats_scans_ && !plan_.scans.empty());
+  }
+
+ private:
+  void finalize_node(PlanNode& node, bool is_in_fragment) {
+    PlanOperation& operation = node.operation;
+    auto* gather = std::get_if<GatherNode>(&operation);
+    auto* keyed_gather = std::get_if<KeyedGatherNode>(&operation);
+    for (const PlanNodePtr& input : node.inputs) {
+      finalize_node(*input, is_in_fragment || gather != nullptr ||
+                                (keyed_gather != nullptr && input == node.inputs[1]));
+    }
+    JoinDefinition* join = find_join(operation);
+    repeats_scans_ |= join != nullptr || std::holds_alternative<RecursiveUnionNode>(operation);
+    const bool can_await = std::holds_alternative<ValuesNode>(operation) ||
+                           std::holds_alternative<FilterNode>(operation) ||
+                           std::holds_alternative<ProjectNode>(operation);
+    for_each_expression(operation, [&](ExpressionPtr& expression) {
+      if (!expression->can_suspend()) return;
+      plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
+      if (is_in_fragment || !(can_await || (join != nullptr && &expression == &join->condition))) {
+        expression = hoist_session_calls(expression);
+      }
+    });
+
+    plan_.changes_references |= can_change_references(node);
+    if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
+    if (gather != nullptr) {
+      const ScanNode* scan = find_scan(*node.inputs[0]);
+      if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
+      plan_.scans.push_back(scan);
+      if (scan->shard_lookup)
+        add_global_entry_fragment({scan->relation, scan->shard_lookup->index});
+      gather->fragment = create_fragment(*node.inputs[0], scan->relation);
+    } else if (keyed_gather != nullptr) {
+      const ScanNode* scan = find_scan(*node.inputs[1]);
+      // Start keys come from no other scan, whose shards the snapshot would cover.
+      if (scan->input_use == ScanNode::InputUse::kStartKey) plan_.scans.push_back(scan);
+      keyed_gather->fragment = create_fragment(*node.inputs[1], scan->relation);
+      plan_.has_several_cursors = true;
+    } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
+      InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
+                             insert->on_conflict, insert->indexes};
+      if (!worker_node.returning.empty()) {
+        worker_node.returning.push_back(
+            make_column(insert->relation->columns.size(), TypeId::kInt8));
+      }
+      insert->fragment = create_fragment(*make_plan_node(std::move(worker_node)), insert->relation);
+    } else if (auto* lock = std::get_if<RoutedLockNode>(&operation)) {
+      PlanNodePtr scan = make_plan_node(
+          ScanNode{.relation = lock->relation, .filter = lock->filter, .reads_input_keys = true});
+      lock->fragment =
+          create_fragment(*make_plan_node(LockNode{lock->policy}, std::move(scan)), lock->relation);
+      plan_.has_several_cursors = true;
+    }
+  }
+
+  // Called at the first reader, which the subqueries that it adds must precede.
+  void finalize_cte(uint32_t index) {
+    is_cte_finalized_.resize(plan_.ctes.size());
+    if (is_cte_finalized_[index] || !plan_.ctes[index].root) return;
+    is_cte_finalized_[index] = true;
+    finalize_node(*plan_.ctes[index].root, /*is_in_fragment=*/false);
+  }
+
+  // Replaces each session call with a new scalar subquery.
+  ExpressionPtr hoist_session_calls(const ExpressionPtr& root) {
+    return rewrite_expression(root, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (!node->can_suspend()) return node;
+      if (node->kind == ExpressionKind::kSubplan) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "a correlated subquery is not supported in this clause");
+      }
+      if (node->kind != ExpressionKind::kSessionCall) return nullptr;
+      if (!node->is_row_independent() || node->contains_kind(ExpressionKind::kVariable)) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "calling {}() for each row is not supported in this clause",
+                       node->session_function->name);
+      }
+      const auto index = static_cast<uint32_t>(plan_.subqueries.size());
+      plan_.subqueries.push_back({.root = make_plan_node(ValuesNode{{{node}}})});
+      plan_.subquery_order.push_back(index);
+      return make_expression(ExpressionKind::kSubquery, node->type, {}, index);
+    });
+  }
+
+  Fragment create_fragment(const PlanNode& root,
+                           const std::shared_ptr<const RelationDescriptor>& relation) {
+    Fragment fragment = encode_fragment(root, relation);
+    plan_.takes_locks |= fragment.takes_locks;
+    fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
+                           std::holds_alternative<UpdateNode>(root.operation) ||
+                           std::holds_alternative<DeleteNode>(root.operation);
+    add_relation(relation);
+    if (const IndexList* indexes = find_maintained_indexes(root.operation)) {
+      for (const BoundIndex& index : *indexes) {
+        if (index.needs_coordinator())
+          add_global_entry_fragment({relation, index, /*takes_locks=*/true});
+      }
+    }
+    for (const auto& joined_relation : fragment.joined_relations) {
+      add_relation(joined_relation);
+      plan_.joined_relation_ids.push_back(joined_relation->id);
+    }
+    return fragment;
+  }
+
+  void add_global_entry_fragment(const GlobalEntriesNode& node) {
+    Fragment fragment = encode_fragment(*make_plan_node(node), node.relation);
+    fragment.writes_rows = node.takes_locks;
+    plan_.global_entry_fragments.try_emplace({node.index.descriptor.id, node.takes_locks},
+                                             std::move(fragment));
+  }
+
+  void add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
+    if (std::ranges::none_of(plan_.relations,
+                             [&](const auto& other) { return other->id == relation->id; })) {
+      plan_.relations.push_back(relation);
+    }
+  }
+
+  StatementPlan& plan_;
+  std::vector<bool> is_cte_finalized_;
+  // A fragment has several scans or can run several times.
+  bool repeats_scans_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition definition) {
+  auto plan = std::make_shared<StatementPlan>();
+  static_cast<StatementDefinition&>(*plan) = std::move(definition);
+  PlanFinalizer(*plan).finalize_plan();
+  return plan;
+}
+
+}  // namespace tessera

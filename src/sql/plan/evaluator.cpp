@@ -1,0 +1,345 @@
+#include "sql/plan/evaluator.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "types/comparison.h"
+
+namespace tessera {
+
+namespace {
+
+using Arguments = absl::InlinedVector<Value, 3>;
+
+// The evaluator is synchronous. At a session call or a subplan it unwinds with a PendingCall; the
+// caller awaits the call, records its result and evaluates again. Volatile results are recorded
+// too, so that each repetition takes the same branches and no function runs twice.
+struct PendingCall {
+  const Expression* node;
+  Arguments arguments;
+};
+
+struct CallLog {
+  SessionServices& services;
+  Row results;
+  size_t next_index = 0;
+};
+
+// The functions for single kinds are not inlined, which keeps the recursion's frames small.
+class Evaluator {
+ public:
+  Evaluator(std::span<const Value> row, EvaluationContext& context, CallLog* call_log)
+      : row_(row), context_(context), call_log_(call_log) {}
+
+  Value evaluate_node(const Expression& node) {
+    const Value* leaf = find_leaf_value(node);
+    return leaf != nullptr ? *leaf : evaluate_inner_node(node);
+  }
+
+ private:
+  [[nodiscard]] const Value* find_leaf_value(const Expression& node) const {
+    if (node.kind == ExpressionKind::kColumn) return &row_[node.index];
+    if (node.kind == ExpressionKind::kConstant) return &node.value;
+    if (node.kind == ExpressionKind::kParameter) return &context_.parameters[node.index];
+    return nullptr;
+  }
+
+  // Avoids the copy of a leaf, whose reference count can be shared with other threads.
+  const Value& evaluate_operand(const Expression& node, Value& storage) {
+    const Value* leaf = find_leaf_value(node);
+    return leaf != nullptr ? *leaf : storage = evaluate_inner_node(node);
+  }
+
+  Value evaluate_inner_node(const Expression& node) {
+    switch (node.kind) {
+      case ExpressionKind::kCall:
+        return node.function->comparison ? evaluate_comparison(node) : evaluate_call(node);
+      case ExpressionKind::kCast:
+        if (node.cast.is_identity()) return evaluate_node(*node.children[0]);
+        return evaluate_cast(node);
+      case ExpressionKind::kAnd:
+      case ExpressionKind::kOr:
+        return evaluate_connective(node);
+      case ExpressionKind::kNot:
+      case ExpressionKind::kIsNull:
+      case ExpressionKind::kIsTrue:
+      case ExpressionKind::kIsFalse:
+        return evaluate_test(node);
+      case ExpressionKind::kIsDistinct:
+        return evaluate_comparison(node);
+      case ExpressionKind::kCase:
+        return evaluate_case(node);
+      case ExpressionKind::kCoalesce:
+        return evaluate_coalesce(node);
+      case ExpressionKind::kInList:
+      case ExpressionKind::kInSubquery:
+        return evaluate_membership(node);
+      case ExpressionKind::kArrayComparison:
+        return evaluate_array_comparison(node);
+      case ExpressionKind::kGreatest:
+      case ExpressionKind::kLeast:
+        return evaluate_extremum(node);
+      case ExpressionKind::kLet:
+        return evaluate_let(node);
+      case ExpressionKind::kLetValue:
+        return *let_value_;
+      case ExpressionKind::kSubquery:
+        return context_.subqueries[node.index].get_values()[0];
+      case ExpressionKind::kVariable:
+        return context_.variables[node.index];
+      case ExpressionKind::kSessionCall:
+      case ExpressionKind::kSubplan:
+        return evaluate_session_call(node);
+      default:
+        fail_evaluation(node);
+    }
+  }
+
+  [[noreturn, gnu::noinline]] static void fail_evaluation(const Expression& node) {
+    throw SqlError(SqlState::kInternalError, "cannot evaluate an expression of kind {} here",
+                   static_cast<int>(node.kind));
+  }
+
+  [[gnu::noinline]] Value evaluate_comparison(const Expression& node) {
+    Value left_storage;
+    Value right_storage;
+    const Value& left = evaluate_operand(*node.children[0], left_storage);
+    const Value& right = evaluate_operand(*node.children[1], right_storage);
+    if (node.kind == ExpressionKind::kIsDistinct) {
+      return Value::from_bool(!are_values_equal(left, right));
+    }
+    if (left.is_null() || right.is_null()) return {};
+    return Value::from_bool(
+        test_comparison(*node.function->comparison, compare_values(left, right)));
+  }
+
+  // A function takes at most about 100 ns for each byte of its arguments, or 1 ns for each pair of
+  // bytes from two of them.
+  void reject_long_call(std::span<const Value> arguments) const {
+    constexpr size_t kMaxByteCount = size_t{256} << 10;
+    constexpr size_t kMaxPairCount = size_t{32} << 20;
+    size_t byte_count = 0;
+    size_t pair_count = 0;
+    for (const Value& argument : arguments) {
+      const size_t size = argument.get_memory_size() - sizeof(Value);
+      pair_count += byte_count * size;
+      byte_count += size;
+    }
+    if (context_.rejects_long_calls && (byte_count > kMaxByteCount || pair_count > kMaxPairCount)) {
+      throw LongCall();
+    }
+  }
+
+  [[gnu::noinline]] Value evaluate_cast(const Expression& node) {
+    Value operand = evaluate_node(*node.children[0]);
+    reject_long_call({&operand, 1});
+    return apply_cast(node.cast, std::move(operand), context_.functions);
+  }
+
+  // Returns whether any argument is NULL.
+  bool evaluate_arguments(const Expression& node, Arguments& arguments) {
+    bool has_null = false;
+    for (const ExpressionPtr& child : node.children) {
+      has_null |= arguments.emplace_back(evaluate_node(*child)).is_null();
+    }
+    return has_null;
+  }
+
+  [[gnu::noinline]] Value evaluate_call(const Expression& node) {
+    const ScalarFunction& function = *node.function;
+    Arguments arguments;
+    if (evaluate_arguments(node, arguments) && function.is_strict) return {};
+    reject_long_call(arguments);
+    if (function.reads_types) return call_with_types(node, arguments);
+    if (call_log_ == nullptr || function.volatility != Volatility::kVolatile) {
+      return function.implementation(arguments, context_.functions);
+    }
+    if (call_log_->next_index == call_log_->results.size()) {
+      call_log_->results.push_back(function.implementation(arguments, context_.functions));
+    }
+    return call_log_->results[call_log_->next_index++];
+  }
+
+  [[gnu::noinline]] Value call_with_types(const Expression& node, const Arguments& arguments) {
+    absl::InlinedVector<TypeId, 16> types;
+    for (const ExpressionPtr& child : node.children) types.push_back(child->type.id);
+    context_.functions.argument_types = types;
+    context_.functions.result_type = node.type.id;
+    return node.function->implementation(arguments, context_.functions);
+  }
+
+  [[gnu::noinline]] Value evaluate_array_comparison(const Expression& node) {
+    Value operand_storage;
+    const Value& operand = evaluate_operand(*node.children[0], operand_storage);
+    if (!can_sort_array(node)) {
+      Value array_storage;
+      return compare_with_elements(
+          node, operand, evaluate_operand(*node.children[1], array_storage), context_.functions);
+    }
+    const Value is_member = search_sorted_values(operand, load_sorted_elements(*node.children[1]));
+    return is_member.is_null() ? Value()
+                               : Value::from_bool(is_member.get_bool() == (node.index == 0));
+  }
+
+  const Row& load_sorted_elements(const Expression& array) {
+    Arguments inputs;
+    visit_expression(array, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kParameter || node.kind == ExpressionKind::kVariable) {
+        inputs.push_back(evaluate_node(node));
+      }
+    });
+    std::vector<SortedArray>& entries = context_.sorted_arrays;
+    const auto entry = std::ranges::find(entries, &array, &SortedArray::node);
+    if (entry != entries.end() && std::ranges::equal(entry->inputs, inputs)) return entry->elements;
+    const size_t index = entry - entries.begin();
+    if (index == entries.size()) entries.emplace_back();
+    // The evaluation can add entries.
+    Row elements = sort_array_elements(evaluate_node(array));
+    entries[index] = {&array, Row(inputs.begin(), inputs.end()), std::move(elements)};
+    return entries[index].elements;
+  }
+
+  [[gnu::noinline]] Value evaluate_session_call(const Expression& node) {
+    if (call_log_ == nullptr) fail_evaluation(node);
+    Arguments arguments;
+    const bool is_subplan = node.kind == ExpressionKind::kSubplan;
+    if (evaluate_arguments(node, arguments) && !is_subplan && node.session_function->is_strict) {
+      return {};
+    }
+    if (call_log_->next_index == call_log_->results.size()) {
+      std::optional<Value> result;
+      if (!is_subplan) {
+        result = call_log_->services.try_call_function(*node.session_function, arguments);
+      } else if (const Value* known = context_.subplan_runner->find_result(node.index, arguments)) {
+        result = *known;
+      }
+      if (!result) throw PendingCall{&node, std::move(arguments)};
+      call_log_->results.push_back(std::move(*result));
+    }
+    return call_log_->results[call_log_->next_index++];
+  }
+
+  [[gnu::noinline]] Value evaluate_connective(const Expression& node) {
+    const bool deciding_value = node.kind == ExpressionKind::kOr;
+    bool has_null = false;
+    for (const ExpressionPtr& child : node.children) {
+      const Value value = evaluate_node(*child);
+      if (value.is_null()) {
+        has_null = true;
+      } else if (value.get_bool() == deciding_value) {
+        return Value::from_bool(deciding_value);
+      }
+    }
+    return has_null ? Value() : Value::from_bool(!deciding_value);
+  }
+
+  [[gnu::noinline]] Value evaluate_test(const Expression& node) {
+    Value storage;
+    const Value& operand = evaluate_operand(*node.children[0], storage);
+    if (node.kind == ExpressionKind::kIsNull) return Value::from_bool(operand.is_null());
+    if (operand.is_null()) {
+      return node.kind == ExpressionKind::kNot ? Value() : Value::from_bool(false);
+    }
+    return Value::from_bool(operand.get_bool() == (node.kind == ExpressionKind::kIsTrue));
+  }
+
+  [[gnu::noinline]] Value evaluate_case(const Expression& node) {
+    for (size_t index = 0; index + 1 < node.children.size(); index += 2) {
+      if (evaluate_node(*node.children[index]).is_true()) {
+        return evaluate_node(*node.children[index + 1]);
+      }
+    }
+    return evaluate_node(*node.children.back());
+  }
+
+  [[gnu::noinline]] Value evaluate_coalesce(const Expression& node) {
+    for (const ExpressionPtr& child : node.children) {
+      Value value = evaluate_node(*child);
+      if (!value.is_null()) return value;
+    }
+    return {};
+  }
+
+  [[gnu::noinline]] Value evaluate_membership(const Expression& node) {
+    Value operand_storage;
+    const Value& operand = evaluate_operand(*node.children[0], operand_storage);
+    if (node.kind == ExpressionKind::kInSubquery) {
+      const SubqueryResult& result = context_.subqueries[node.index];
+      if (result.is_unrestricted) return Value::from_bool(true);
+      return search_sorted_values(operand, result.get_values());
+    }
+    if (!node.sorted_constants.empty()) return search_sorted_values(operand, node.sorted_constants);
+    if (operand.is_null()) return {};
+    bool has_null = false;
+    for (const ExpressionPtr& child : std::span(node.children).subspan(1)) {
+      Value element_storage;
+      const Value& element = evaluate_operand(*child, element_storage);
+      if (are_values_equal(operand, element)) return Value::from_bool(true);
+      has_null |= element.is_null();
+    }
+    return has_null ? Value() : Value::from_bool(false);
+  }
+
+  [[gnu::noinline]] Value evaluate_extremum(const Expression& node) {
+    const ComparisonKind replacing_order =
+        node.kind == ExpressionKind::kGreatest ? ComparisonKind::kGreater : ComparisonKind::kLess;
+    Value result;
+    for (const ExpressionPtr& child : node.children) {
+      Value value = evaluate_node(*child);
+      if (value.is_null()) continue;
+      if (result.is_null() || test_comparison(replacing_order, compare_values(value, result))) {
+        result = std::move(value);
+      }
+    }
+    return result;
+  }
+
+  [[gnu::noinline]] Value evaluate_let(const Expression& node) {
+    const Value value = evaluate_node(*node.children[0]);
+    const Value* outer_value = std::exchange(let_value_, &value);
+    Value result = evaluate_node(*node.children[1]);
+    let_value_ = outer_value;
+    return result;
+  }
+
+  std::span<const Value> row_;
+  EvaluationContext& context_;
+  CallLog* call_log_;
+  const Value* let_value_ = nullptr;
+};
+
+}  // namespace
+
+Value evaluate_expression(const Expression& expression, std::span<const Value> row,
+                          EvaluationContext& context) {
+  return Evaluator(row, context, nullptr).evaluate_node(expression);
+}
+
+Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
+                                        EvaluationContext& context, SessionServices& services) {
+  CallLog call_log{services, {}};
+  while (true) {
+    PendingCall call{};
+    try {
+      call_log.next_index = 0;
+      co_return Evaluator(row, context, &call_log).evaluate_node(expression);
+    } catch (PendingCall& pending_call) {
+      call = std::move(pending_call);
+    }
+    Task<Value> result = call.node->kind == ExpressionKind::kSubplan
+                             ? context.subplan_runner->run_subplan(call.node->index, call.arguments)
+                             : services.call_function(*call.node->session_function, call.arguments);
+    call_log.results.push_back(co_await result);
+  }
+}
+
+Value evaluate_constant_expression(const Expression& expression, FunctionContext& context) {
+  EvaluationContext evaluation_context{.functions = context};
+  Value result = evaluate_expression(expression, {}, evaluation_context);
+  context = evaluation_context.functions;
+  return result;
+}
+
+}  // namespace tessera

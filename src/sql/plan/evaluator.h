@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/sql_error.h"
+#include "runtime/task.h"
+#include "sql/plan/array_comparison.h"
+#include "sql/plan/expression.h"
+#include "sql/plan/session_services.h"
+#include "types/comparison.h"
+
+namespace tessera {
+
+// The order of compare_values, for standard algorithms.
+inline constexpr auto is_value_less = [](const Value& left, const Value& right) {
+  return compare_values(left, right) < 0;
+};
+
+struct SubqueryResult {
+  // One value for a scalar or EXISTS subquery. For IN, the distinct values in compare_values order.
+  Row values;
+  // If set, it is thrown by each use of the result.
+  std::unique_ptr<SqlError> error;
+  // For Subquery::Kind::kJoinKeys: every value counts as a member.
+  bool is_unrestricted = false;
+
+  [[nodiscard]] const Row& get_values() const {
+    if (error) throw SqlError(*error);
+    return values;
+  }
+};
+
+// Evaluates kSubplan nodes. `arguments` are the values of the node's children.
+class SubplanRunner {
+ public:
+  virtual ~SubplanRunner() = default;
+  // Returns the result if an earlier run has determined it, and otherwise nullptr.
+  virtual const Value* find_result(uint32_t index, std::span<const Value> arguments) = 0;
+  virtual Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) = 0;
+};
+
+struct LongCall {};
+
+// Everything that an expression reads besides its input row.
+struct EvaluationContext {
+  FunctionContext functions;
+  Row parameters;
+  std::vector<SubqueryResult> subqueries;
+  // Coordinators only. A fragment receives its variables as parameters.
+  Row variables;
+  SubplanRunner* subplan_runner = nullptr;
+  // A function or cast whose arguments are large throws LongCall instead (see long_calls.h).
+  bool rejects_long_calls = false;
+  std::vector<SortedArray> sorted_arrays = {};
+};
+
+// `expression` has no session calls. Throws SqlError.
+Value evaluate_expression(const Expression& expression, std::span<const Value> row,
+                          EvaluationContext& context);
+
+// Stores the value of each of `expressions` in the same element of `results`.
+inline void evaluate_expressions(const ExpressionList& expressions, std::span<const Value> row,
+                                 EvaluationContext& context, std::span<Value> results) {
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    results[index] = evaluate_expression(*expressions[index], row, context);
+  }
+}
+
+// Whether `condition`, which has no session calls, is TRUE or null.
+inline bool evaluate_condition(const ExpressionPtr& condition, std::span<const Value> row,
+                               EvaluationContext& context) {
+  return !condition || evaluate_expression(*condition, row, context).is_true();
+}
+
+// Evaluates an expression that can suspend, as lazily as evaluate_expression.
+Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
+                                        EvaluationContext& context, SessionServices& services);
+
+}  // namespace tessera

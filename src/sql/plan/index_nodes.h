@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/plan/expression.h"
+
+// The parts of plans that concern indexes (see plan.h and docs/indexes.md).
+namespace tessera {
+
+// An index with its expressions, which are over the table's columns.
+struct BoundIndex {
+  // The `position` of the primary key, whose local entries are the table's rows.
+  static constexpr uint32_t kPrimaryKey = UINT32_MAX;
+
+  BoundIndex(const RelationDescriptor& table, uint32_t index_position, ExpressionList key_values,
+             ExpressionPtr condition);
+  // Whether a worker's writes leave GlobalEntryOperations for the coordinator.
+  [[nodiscard]] bool needs_coordinator() const { return is_global || descriptor.is_deferrable(); }
+  [[nodiscard]] bool is_primary_key() const { return position == kPrimaryKey; }
+
+  // An index in RelationDescriptor::indexes.
+  uint32_t position;
+  IndexDescriptor descriptor;
+  bool is_global;
+  ExpressionList keys;
+  // Null unless the index is partial.
+  ExpressionPtr predicate;
+};
+
+// In the order in which unique violations are detected.
+using IndexList = std::vector<BoundIndex>;
+
+// The root of a fragment, whose input is a Scan of the table.
+struct IndexTaskNode {
+  enum class Kind : uint8_t {
+    // Writes the entries of each row of a table that is locked exclusively. It has no output.
+    kBuild,
+    // Locks each row and writes its missing entries. At a row that is locked, it skips the rest of
+    // that shard's rows. Outputs each shard that had a row, and the key to continue from.
+    kBackfill,
+    // Like kBackfill, but waits for locks.
+    kWaitingBackfill,
+    // Outputs for each index: its number in `indexes`, the number of entries that the rows imply,
+    // the number of stored entries, and the XOR of the hashes of all of these.
+    kCheck,
+  };
+  [[nodiscard]] size_t count_output_columns() const {
+    return kind == Kind::kBuild ? 0 : kind == Kind::kCheck ? 4 : 2;
+  }
+
+  Kind kind = Kind::kBuild;
+  IndexList indexes;
+};
+
+// A whole fragment, which runs the GlobalEntryOperations in the request's inputs. For each entry
+// that a lookup or a probe finds, it outputs the operation's ordinal and the shard of the row.
+struct GlobalEntriesNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  BoundIndex index;
+  // Otherwise all operations only read.
+  bool takes_locks = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,473 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/plan/expression.h"
+#include "sql/plan/index_nodes.h"
+#include "sql/plan/query_nodes.h"
+#include "sql/plan/shard_access.h"
+
+// Physical plans. The planner builds one tree per statement and per subquery, and passes them to
+// create_statement_plan. The subtree below a GatherNode is a fragment: it runs once on each worker
+// event loop, over all of that loop's selected shards. Everything else runs on the coordinator.
+// A kColumn in a node's expression is an index in the rows of the node's input.
+//
+// The executor derives shard pruning, key ranges, the columns to decode, top-N bounds, the cursor's
+// row limit, the snapshot and single-round-trip commits from the tree. With the root first:
+//
+//   SELECT 1                     Values([[1]]), or Project > Filter > Values([[]])
+//   SELECT on one shard (is_single_shard_scan): push everything down and make Gather the root.
+//     ... WHERE buyer_id = $1 AND order_id = $2     Gather > Project > Scan
+//     ... WHERE buyer_id = $1 ORDER BY c LIMIT 10   Gather > Project > Limit > Sort > Scan
+//     ... ORDER BY c LIMIT 1 FOR UPDATE             Gather > Project > Limit > Lock > Sort > Scan
+//   SELECT on several shards
+//     plain                      Gather > Project > Scan
+//     ORDER BY, LIMIT            Project > Limit > Sort > Gather > Limit(partial) > Sort >
+//                                Project > Scan
+//     aggregates                 Project > Filter (HAVING) > Aggregate(final) > Gather >
+//                                Aggregate(partial) > Scan
+//     DISTINCT aggregates        Aggregate(complete) > Gather > Project > Scan
+//     FOR UPDATE                 Gather > Project > Lock > Scan
+//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > Sort > Gather > Project > Scan
+//   INSERT ... VALUES            RoutedInsert > Values
+//   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. FunctionScan)
+//   COPY FROM                    RoutedInsert > Project > CopySource
+//   UPDATE                       Gather > Update > Scan
+//   DELETE                       Gather > Delete > Scan
+//   SELECT (SELECT sum(a) FROM t) - 1
+//                                Values([[subquery 0 - 1]]), where subqueries[0] is
+//                                Aggregate(final) > Gather > Aggregate(partial) > Scan
+//
+//   colocated join               Gather > Join > (Project > Scan, Project > Scan)
+//   any other join               Join > (Gather > Project > Scan, Gather > Project > Scan)
+//   UPDATE ... FROM              KeyedGather > (Distinct > the join, Update > Scan)
+//
+// Session calls and subplans can be anywhere in a Values, Filter, Project or join condition on the
+// coordinator. Elsewhere, a row-independent session call is evaluated once, like a subquery, and
+// any other gives 0A000.
+namespace tessera {
+
+// The rows of `rows`, whose expressions have no kColumn. All rows have the same size, possibly 0.
+struct ValuesNode {
+  std::vector<ExpressionList> rows;
+};
+
+// The results of a set-returning function, in one column. The arguments have no kColumn.
+struct FunctionScanNode {
+  [[nodiscard]] bool is_series() const { return arguments.size() > 1; }
+
+  std::string name;
+  // For generate_series: the start, the stop and the step. Otherwise: the array of the results.
+  ExpressionList arguments;
+  // The operator +(column type, step type). Null for the integer types.
+  const ScalarFunction* add_function = nullptr;
+};
+
+// Set-returning functions in a select list, whose arguments use the input row. Outputs that row
+// with one more column for each, until all have ended; those that end earlier give NULL.
+struct ProjectSetNode {
+  std::vector<FunctionScanNode> calls;
+};
+
+// The rows of SessionServices::open_virtual_table. Coordinator only.
+struct VirtualTableNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // Equalities, kInList and kInSubquery tests with a kColumn as their first operand, and no column
+  // in the others. The node can omit rows that fail one; a filter above it removes the rest.
+  ExpressionList lookup_conditions = {};
+};
+
+// The rows of SessionServices::open_copy_source. Coordinator only.
+struct CopySourceNode {
+  uint32_t column_count = 0;
+};
+
+// What a scan's filter implies about one column. Each expression is row-independent, and
+// can_convert_exactly(its type, the column's type) holds.
+struct ColumnRestriction {
+  uint32_t column_index = 0;
+  // If not empty, the column equals one of these (= or IN).
+  ExpressionList equal_values;
+  // Otherwise, if set, it equals an element of this array, whose elements convert exactly.
+  ExpressionPtr equal_array;
+  // Otherwise, if set, it equals a row of this kIn subquery, whose column has `subquery_type`.
+  std::optional<uint32_t> subquery_index;
+  TypeId subquery_type = TypeId::kUnknown;
+  // Otherwise it is within these bounds, each of which can be null.
+  ExpressionPtr lower_bound;
+  ExpressionPtr upper_bound;
+  bool is_lower_inclusive = true;
+  bool is_upper_inclusive = true;
+  // It can also be known to match this LIKE pattern, to be NULL, or not to be.
+  ExpressionPtr like_pattern;
+  bool is_null = false;
+  bool is_not_null = false;
+};
+
+// The entries of an index that a scan reads.
+struct IndexAccess {
+  BoundIndex index;
+  // For a prefix of the index's keys, in their order. `column_index` is unused.
+  std::vector<ColumnRestriction> restrictions;
+};
+
+// Reads a table. Fragments only. With N table columns, a row has N + 2 columns: the table's, the
+// row's shard (int4) and its key (bytea). Columns that no parent uses are not decoded, so end the
+// fragment with a Project.
+struct ScanNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // The whole WHERE clause, including the conditions behind `restrictions`. Can be null.
+  ExpressionPtr filter;
+  // At most one per column, in any order. The one for the distribution column prunes shards, and
+  // those for a prefix of the primary key select key ranges. Others are ignored.
+  std::vector<ColumnRestriction> restrictions;
+
+  // Reads the keys that the coordinator sends, in their order and without filtering.
+  bool reads_input_keys = false;
+  // The variables (on a worker: the parameters) whose values follow each key. Such a scan outputs
+  // one row at a time, so its parents evaluate each row with its own values.
+  std::vector<uint32_t> input_variables;
+  // If set and not TRUE for the newest version of a concurrently updated row, locking it gives
+  // 40001: the values of `input_variables` were computed from the older version.
+  ExpressionPtr recheck_guard;
+
+  // apply_indexes sets this group.
+  // The local entries that lead to the rows. Without it, the scan reads primary key ranges.
+  std::optional<IndexAccess> index;
+  // A global index whose entries select the shards. The scan reads the same key ranges of it.
+  std::optional<IndexAccess> shard_lookup;
+  // A parent relies on the rows of each shard being in key order, or with `is_backward` in its
+  // reverse.
+  bool is_ordered = false;
+  bool is_backward = false;
+  // If set, each shard gives at most their sum of rows. They are row-independent integers.
+  ExpressionPtr shard_row_limit;
+  ExpressionPtr shard_row_offset;
+  // What a shard's input is, if it has one: the indexes of the key ranges that have rows there, or
+  // the key to start from.
+  enum class InputUse : uint8_t { kNone, kRangeNumbers, kStartKey };
+  InputUse input_use = InputUse::kNone;
+
+  // The executor sets the rest.
+  // The table columns to decode before the filter, and for the rows that pass it. Ascending.
+  std::vector<uint32_t> filter_columns;
+  std::vector<uint32_t> output_columns;
+  // A parent uses the shard and key columns.
+  bool outputs_row_identity = false;
+};
+
+// Whether `scan` reads exactly one shard, whatever the parameters are.
+bool is_single_shard_scan(const ScanNode& scan);
+
+struct FilterNode {
+  ExpressionPtr condition;
+};
+
+struct ProjectNode {
+  ExpressionList expressions;
+};
+
+struct AggregateCall {
+  const AggregateFunction* function = nullptr;
+  ExpressionList arguments;
+  // FILTER (WHERE ...), or null.
+  ExpressionPtr filter;
+  // Only with AggregateMode::kComplete.
+  bool is_distinct = false;
+};
+
+enum class AggregateMode : uint8_t {
+  // Output: the group keys, then one result per aggregate.
+  kComplete,
+  // Output: the group keys, then the state columns of each aggregate.
+  kPartial,
+  // Input: the output of kPartial. Output: as kComplete. Pass a copy of the partial node: only
+  // the number of `group_keys` and each aggregate's `function` are used.
+  kFinal,
+};
+
+// Without `group_keys`, there is always exactly one output row.
+struct AggregateNode {
+  AggregateMode mode = AggregateMode::kComplete;
+  ExpressionList group_keys;
+  std::vector<AggregateCall> aggregates;
+  // For each grouping set, the indexes of the keys that are NULL in it. If there are any sets, the
+  // number of the set replaces the first key, and each row is aggregated once for each.
+  std::vector<std::vector<uint32_t>> omitted_keys{};
+
+  // Returns `group_keys`, with a NULL for each one that some set omits.
+  [[nodiscard]] ExpressionList list_common_keys() const;
+};
+
+// Passes the first row for each value of `keys`, in input order (DISTINCT and DISTINCT ON).
+struct DistinctNode {
+  ExpressionList keys;
+};
+
+// A stable sort of the input rows. Below a Limit (and any Projects), it keeps only the top N.
+struct SortNode {
+  std::vector<SortKey> keys;
+};
+
+// The expressions are integers without kColumn, and each can be null or evaluate to NULL.
+struct LimitNode {
+  ExpressionPtr count;
+  ExpressionPtr offset;
+  // Skips nothing and passes `offset` + `count` rows, for a fragment below the real Limit. The
+  // expressions must then be row-independent.
+  bool is_partial = false;
+  // WITH TIES: it also passes the following rows that equal the last one in these keys.
+  ExpressionList tie_keys{};
+};
+
+// FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent
+// requests them. A concurrently updated row is replaced and tested with the scan's filter again.
+struct LockNode {
+  LockPolicy policy;
+};
+
+// The three modifying nodes output `returning`, evaluated over the table's columns (of the new
+// row, or of the deleted one). If it is empty, they output no rows. `check_constraints` is parallel
+// to RelationDescriptor::check_constraints, over the table's columns. `indexes` are those whose
+// entries the node can change.
+
+struct Assignment {
+  uint32_t column_index = 0;
+  // Over the old row, and already cast to the column's type.
+  ExpressionPtr value;
+};
+
+// ON CONFLICT. The expressions see the columns of the existing row, followed by
+// those of the proposed one.
+struct ConflictAction {
+  // Empty for DO NOTHING.
+  std::vector<Assignment> assignments;
+  // Can be null.
+  ExpressionPtr condition;
+  // The BoundIndex::position of each unique index whose violation triggers the action.
+  std::vector<uint32_t> arbiters = {BoundIndex::kPrimaryKey};
+};
+
+struct EscrowUpdate;
+
+// The root of a fragment. The input is a Scan, whose rows it locks. A row whose new value belongs
+// to another shard is only deleted, which requires a RelocateNode.
+struct UpdateNode {
+  std::vector<Assignment> assignments;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+  // The worker sets it to the result of analyze_escrow_update.
+  std::shared_ptr<const EscrowUpdate> escrow = nullptr;
+  IndexList indexes{};
+};
+
+// The root of a fragment. The input is a Scan, whose rows it locks.
+struct DeleteNode {
+  ExpressionList returning;
+  IndexList indexes{};
+};
+
+// A serialized fragment. create_statement_plan fills it in.
+struct Fragment {
+  // In `parameter_indexes`, marks the index of a variable.
+  static constexpr uint32_t kVariableFlag = 1U << 31;
+
+  std::shared_ptr<const RelationDescriptor> relation;
+  // The other relations that the program reads.
+  std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations;
+  std::string program;
+  // The statement's parameters and subqueries that the program uses, in the program's numbering.
+  std::vector<uint32_t> parameter_indexes;
+  std::vector<uint32_t> subquery_indexes;
+  bool takes_locks = false;
+  bool writes_rows = false;
+  // The indexes that it reads.
+  std::vector<RelationId> index_ids;
+  bool changes_global_indexes = false;
+};
+
+// Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
+// request's inputs. `returning` sees one more column: the ordinal that the row was sent with. A row
+// with a complemented ordinal is never inserted: if it has no conflict, it is reported as
+// kRetryRow.
+struct InsertNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+  std::optional<ConflictAction> on_conflict = std::nullopt;
+  IndexList indexes{};
+};
+
+// Runs its input as a fragment on the shards that the fragment's first Scan selects, and outputs
+// the fragment's rows. Their order is kept only if there is one shard.
+struct GatherNode {
+  Fragment fragment;
+};
+
+// The root of an INSERT or COPY. Each input row has all the table's columns in order, with
+// defaults filled in and cast to the column types. RETURNING rows are in input order.
+struct RoutedInsertNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  ExpressionList check_constraints;
+  ExpressionList returning;
+  std::optional<ConflictAction> on_conflict = std::nullopt;
+  IndexList indexes{};
+  Fragment fragment;
+};
+
+// Completes an UPDATE of the distribution column. The first input has, for each updated row, the
+// `output_column_count` columns of RETURNING, the table's new columns and the row's old shard. The
+// second input is a RoutedInsert without input, which receives the rows that belong to another
+// shard.
+struct RelocateNode {
+  // With 0, there are no output rows.
+  uint32_t output_column_count = 0;
+};
+
+// FOR UPDATE on the coordinator. Each input row identifies a row of `relation` by the last two
+// columns of a Scan. Locks them in input order, as the parent requests them, and outputs the
+// newest versions that still pass `filter`, in the layout of a Scan.
+struct RoutedLockNode {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // The filter of the Scan, or null.
+  ExpressionPtr filter;
+  // Indexes in the input rows.
+  uint32_t shard_column = 0;
+  uint32_t key_column = 0;
+  LockPolicy policy;
+  Fragment fragment;
+};
+
+// Runs its second input, whose Scan has `reads_input_keys`, as a fragment for the rows of its first
+// input: a shard, a key, and the values of the Scan's `input_variables`. Outputs the fragment's
+// rows.
+struct KeyedGatherNode {
+  // Locks rows in input order, and only as the parent requests them.
+  bool is_ordered = false;
+  Fragment fragment;
+};
+
+using PlanOperation =
+    std::variant<ValuesNode, FunctionScanNode, VirtualTableNode, CopySourceNode, ScanNode,
+                 FilterNode, ProjectNode, AggregateNode, DistinctNode, SortNode, LimitNode,
+                 LockNode, UpdateNode, DeleteNode, InsertNode, IndexTaskNode, GlobalEntriesNode,
+                 RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
+                 JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
+                 BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode>;
+
+struct PlanNode;
+using PlanNodePtr = std::unique_ptr<PlanNode>;
+
+struct PlanNode {
+  PlanOperation operation;
+  // None for a source of rows, and one unless the operation says otherwise.
+  std::vector<PlanNodePtr> inputs;
+};
+
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input = nullptr);
+PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr left, PlanNodePtr right);
+// Returns the number of columns in the output rows of `node`.
+uint32_t count_output_columns(const PlanNode& node);
+
+// Uncorrelated subqueries are evaluated once, in order, before the main tree, so one can use those
+// before it. A data error is raised only if an expression then uses the result.
+struct Subquery {
+  enum class Kind : uint8_t {
+    // One column. No row gives NULL, and several give 21000.
+    kScalar,
+    kExists,
+    // One column, for kInSubquery.
+    kIn,
+    // Correlated only. The OR of its one boolean column.
+    kAny,
+    // No tree: a join sets the values, for kInSubquery (see JoinKey).
+    kJoinKeys,
+    // The values of all rows, for a BroadcastScanNode. It uses no other subquery.
+    kBroadcast,
+  };
+  Kind kind = Kind::kScalar;
+  // Null if nothing runs it.
+  PlanNodePtr root;
+  // It runs for each kSubplan that refers to it, with the children's values in `variables`.
+  bool is_correlated = false;
+  std::vector<uint32_t> variables;
+  // The result depends on nothing but `variables`.
+  bool is_cacheable = false;
+};
+
+// A WITH query that runs at most once.
+struct CtePlan {
+  // Null if nothing reads it.
+  PlanNodePtr root;
+  // It is INSERT, UPDATE or DELETE, and runs to completion whether or not it is read.
+  bool is_modifying = false;
+};
+
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCopy };
+
+struct ResultColumn {
+  std::string name;
+  DataType type;
+  // For a plain table column: its relation, and its one-based number. Otherwise 0.
+  uint32_t relation_oid = 0;
+  int16_t column_number = 0;
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+struct StatementPlan;
+
+struct StatementDefinition {
+  CommandKind command = CommandKind::kSelect;
+  // Outputs exactly `result_columns`.
+  PlanNodePtr root;
+  std::vector<Subquery> subqueries;
+  std::vector<ResultColumn> result_columns;
+  std::vector<DataType> parameter_types;
+  std::vector<CtePlan> ctes;
+  uint32_t variable_count = 0;
+  // With broadcasts: the plan without any, for when one is too large.
+  std::shared_ptr<const StatementPlan> fallback = nullptr;
+};
+
+// Immutable and independent of parameter values and the shard count: any number of executions, on
+// any threads, can share one.
+struct StatementPlan : StatementDefinition {
+  // The distinct stored tables that the statement reads or writes.
+  std::vector<std::shared_ptr<const RelationDescriptor>> relations;
+  // Indexes in `subqueries`, which also holds the session calls that are evaluated once.
+  std::vector<uint32_t> subquery_order;
+  // The first Scan of every Gather, which selects its shards.
+  std::vector<const ScanNode*> scans;
+  // The relations of the other Scans below a Gather or KeyedGather.
+  std::vector<RelationId> joined_relation_ids;
+  // The GlobalEntriesNode for each index id and value of `takes_locks` that the statement can need.
+  std::map<std::pair<RelationId, bool>, Fragment> global_entry_fragments;
+  // The statement writes or locks rows.
+  bool takes_locks = false;
+  // The statement opens several cursors, even if it reads only one shard.
+  bool has_several_cursors = false;
+  bool has_session_calls = false;
+  // The statement can change values on either side of a foreign key.
+  bool changes_references = false;
+
+  // Whether the client gets a result set: SELECT, or RETURNING.
+  [[nodiscard]] bool returns_rows() const {
+    return command == CommandKind::kSelect || !result_columns.empty();
+  }
+};
+
+// Whether `index` is one of those whose violation triggers `action`.
+bool is_arbiter(const ConflictAction& action, const BoundIndex& index);
+// Whether `action` has a global index among its arbiters, or can move a row to another shard.
+bool spans_shards(const std::optional<ConflictAction>& action, const RelationDescriptor& table,
+                  const IndexList& indexes);
+
+}  // namespace tessera

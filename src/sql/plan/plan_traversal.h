@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/plan/plan.h"
+
+namespace tessera {
+
+// Combines lambdas into one visitor for std::visit.
+template <typename... Visitors>
+struct Overloaded : Visitors... {
+  using Visitors::operator()...;
+};
+template <typename... Visitors>
+Overloaded(Visitors...) -> Overloaded<Visitors...>;
+
+// Calls `visitor` for each expression that `operation` evaluates, except null ones.
+void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(ExpressionPtr&)> visitor);
+
+// Returns `operation` if it is a Join or a LateralJoin, and otherwise nullptr.
+JoinDefinition* find_join(PlanOperation& operation);
+
+// Returns the indexes whose entries `operation` writes on a worker, or nullptr.
+const IndexList* find_maintained_indexes(const PlanOperation& operation);
+// Whether the worker that runs `operation` can send GlobalEntryOperations to the coordinator.
+bool changes_global_indexes(const PlanOperation& operation);
+
+// Returns the Scan at the end of the chain of first inputs that starts at `node`, or nullptr.
+const ScanNode* find_scan(const PlanNode& node);
+
+// Sets the columns that the Scans of the fragment `root` must decode.
+void select_scan_columns(PlanNode& root);
+
+}  // namespace tessera

@@ -1,0 +1,145 @@
+#include "sql/plan/reference_changes.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "common/sql_error.h"
+#include "sql/plan/plan_traversal.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ReferenceChange::Kind;
+using KeyValues = absl::InlinedVector<Value, 4>;
+
+void append_columns(std::span<const uint32_t> columns, std::span<const Value> row,
+                    KeyValues& values) {
+  for (const uint32_t index : columns) values.push_back(row[index]);
+}
+
+bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value> old_row,
+                       std::span<const Value> new_row) {
+  return !old_row.empty() && !new_row.empty() &&
+         absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
+}
+
+void encode_change(RelationId relation_id, Kind kind, uint32_t key_index, const KeyValues& values,
+                   std::string& output) {
+  encode_value(Value::from_integer(static_cast<int64_t>(relation_id)), output);
+  encode_value(Value::from_integer(static_cast<int64_t>(kind)), output);
+  encode_value(Value::from_integer(key_index), output);
+  encode_row(values, output);
+}
+
+bool assigns_reference_column(const RelationDescriptor& relation,
+                              std::span<const Assignment> assignments) {
+  return absl::c_any_of(assignments, [&](const Assignment& assignment) {
+    return is_reference_column(relation, assignment.column_index);
+  });
+}
+
+ReferenceChange& find_or_add_change(RelationId relation_id, Kind kind, uint32_t key_index,
+                                    const StatementPlan& plan,
+                                    std::vector<ReferenceChange>& changes) {
+  for (ReferenceChange& change : changes) {
+    if (change.relation->id == relation_id && change.kind == kind &&
+        change.key_index == key_index) {
+      return change;
+    }
+  }
+  const auto relation = std::ranges::find(plan.relations, relation_id, &RelationDescriptor::id);
+  if (relation == plan.relations.end()) {
+    throw SqlError(SqlState::kProtocolViolation, "fragment changed unknown relation {}",
+                   relation_id);
+  }
+  changes.push_back({.relation = *relation, .kind = kind, .key_index = key_index});
+  return changes.back();
+}
+
+}  // namespace
+
+bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index) {
+  return absl::c_any_of(relation.foreign_keys,
+                        [&](const ForeignKey& key) {
+                          return absl::c_linear_search(key.columns, column_index);
+                        }) ||
+         absl::c_any_of(relation.referencing_keys, [&](const ReferencingKey& referencing) {
+           return absl::c_linear_search(referencing.key.referenced_columns, column_index);
+         });
+}
+
+bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_index) {
+  return relation.is_key_column(column_index) ||
+         absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
+           return index.is_unique && index.predicate.empty() &&
+                  absl::c_all_of(index.keys,
+                                 [](const auto& key) { return key.column.has_value(); }) &&
+                  std::ranges::count(index.keys, column_index, &IndexKey::column) > 0;
+         });
+}
+
+bool has_changed_key(const RelationDescriptor& relation, std::span<const Value> old_row,
+                     std::span<const Value> new_row) {
+  for (uint32_t index = 0; index < std::min(old_row.size(), new_row.size()); ++index) {
+    if (old_row[index] != new_row[index] && is_locked_key_column(relation, index)) return true;
+  }
+  return false;
+}
+
+bool can_change_references(const PlanNode& node) {
+  if (const auto* insert = std::get_if<RoutedInsertNode>(&node.operation)) {
+    return !insert->relation->foreign_keys.empty() ||
+           (insert->on_conflict &&
+            assigns_reference_column(*insert->relation, insert->on_conflict->assignments));
+  }
+  if (const auto* update = std::get_if<UpdateNode>(&node.operation)) {
+    return assigns_reference_column(*find_scan(node)->relation, update->assignments);
+  }
+  return std::holds_alternative<DeleteNode>(node.operation) &&
+         !find_scan(node)->relation->referencing_keys.empty();
+}
+
+void encode_reference_changes(const RelationDescriptor& relation, std::span<const Value> old_row,
+                              std::span<const Value> new_row, std::string& output) {
+  for (uint32_t index = 0; !old_row.empty() && index < relation.referencing_keys.size(); ++index) {
+    const std::vector<uint32_t>& columns = relation.referencing_keys[index].key.referenced_columns;
+    if (are_columns_equal(columns, old_row, new_row)) continue;
+    KeyValues values;
+    append_columns(columns, old_row, values);
+    if (std::ranges::any_of(values, &Value::is_null)) continue;
+    if (!new_row.empty()) append_columns(columns, new_row, values);
+    encode_change(relation.id, new_row.empty() ? Kind::kReferencedDelete : Kind::kReferencedUpdate,
+                  index, values, output);
+  }
+  for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
+    const ForeignKey& key = relation.foreign_keys[index];
+    if (are_columns_equal(key.columns, old_row, new_row)) continue;
+    KeyValues values;
+    append_columns(key.columns, new_row, values);
+    const size_t null_count = std::ranges::count_if(values, &Value::is_null);
+    if (null_count >= (key.is_match_full ? values.size() : 1)) continue;
+    encode_change(relation.id, Kind::kReferencingWrite, index, values, output);
+  }
+}
+
+size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,
+                                std::vector<ReferenceChange>& changes) {
+  size_t byte_count = 0;
+  Row values;
+  while (!input.empty()) {
+    const auto relation_id = static_cast<RelationId>(decode_value(input).get_integer());
+    const auto kind = static_cast<Kind>(decode_value(input).get_integer());
+    const auto key_index = static_cast<uint32_t>(decode_value(input).get_integer());
+    std::string_view encoded = input;
+    decode_next_row(input, values);
+    encoded.remove_suffix(input.size());
+    ReferenceChange& change = find_or_add_change(relation_id, kind, key_index, plan, changes);
+    if (change.values.emplace(encoded).second) byte_count += sizeof(std::string) + encoded.size();
+  }
+  return byte_count;
+}
+
+}  // namespace tessera

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/plan/plan.h"
+
+// Workers report the values that a statement changes on either side of a foreign key. The
+// coordinator collects them, and enforces the keys when the statement ends.
+namespace tessera {
+
+// The distinct changes of one kind that concern one foreign key.
+struct ReferenceChange {
+  enum class Kind : uint8_t {
+    // Each value has the key's columns in a deleted row of the referenced table.
+    kReferencedDelete,
+    // The same for an updated row, followed by the new columns.
+    kReferencedUpdate,
+    // Each value has the key's columns in a new or updated row of the referencing table.
+    kReferencingWrite,
+  };
+
+  // The table that has changed.
+  std::shared_ptr<const RelationDescriptor> relation;
+  Kind kind = Kind::kReferencingWrite;
+  // In RelationDescriptor::foreign_keys for kReferencingWrite, and otherwise in `referencing_keys`.
+  uint32_t key_index = 0;
+  // From encode_row.
+  absl::btree_set<std::string> values;
+
+  [[nodiscard]] const ForeignKey& get_key() const {
+    return kind == Kind::kReferencingWrite ? relation->foreign_keys[key_index]
+                                           : relation->referencing_keys[key_index].key;
+  }
+};
+
+// Whether the column is on either side of a foreign key.
+bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index);
+// Whether changing the column needs kUpdateLock: a foreign key could reference it, or it determines
+// where the row is stored.
+bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_index);
+// Whether the rows differ in such a column.
+bool has_changed_key(const RelationDescriptor& relation, std::span<const Value> old_row,
+                     std::span<const Value> new_row);
+// Whether `node` itself can call encode_reference_changes with a result.
+bool can_change_references(const PlanNode& node);
+
+// Appends the changes of one row to `output`. `old_row` is empty for an insertion, and `new_row`
+// for a deletion.
+void encode_reference_changes(const RelationDescriptor& relation, std::span<const Value> old_row,
+                              std::span<const Value> new_row, std::string& output);
+// Adds the encoded changes of a statement with `plan` to `changes`. Returns the bytes that adds.
+size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,
+                                std::vector<ReferenceChange>& changes);
+
+}  // namespace tessera

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "catalog/relation_descriptor.h"
+#include "common/sql_error.h"
+#include "runtime/event_loop.h"
+#include "sql/plan/expression.h"
+#include "sql/plan/reference_changes.h"
+#include "sql/plan/row_batch.h"
+
+namespace tessera {
+
+// Rows that the coordinator supplies to a plan.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+  // Appends the next rows, possibly none, to `batch`, which is empty and has the right column
+  // count. Every value of an appended row must be assigned. Returns false if no rows follow these.
+  virtual Task<bool> read_rows(RowBatch& batch) = 0;
+};
+
+// Selects the rows whose column equals one of `values`, which are comparable with it.
+struct ColumnLookup {
+  uint32_t column_index = 0;
+  Row values;
+};
+
+// What a statement needs from its session. All operations can throw SqlError.
+class SessionServices {
+ public:
+  virtual ~SessionServices() = default;
+  // Runs one kSessionCall. `arguments` have the types of its children, and outlive the task.
+  virtual Task<Value> call_function(const SessionFunction& function,
+                                    std::span<const Value> arguments) = 0;
+  // The same if it needs no suspension, which is much faster. Otherwise returns nullopt.
+  virtual std::optional<Value> try_call_function(const SessionFunction& /*function*/,
+                                                 std::span<const Value> /*arguments*/) {
+    return std::nullopt;
+  }
+  // Returns the rows of a VirtualTableNode, with all of the relation's columns. It can omit those
+  // that one of `lookups` does not select.
+  virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
+                                                        std::vector<ColumnLookup> lookups) = 0;
+  // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
+  virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+  // Takes the encoded kVerify operations (index_entries.h) of a statement that has written
+  // `tables`.
+  virtual Task<> enforce_deferrable_keys(
+      std::span<const std::shared_ptr<const RelationDescriptor>> /*tables*/,
+      std::string_view /*operations*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "deferrable constraints are not supported here");
+  }
+  // Checks the foreign keys and runs their actions, once a statement has made all of its changes.
+  virtual Task<> enforce_foreign_keys(std::vector<ReferenceChange> /*changes*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "foreign keys are not supported here");
+  }
+  // Reads the monotonic clock.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,92 @@
+// The part of Execution that increments escrow columns.
+
+#include <algorithm>
+
+#include "transaction/participant/access/execution.h"
+#include "types/row_codec.h"
+
+namespace tessera {
+namespace {
+
+// New increments can keep an outcome ambiguous forever. After this many waits the statement takes
+// the exclusive lock, whose queue is fair.
+constexpr int kMaxAmbiguousWaitCount = 16;
+// Bounds the memory behind a prepared increment whose home shard is unavailable.
+constexpr size_t kMaxUnmergedIncrementCount = size_t{1} << 16;
+
+}  // namespace
+
+void Execution::ignore_pending_increments() {
+  ignores_pending_increments_ = !request_.is_repeatable_read();
+}
+
+Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                    IncrementCallback decide_increment) {
+  const Target& target = get_target(shard_id);
+  ShardTransaction& transaction = *target.transaction;
+  LockTable& locks = target.primary->get_locks();
+  for (int wait_count = 0;; ++wait_count) {
+    check_target(target);
+    const auto row = locks.open_row(relation_id, key);
+    RowEntry& entry = row->second;
+    const LockModes held_modes = entry.lock.get_modes(transaction);
+    const auto record_lock = [&] { transaction.rows.push_back(row); };
+    co_await acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
+    if (entry.is_writer(transaction)) co_return false;
+    if (!entry.provisional_versions.empty()) co_await wait_for_provisional_versions(target, entry);
+    if (!entry.escrow) {
+      // Without an EscrowRow no increment is pending, so the store has every committed one.
+      const RowVersion newest = co_await read_newest_version(target, relation_id, key);
+      if (!entry.escrow && newest.value) {
+        entry.escrow = std::make_unique<EscrowRow>(decode_row(*newest.value));
+      }
+    }
+    const IncrementAction action = try_increment(target, row, decide_increment);
+    if (action == IncrementAction::kApply) {
+      record_increment(target, relation_id, key);
+      co_return true;
+    }
+
+    // Two statements that kept an unused escrow lock and then upgraded it would deadlock.
+    locks.restore_row_lock(transaction, row, held_modes);
+    if (action == IncrementAction::kLockExclusively || wait_count == kMaxAmbiguousWaitCount) {
+      co_return false;
+    }
+    // Another transaction's increment keeps `entry` alive. The mode makes all increments blockers.
+    LockWaiter waiter(transaction, entry.lock, kShareLock, record_lock);
+    entry.escrow->enqueue_waiter(waiter);
+    co_await wait_for_lock(target, waiter);
+  }
+}
+
+IncrementAction Execution::try_increment(const Target& target, RowTable::iterator row,
+                                         IncrementCallback decide_increment) {
+  ShardTransaction& transaction = *target.transaction;
+  const auto& [relation_id, key] = row->first;
+  EscrowRow* escrow = row->second.escrow.get();
+  const KeyChangeHistory& history = target.primary->get_key_changes();
+  if (escrow == nullptr || escrow->is_incremented_since(transaction.id, request_.command_id()) ||
+      !history.is_complete_after(snapshot_) || history.find_change(relation_id, key, snapshot_) ||
+      target.primary->get_state().get_increments().count_unmerged_increments(relation_id, key) >=
+          kMaxUnmergedIncrementCount) {
+    return IncrementAction::kLockExclusively;
+  }
+  EscrowOutcomes outcomes{.is_snapshot_retained = request_.is_repeatable_read()};
+  outcomes.current = escrow->compute_outcomes(transaction.id, outcomes.lowest, outcomes.highest);
+  Increment increment;
+  const IncrementAction action = decide_increment(outcomes, increment);
+  if (action != IncrementAction::kApply) return action;
+
+  // The log and the IncrementMerger each hold a copy of the row.
+  size_t row_size = key.size();
+  for (const Value& value : outcomes.current) row_size += value.get_memory_size();
+  count_written_bytes(target, 2 * row_size);
+  if (!escrow->add_pending_increment(transaction.id, request_.command_id(), increment)) {
+    return IncrementAction::kLockExclusively;
+  }
+  if (transaction.undo_log) transaction.undo_log->changed_rows.push_back(&row->second);
+  transaction.has_increments = true;
+  return IncrementAction::kApply;
+}
+
+}  // namespace tessera

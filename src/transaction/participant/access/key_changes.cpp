@@ -1,0 +1,92 @@
+#include "transaction/participant/access/key_changes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tessera {
+namespace {
+
+// Per shard. It holds about 500 updates of short keys.
+constexpr size_t kMaxHistorySize = size_t{192} << 10;
+constexpr size_t kEntryOverheadSize = 160;
+
+}  // namespace
+
+void PendingKeyChanges::record_move(RelationId relation_id, std::string_view old_key,
+                                    std::string_view new_key) {
+  operations_.emplace_back(Key(relation_id, old_key), new_key);
+  successors_.try_emplace(Key(relation_id, new_key));
+  Key original(relation_id, old_key);
+  if (auto moved = original_keys_.extract(original)) {
+    original.second = std::move(moved.mapped());
+  } else if (successors_.contains(original)) {
+    // The transaction inserted this row, so no other snapshot has seen it.
+    return;
+  }
+  original_keys_[Key(relation_id, new_key)] = original.second;
+  successors_[std::move(original)] = new_key;
+}
+
+void PendingKeyChanges::record_deletion(RelationId relation_id, std::string_view key) {
+  if (original_keys_.empty()) return;
+  if (auto moved = original_keys_.extract(Key(relation_id, key))) {
+    operations_.emplace_back(Key(relation_id, key), std::nullopt);
+    successors_[Key(relation_id, std::move(moved.mapped()))].reset();
+  }
+}
+
+void PendingKeyChanges::truncate_operations(size_t operation_count) {
+  if (operation_count == operations_.size()) return;
+  auto operations = std::exchange(*this, {}).operations_;
+  operations.resize(operation_count);
+  for (const auto& [key, new_key] : operations) {
+    if (new_key) {
+      record_move(key.first, key.second, *new_key);
+    } else {
+      record_deletion(key.first, key.second);
+    }
+  }
+}
+
+size_t KeyChangeHistory::get_entry_size(const Changes::value_type& entry) {
+  return kEntryOverheadSize + std::get<std::string>(entry.first).size() +
+         (entry.second ? entry.second->size() : 0);
+}
+
+void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp) {
+  if (changes.get_successors().size() > kMaxHistorySize / kEntryOverheadSize) {
+    mark_incomplete(commit_timestamp);
+    return;
+  }
+  for (const auto& [key, new_key] : changes.get_successors()) {
+    const auto [entry, is_new] =
+        changes_.try_emplace({key.first, key.second, commit_timestamp}, new_key);
+    if (!is_new) continue;
+    eviction_order_.push_back(entry);
+    byte_count_ += get_entry_size(*entry);
+  }
+  while (byte_count_ > kMaxHistorySize) {
+    const auto oldest = eviction_order_.front();
+    mark_incomplete(std::get<2>(oldest->first));
+    byte_count_ -= get_entry_size(*oldest);
+    changes_.erase(oldest);
+    eviction_order_.pop_front();
+  }
+}
+
+void KeyChangeHistory::mark_incomplete(Timestamp timestamp) {
+  incomplete_timestamp_ = std::max(incomplete_timestamp_, timestamp);
+}
+
+std::optional<KeyChangeHistory::Change> KeyChangeHistory::find_change(RelationId relation_id,
+                                                                      std::string_view key,
+                                                                      Timestamp timestamp) const {
+  if (changes_.empty()) return std::nullopt;
+  const auto next = changes_.upper_bound({relation_id, std::string(key), timestamp});
+  if (next == changes_.end()) return std::nullopt;
+  const auto& [next_relation_id, next_key, commit_timestamp] = next->first;
+  if (next_relation_id != relation_id || next_key != key) return std::nullopt;
+  return Change{commit_timestamp, next->second};
+}
+
+}  // namespace tessera

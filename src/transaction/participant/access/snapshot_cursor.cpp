@@ -1,0 +1,117 @@
+#include "transaction/participant/access/snapshot_cursor.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace tessera {
+namespace {
+
+constexpr size_t kBatchSize = size_t{256} << 10;
+constexpr size_t kMaxRangesPerBatch = 256;
+
+}  // namespace
+
+Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
+  rows.clear_rows();
+  if (!is_stable_) {
+    co_await execution_.stabilize_ranges(target_, relation_id_, ranges_);
+    is_stable_ = true;
+  }
+  const size_t end_index = std::min(ranges_.size(), range_index_ + kMaxRangesPerBatch);
+  while (range_index_ < end_index) {
+    KeyRange& range = ranges_[range_index_];
+    const size_t row_count = std::max<size_t>(1, max_row_count - rows.get_row_count());
+    const bool has_own_writes = target_.transaction && target_.transaction->has_writes;
+    RowBuffer stored_rows;
+    auto remainder =
+        co_await read_stored_rows(range, row_count, has_own_writes ? stored_rows : rows);
+    execution_.check_target(target_);
+    if (has_own_writes) {
+      remainder = merge_own_writes(range, stored_rows, std::move(remainder), row_count, rows);
+    }
+    if (execution_.request_.reports_reads()) {
+      execution_.record_read(
+          target_, relation_id_,
+          remainder && !range.is_single_key ? KeyRange{range.start, *remainder} : range);
+    }
+    if (remainder) {
+      range.start = std::move(*remainder);
+      break;
+    }
+    ++range_index_;
+    if (rows.get_row_count() >= max_row_count || rows.get_byte_count() >= kBatchSize) break;
+  }
+  // Readers take no relation lock, so the rows can have been dropped during the read.
+  execution_.check_target(target_);
+  execution_.check_relation_version(target_, /*has_started=*/true);
+  co_return range_index_ < ranges_.size();
+}
+
+Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange& range,
+                                                                  size_t max_row_count,
+                                                                  RowBuffer& rows) {
+  MvccStore& store = execution_.environment_.store;
+  const TableShard table{relation_id_, target_.primary->get_shard_id()};
+  ShardParticipant& primary = *target_.primary;
+  if (ShardSnapshot* detached_rows = primary.get_detached_rows()) {
+    co_return co_await store.scan_shard_snapshot(*detached_rows, table, range, execution_.snapshot_,
+                                                 max_row_count, rows);
+  }
+  ++primary.store_read_count;
+  const absl::Cleanup end_read = [&primary] { --primary.store_read_count; };
+  if (!range.is_single_key) {
+    co_return co_await store.scan_rows(table, range, execution_.snapshot_, max_row_count, rows);
+  }
+  const RowVersion version = co_await store.read_row(table, range.start, execution_.snapshot_);
+  if (version.value) rows.append_row(range.start, *version.value);
+  co_return std::nullopt;
+}
+
+std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& range,
+                                                            const RowBuffer& stored_rows,
+                                                            std::optional<std::string> remainder,
+                                                            size_t max_row_count,
+                                                            RowBuffer& rows) const {
+  size_t stored_index = 0;
+  const auto has_stored_row = [&] { return stored_index < stored_rows.get_row_count(); };
+  const auto copy_stored_row = [&] {
+    rows.append_row(stored_rows.get_key(stored_index), stored_rows.get_value(stored_index));
+    ++stored_index;
+  };
+
+  const RowTable& table = target_.primary->get_locks().get_rows();
+  size_t own_row_count = 0;
+  for (auto row = table.lower_bound(RowIdView(relation_id_, range.start)); row != table.end();
+       ++row) {
+    const auto& [relation_id, key] = row->first;
+    if (relation_id != relation_id_ || !range.contains_key(key) ||
+        (remainder && key >= *remainder)) {
+      break;
+    }
+    if (!row->second.lock.is_held_by(*target_.transaction)) continue;
+    const uint32_t command_id = execution_.request_.command_id();
+    const auto* write = row->second.find_write_before(*target_.transaction, command_id);
+    const Increment* total =
+        write == nullptr && row->second.escrow
+            ? row->second.escrow->find_total_before(target_.transaction->id, command_id)
+            : nullptr;
+    if (write == nullptr && total == nullptr) continue;
+
+    while (has_stored_row() && stored_rows.get_key(stored_index) < key) copy_stored_row();
+    if (own_row_count >= max_row_count ||
+        (own_row_count > 0 && rows.get_byte_count() >= 2 * kBatchSize)) {
+      return key;
+    }
+    if (has_stored_row() && stored_rows.get_key(stored_index) == key) {
+      if (total != nullptr) {
+        rows.append_row(key, add_to_encoded_row(stored_rows.get_value(stored_index), *total));
+      }
+      ++stored_index;
+    }
+    if (write != nullptr && write->value) rows.append_row(key, *write->value);
+    ++own_row_count;
+  }
+  while (has_stored_row()) copy_stored_row();
+  return remainder;
+}
+
+}  // namespace tessera

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "transaction/participant/access/execution.h"
+
+namespace tessera {
+
+// Reads key ranges of one shard at the execution's snapshot, merged with the writes of the
+// transaction's earlier statements.
+class SnapshotCursor final : public RowCursor {
+ public:
+  SnapshotCursor(Execution& execution, Execution::Target& target, RelationId relation_id,
+                 std::vector<KeyRange> ranges)
+      : execution_(execution),
+        target_(target),
+        relation_id_(relation_id),
+        ranges_(std::move(ranges)) {}
+
+  Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override;
+
+ private:
+  // Like MvccStore::scan_rows, for single keys too.
+  Task<std::optional<std::string>> read_stored_rows(const KeyRange& range, size_t max_row_count,
+                                                    RowBuffer& rows);
+  // `stored_rows` covers `range` up to `remainder`. Returns the start of the unmerged remainder.
+  std::optional<std::string> merge_own_writes(const KeyRange& range, const RowBuffer& stored_rows,
+                                              std::optional<std::string> remainder,
+                                              size_t max_row_count, RowBuffer& rows) const;
+
+  Execution& execution_;
+  Execution::Target& target_;
+  RelationId relation_id_;
+  // The start of the current range advances as it is read.
+  std::vector<KeyRange> ranges_;
+  size_t range_index_ = 0;
+  bool is_stable_ = false;
+};
+
+}  // namespace tessera

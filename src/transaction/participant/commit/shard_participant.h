@@ -1,0 +1,163 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+#include "replication/replica.h"
+#include "transaction/messages.pb.h"
+#include "transaction/participant/commit/shard_state.h"
+#include "transaction/participant/locks/lock_table.h"
+#include "transaction/participant/shard_load.h"
+
+namespace tessera {
+
+// How often a writer checks whether the store is still overloaded.
+inline constexpr Duration kOverloadPollInterval = 5ms;
+
+// Returns the 40001 error for a shard that cannot serve a transaction now.
+SqlError make_unavailable_error(ShardId shard_id);
+
+// Returns the 08007 error for a logged decision or vote whose fate this primary cannot tell.
+SqlError make_lost_entry_error(ShardId shard_id);
+
+// Returns the 40001 error for a transaction that has started from an aborted provisional version.
+SqlError make_predecessor_error(ShardId shard_id);
+
+// Returns the error that makes the coordinator send a request again after a cutover.
+SqlError make_draining_error(ShardId shard_id);
+
+// One term of a replica as its shard's primary: the participant's side of two-phase commit.
+// Coroutines keep it alive through a shared_ptr, and check is_stopped after every suspension,
+// because the replica and its state can be gone by then.
+//
+// Invariants:
+// 1. A transaction commits on its home shard only while that primary has it in memory and no fence
+//    for it has been appended. So a fence without an earlier COMMIT entry is a final abort. The
+//    same holds for each shard's vote in a parallel commit, which that shard cannot take back.
+// 2. A prepare or commit timestamp comes from the clock when the writes become undecided, and a
+//    reader advances the clock first. So once a reader has waited for the undecided writes at or
+//    below its snapshot, no version at or below that snapshot can still appear.
+// 3. A transaction is logged after the entries that end the earlier holders of its locks, or with a
+//    vote that names them as predecessors. Such a vote counts only once they have committed. So the
+//    writes of a row are applied in lock order, with increasing timestamps.
+// 4. A transaction with logged increments ends only once its outcome has been applied, so every
+//    prepared increment of the IncrementMerger belongs to an undecided transaction. After the wait
+//    of invariant 2, the merger has therefore written all versions at or below the snapshot.
+class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
+ public:
+  // Takes the locks of the prepared transactions of `state`.
+  ShardParticipant(ShardEnvironment& environment, ShardState& state, Replica& replica, Epoch epoch);
+
+  // Ends every transaction. Logged ones continue on the next primary.
+  void stop_primary();
+  void report_applied(LogIndex index);
+
+  // These four implement the methods of ShardStateMachine for a planned transfer.
+  [[nodiscard]] Duration get_oldest_transaction_age() const;
+  void set_draining(bool is_draining);
+  [[nodiscard]] bool is_drained() const;
+  void abort_unprepared_transactions();
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // Notified when a drain starts.
+  WaitQueue& get_drain_queue() { return drain_started_; }
+  Duration get_write_delay() { return replica_.get_write_delay(); }
+  Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
+
+  // A read at a settled snapshot continues after the primary has stopped. If the replica's rows are
+  // then deleted, it continues on `rows`, a snapshot of them.
+  void detach_from_replica(std::shared_ptr<ShardSnapshot> rows);
+  [[nodiscard]] ShardSnapshot* get_detached_rows() const { return detached_rows_.get(); }
+  [[nodiscard]] ShardState::Relation get_relation(RelationId relation_id) const;
+  // The reads from the store that are in progress.
+  uint32_t store_read_count = 0;
+  ShardLoad load;
+
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] const ShardState& get_state() const { return state_; }
+  LockTable& get_locks() { return locks_; }
+  [[nodiscard]] const KeyChangeHistory& get_key_changes() const { return key_changes_; }
+
+  // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
+  bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
+  // Waits for has_lease. Throws 40001 if the primary stops first.
+  Task<> wait_for_lease(Timestamp timestamp);
+
+  // Makes the transaction's writes and locks durable and returns its prepare timestamp, or ends it
+  // and returns 0 if it has none. Throws 40001 for a no vote.
+  Task<Timestamp> prepare_transaction(TransactionId id);
+  // Like prepare_transaction, for any shard of a parallel commit: it logs `vote` even without
+  // writes. Throws 08007 if the primary stopped after appending it.
+  Task<Timestamp> vote_for_transaction(TransactionId id, proto::Vote vote,
+                                       absl::Span<const TransactionId> predecessor_ids);
+  // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
+  // and 08007 if the primary stopped after appending the decision.
+  Task<Timestamp> commit_transaction(TransactionId id, bool must_log);
+  // Applies the outcome that the home shard or the coordinator gave; 0 is an abort.
+  void finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
+  // Aborts the transaction unless it is prepared, in which case only the home shard can decide.
+  void disconnect_transaction(ShardTransaction& transaction);
+  // On the home shard, or a participant of a parallel commit: returns VOTED or the outcome, after
+  // making a commit impossible if the transaction has no connected coordinator or `force_abort` is
+  // set.
+  Task<proto::Verdict> resolve_transaction(TransactionId id, bool force_abort);
+  // Returns a timestamp below which no transaction is or will be prepared on this shard.
+  Task<Timestamp> find_settled_timestamp();
+  // Deletes decisions below `cutoff`, which must be settled on every shard.
+  Task<> expire_decisions(Timestamp cutoff);
+
+ private:
+  void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
+  // Throws 40001 unless the transaction is open here and has no running request.
+  ShardTransactionPointer get_idle_transaction(TransactionId id);
+  // Like get_idle_transaction, once the transaction can be logged.
+  Task<ShardTransactionPointer> wait_until_loggable(TransactionId id);
+  // Waits for the end of each predecessor that has voted. Returns false if any has aborted, or
+  // after a timeout.
+  Task<bool> wait_for_predecessors(const ShardTransaction& transaction);
+  bool fits_in_one_entry(const ShardTransaction& transaction);
+  // Makes the write of a restored transaction to `row`, if there is one, provisional.
+  static void restore_provisional_version(RowEntry& row);
+  // Its writes must follow those of the predecessor, whose outcome recovery has yet to find.
+  [[nodiscard]] bool has_restored_predecessor(const ShardTransaction& transaction) const;
+  // Call it once the transaction's only entry before its outcome has been encoded.
+  static void release_rows_early(ShardTransaction& transaction);
+  LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
+                        std::string write_set = {}, bool has_increments = false,
+                        const proto::Vote* vote = nullptr);
+  // Throws 40001 if it aborts the transaction.
+  void abort_if_fenced(ShardTransaction& transaction);
+  // Returns false if the primary stopped first.
+  Task<bool> wait_until_applied(LogIndex index);
+  // Returns the timestamp of the last entry, which carries `vote`.
+  Task<Timestamp> log_prepare(ShardTransaction& transaction, const proto::Vote* vote = nullptr);
+  // For a transaction with increments. `commit_timestamp` is 0 for an abort.
+  Task<> apply_outcome(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  // Call it just before appending the first entry that applies the transaction's writes.
+  void record_commit(const ShardTransaction& transaction, Timestamp commit_timestamp);
+  Task<> apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  void end_committed_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
+  void end_transaction(ShardTransaction& transaction);
+  Task<> release_remaining_locks(ShardTransactionPointer transaction);
+
+  ShardEnvironment& environment_;
+  ShardState& state_;
+  Replica& replica_;
+  ShardId shard_id_;
+  Epoch epoch_;
+  bool is_stopped_ = false;
+  bool is_draining_ = false;
+  WaitQueue drain_started_;
+  std::shared_ptr<ShardSnapshot> detached_rows_;
+  ShardState::Relations detached_relations_;
+  LogIndex applied_index_ = 0;
+  WaitQueue applied_;
+  LockTable locks_;
+  KeyChangeHistory key_changes_;
+  // Ids whose fence has been appended and not yet applied.
+  absl::flat_hash_set<TransactionId> fencing_ids_;
+};
+
+}  // namespace tessera

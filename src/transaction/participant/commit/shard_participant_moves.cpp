@@ -1,0 +1,70 @@
+// The parts of ShardParticipant that serve a planned transfer to another primary.
+
+#include <algorithm>
+
+#include "transaction/participant/commit/shard_participant.h"
+
+namespace tessera {
+namespace {
+
+using State = ShardTransaction::State;
+
+// A drain waits for the second phase of a recently prepared transaction, which saves the next
+// primary from asking for its outcome. An older one is in doubt, and moves with the log.
+constexpr Duration kSecondPhaseTimeout = 20ms;
+
+}  // namespace
+
+SqlError make_draining_error(ShardId shard_id) {
+  return SqlError(SqlState::kShardDraining, "shard {} is moving to another worker", shard_id);
+}
+
+Duration ShardParticipant::get_oldest_transaction_age() const {
+  const TimePoint now = environment_.loop.get_time();
+  Duration age{};
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (transaction->state != State::kPrepared && transaction->state != State::kApplying &&
+        !transaction->can_restart()) {
+      age = std::max(age, now - transaction->start_time);
+    }
+  }
+  return age;
+}
+
+void ShardParticipant::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  if (!is_draining) return;
+  drain_started_.notify_all();
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    for (LockWaiter* waiter : transaction->waiters) waiter->wakeup.notify_all();
+  }
+}
+
+bool ShardParticipant::is_drained() const {
+  const TimePoint in_doubt_time = environment_.loop.get_time() - kSecondPhaseTimeout;
+  return std::ranges::all_of(locks_.get_transactions(), [&](const auto& entry) {
+    return entry.second->state == State::kPrepared && entry.second->prepare_time <= in_doubt_time;
+  });
+}
+
+void ShardParticipant::abort_unprepared_transactions() {
+  std::vector<ShardTransactionPointer> transactions;
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (transaction->can_abort_locally()) transactions.push_back(transaction);
+  }
+  for (const auto& transaction : transactions) finish_transaction(*transaction, 0);
+}
+
+void ShardParticipant::detach_from_replica(std::shared_ptr<ShardSnapshot> rows) {
+  detached_rows_ = std::move(rows);
+  detached_relations_ = state_.get_relations();
+}
+
+ShardState::Relation ShardParticipant::get_relation(RelationId relation_id) const {
+  const ShardState::Relations& relations =
+      detached_rows_ ? detached_relations_ : state_.get_relations();
+  const auto found = relations.find(relation_id);
+  return found == relations.end() ? ShardState::Relation{} : found->second;
+}
+
+}  // namespace tessera

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replication/hybrid_clock.h"
+#include "runtime/wait_queue.h"
+#include "transaction/participant/commit/decision_log.h"
+#include "transaction/participant/commit/increment_merger.h"
+
+namespace tessera {
+
+// What the shards of one worker event loop share.
+struct ShardEnvironment {
+  // The horizon can pass the clock of a worker that is down or cut off from the controller.
+  Timestamp generate_snapshot() {
+    clock.observe_timestamp(store.get_garbage_collection_horizon());
+    return clock.generate_timestamp();
+  }
+
+  EventLoop& loop;
+  MvccStore& store;
+  HybridClock& clock;
+  // Reused for each entry, so that applying one allocates nothing.
+  proto::ShardEntry entry_buffer;
+  proto::WriteSet write_set_buffer;
+  // The chunks of large transactions that are in flight, on all shards.
+  size_t chunk_count = 0;
+  WaitQueue chunk_finished;
+};
+
+// The state that every replica of a shard derives from its log: rows (in the store), relation
+// versions, prepared transactions and commit decisions.
+class ShardState {
+ public:
+  struct Relation {
+    // 0 if the relation is built in or does not exist.
+    uint64_t version = 0;
+    Timestamp creation_timestamp = 0;
+  };
+
+  using Relations = absl::btree_map<RelationId, Relation>;
+
+  struct PreparedTransaction {
+    Timestamp prepare_timestamp = 0;
+    // Serialized WriteSets that have not been applied.
+    std::list<std::string> write_sets;
+    // The timestamp of the PREPARE entry that has a Vote, or of a later commit of a predecessor. 0
+    // without a vote, or with a void one.
+    Timestamp vote_timestamp = 0;
+    std::vector<ShardId> participant_shard_ids;
+    // Those of the vote that have not committed.
+    std::vector<TransactionId> predecessor_ids;
+    // apply_commit_early has written the only remaining WriteSet. Not replicated.
+    bool is_applied_early = false;
+  };
+
+  ShardState(ShardEnvironment& environment, ShardId shard_id)
+      : environment_(environment),
+        shard_id_(shard_id),
+        decisions_(environment.store, shard_id),
+        increments_(environment.store, shard_id) {}
+
+  void apply_entry(std::string_view payload);
+  // Makes the writes of a prepared transaction with one WriteSet and no increments visible before
+  // its COMMIT_PREPARED entry is applied. The decision must be durable on the home shard, which
+  // makes these writes part of every future of this shard.
+  void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
+  [[nodiscard]] std::string save_state() const;
+  [[nodiscard]] size_t count_prepared_bytes() const;
+  void restore_state(std::string_view bytes);
+
+  [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
+  [[nodiscard]] const Relations& get_relations() const { return relations_; }
+  [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
+  [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
+  [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
+  get_prepared_transactions() const {
+    return prepared_transactions_;
+  }
+  // Returns null unless the transaction is prepared with a vote of a parallel commit.
+  [[nodiscard]] const PreparedTransaction* find_vote(TransactionId id) const;
+  // No row version of this shard is newer.
+  [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
+  // No update of a primary key on this shard is newer.
+  [[nodiscard]] Timestamp get_key_change_timestamp() const { return key_change_timestamp_; }
+  [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
+
+ private:
+  void observe_timestamp(Timestamp timestamp);
+  // The result is valid until the next call.
+  const proto::WriteSet& parse_write_set(const std::string& bytes);
+  void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
+  void apply_prepare(const proto::ShardEntry& entry);
+  // `commit_timestamp` is 0 for an abort.
+  void remove_prepared(TransactionId id, Timestamp commit_timestamp);
+  void abort_increments(TransactionId id);
+  void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
+
+  ShardEnvironment& environment_;
+  ShardId shard_id_;
+  Timestamp max_timestamp_ = 0;
+  Timestamp key_change_timestamp_ = 0;
+  uint64_t max_id_block_ = 0;
+  Relations relations_;
+  absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
+  // The inverse of `predecessor_ids`, for prepared predecessors.
+  absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
+  DecisionLog decisions_;
+  IncrementMerger increments_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,96 @@
+#include "transaction/participant/locks/deadlock_detector.h"
+
+#include <algorithm>
+
+namespace tessera {
+
+using Member = proto::DeadlockProbe::Member;
+
+// A member that can overtake its blocker is preferred to every victim.
+constexpr uint64_t kOvertakingRank = UINT64_MAX;
+
+DeadlockDetector::DeadlockDetector(RpcNode& rpc_node) : rpc_node_(rpc_node) {
+  rpc_node.register_handler<proto::DeadlockProbe>(
+      [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) { handle_probe(probe); });
+}
+
+void DeadlockDetector::add_waiter(LockWaiter& waiter) {
+  waiter.wait_id = rpc_node_.get_loop().generate_random();
+  waiters_.emplace(waiter.transaction.id, &waiter);
+}
+
+void DeadlockDetector::remove_waiter(LockWaiter& waiter) {
+  auto entry = waiters_.lower_bound(waiter.transaction.id);
+  while (entry->second != &waiter) ++entry;
+  waiters_.erase(entry);
+}
+
+void DeadlockDetector::start_probe(LockWaiter& waiter) {
+  proto::DeadlockProbe probe;
+  probe.set_probe_id(rpc_node_.get_loop().generate_random());
+  extend_path(std::move(probe), waiter);
+}
+
+void DeadlockDetector::handle_probe(const proto::DeadlockProbe& probe) {
+  if (probe.path().empty()) return;
+  const auto [first, last] = waiters_.equal_range(probe.target_transaction_id());
+  for (auto entry = first; entry != last; ++entry) {
+    LockWaiter& waiter = *entry->second;
+    if (!waiter.is_linked()) continue;
+    if (probe.has_confirmed_count() || waiter.transaction.id == probe.path(0).transaction_id()) {
+      confirm_cycle(probe, waiter);
+    } else if (waiter.last_probe_id != probe.probe_id()) {
+      extend_path(probe, waiter);
+    }
+  }
+}
+
+void DeadlockDetector::extend_path(proto::DeadlockProbe probe, LockWaiter& waiter) {
+  // A cycle that leaves out the initiator is found by the probes of its own members.
+  if (std::ranges::count(probe.path(), waiter.transaction.id, &Member::transaction_id) > 0) return;
+  waiter.last_probe_id = probe.probe_id();
+  Member& member = *probe.add_path();
+  member.set_transaction_id(waiter.transaction.id);
+  member.set_wait_id(waiter.wait_id);
+  member.set_victim_rank(waiter.lock.can_overtake(waiter) ? kOvertakingRank : waiter.victim_rank);
+  for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter)) {
+    forward_probe(probe, *blocker);
+  }
+}
+
+void DeadlockDetector::confirm_cycle(proto::DeadlockProbe probe, LockWaiter& waiter) {
+  const auto get_member = [&probe](uint32_t index) -> const Member& {
+    return probe.path(static_cast<int>(index % probe.path_size()));
+  };
+  if (get_member(probe.confirmed_count()).wait_id() != waiter.wait_id) return;
+  probe.set_confirmed_count(probe.confirmed_count() + 1);
+
+  const TransactionList blockers = waiter.lock.find_blockers(waiter);
+  const auto blocker = std::ranges::find(
+      blockers, get_member(probe.confirmed_count()).transaction_id(), &ShardTransaction::id);
+  if (blocker == blockers.end()) return;
+
+  const Member& victim = *std::ranges::max_element(probe.path(), {}, [](const Member& member) {
+    return std::pair(member.victim_rank(), member.transaction_id());
+  });
+  if (static_cast<int>(probe.confirmed_count()) >= probe.path_size() &&
+      victim.wait_id() == waiter.wait_id) {
+    if (victim.victim_rank() != kOvertakingRank) {
+      waiter.is_deadlock_victim = true;
+      waiter.wakeup.notify_all();
+    } else if (waiter.lock.can_overtake(waiter)) {
+      waiter.lock.overtake_blockers(waiter);
+    }
+  } else {
+    forward_probe(probe, **blocker);
+  }
+}
+
+void DeadlockDetector::forward_probe(proto::DeadlockProbe& probe, const ShardTransaction& blocker) {
+  // A transaction that has started to commit waits for no lock.
+  if (blocker.state != ShardTransaction::State::kActive) return;
+  probe.set_target_transaction_id(blocker.id);
+  rpc_node_.send_to_connection(blocker.connection_id, probe);
+}
+
+}  // namespace tessera

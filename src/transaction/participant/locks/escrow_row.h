@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "transaction/log_entries.pb.h"
+#include "transaction/participant/locks/lock.h"
+#include "types/increment.h"
+
+namespace tessera {
+
+// A primary's record of the pending increments of one locked row. An increment is pending until its
+// transaction releases the lock, and until then it counts as one that can commit or abort.
+//
+// Invariant: the committed row plus any subset of the pending increments is within the bounds, and
+// satisfies the table's constraints. Each new increment is tested against the bounds, which covers
+// the subsets that contain it. A snapshot is always such a subset: a transaction that has released
+// the lock has advanced the clock, so it is in every snapshot that has a later increment.
+class EscrowRow {
+ public:
+  explicit EscrowRow(const Row& committed_row)
+      : committed_(committed_row),
+        logged_(committed_row),
+        lowest_(committed_row),
+        highest_(committed_row) {}
+
+  // Returns the committed row with the increments of `id`. Sets `lowest` and `highest` to the
+  // extremes, for each column, that the other pending increments can make of it.
+  Row compute_outcomes(TransactionId id, Row& lowest, Row& highest) const;
+  // Returns false, and changes nothing, if the transaction's total overflows.
+  [[nodiscard]] bool add_pending_increment(TransactionId id, uint32_t command_id,
+                                           const Increment& increment);
+
+  [[nodiscard]] bool has_increment(TransactionId id) const { return reservations_.contains(id); }
+  // Returns the total of the statements of `id` before `command_id`, or null if there is none.
+  [[nodiscard]] const Increment* find_total_before(TransactionId id, uint32_t command_id) const;
+  [[nodiscard]] bool is_incremented_since(TransactionId id, uint32_t command_id) const;
+  // Adds the total of `id`, if it has one, to `write`.
+  void encode_increment(TransactionId id, proto::RowWrite& write) const;
+
+  // Call it just before appending the entry that commits the increments of `id`.
+  void record_commit(TransactionId id);
+  // Ends the increments of `id`, which have aborted unless record_commit was called.
+  void release_increments(TransactionId id);
+  // Removes the increments that `id` has made since `command_id`.
+  void undo_increments(TransactionId id, uint32_t command_id);
+
+  // `waiter` is granted, without a lock, when the next pending increment ends.
+  void enqueue_waiter(LockWaiter& waiter) { waiters_.push_back(waiter); }
+
+ private:
+  struct Reservation {
+    struct Step {
+      uint32_t command_id = 0;
+      Increment total;
+    };
+    // Oldest first, and never empty.
+    absl::InlinedVector<Step, 1> steps;
+    // The most negative and the most positive total that each column has had, or NULL.
+    Increment lowest_total;
+    Increment highest_total;
+    bool is_committed = false;
+  };
+
+  void wake_waiters();
+
+  // With the increments of the transactions that have released the lock.
+  Row committed_;
+  // With the increments whose commit has been appended to the log.
+  Row logged_;
+  // `committed_` plus each reservation's `lowest_total` or `highest_total`.
+  Row lowest_;
+  Row highest_;
+  absl::btree_map<TransactionId, Reservation> reservations_;
+  boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>> waiters_;
+};
+
+// Returns `encoded_row` plus `increment`.
+std::string add_to_encoded_row(std::string_view encoded_row, const Increment& increment);
+
+}  // namespace tessera

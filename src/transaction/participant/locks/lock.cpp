@@ -1,0 +1,177 @@
+#include "transaction/participant/locks/lock.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "transaction/participant/shard_transaction.h"
+
+namespace tessera {
+
+bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& right) const {
+  return &left == &right ||
+         (is_advisory_ && left.family_id != 0 && left.family_id == right.family_id);
+}
+
+bool Lock::is_upgrade(const ShardTransaction& transaction) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return is_same_owner(transaction, *holder.transaction);
+  });
+}
+namespace {
+
+// Until then the queue is first in, first out, as a few sessions expect.
+constexpr uint8_t kHotLockWaitCount = 16;
+constexpr uint8_t kMaxOvertakenCount = 8;
+
+}  // namespace
+
+LockModes Lock::get_modes(const ShardTransaction& transaction) const {
+  const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  return holder == holders_.end() ? 0 : holder->modes;
+}
+
+ShardTransaction* Lock::find_holder(LockModes modes) const {
+  for (const Holder& holder : holders_) {
+    if ((holder.modes & modes) != 0) return holder.transaction;
+  }
+  return nullptr;
+}
+
+bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return (holder.modes & get_conflicting_modes(mode)) != 0 &&
+           !is_same_owner(transaction, *holder.transaction);
+  });
+}
+
+const LockWaiter* Lock::find_conflicting_waiter(LockMode mode) const {
+  const LockModes conflicts = get_conflicting_modes(mode);
+  if ((queued_modes_ & conflicts) == 0) return nullptr;
+  for (const LockWaiter& waiter : waiters_) {
+    if ((get_mode_bit(waiter.mode) & conflicts) != 0) return &waiter;
+  }
+  return nullptr;
+}
+
+void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
+  auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  if (holder == holders_.end()) holder = &holders_.emplace_back(Holder{&transaction, 0});
+  holder->modes |= get_mode_bit(mode);
+}
+
+bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
+  if (has_conflicting_holder(transaction, mode)) return false;
+  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_upgrade(transaction)) {
+    return false;
+  }
+  grant_lock(transaction, mode);
+  return true;
+}
+
+bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
+  for (; modes != 0; modes &= modes - 1) {
+    const auto mode = static_cast<LockMode>(std::countr_zero(modes));
+    // Transactions of one family can share an advisory lock, and the log does not have families.
+    if (!is_advisory_ && has_conflicting_holder(transaction, mode)) return false;
+    grant_lock(transaction, mode);
+  }
+  return true;
+}
+
+// A waiter that holds locks delays their queues too, and is what deadlocks consist of.
+Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
+  if (is_upgrade(waiter.transaction)) return waiters_.begin();
+  if (!waiter.holds_other_locks || wait_count_ < kHotLockWaitCount) return waiters_.end();
+  const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
+    return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
+           !is_held_by(other.transaction);
+  });
+  if (overtaken != waiters_.end()) ++overtaken->overtaken_count;
+  return overtaken;
+}
+
+void Lock::enqueue_waiter(LockWaiter& waiter) {
+  waiters_.insert(find_queue_position(waiter), waiter);
+  if (wait_count_ < kHotLockWaitCount) ++wait_count_;
+  queued_modes_ |= get_mode_bit(waiter.mode);
+}
+
+void Lock::remove_waiter(LockWaiter& waiter) {
+  waiter.unlink();
+  waiter.wakeup.notify_all();
+  grant_waiters();
+}
+
+void Lock::release_lock(const ShardTransaction& transaction) {
+  holders_.erase(std::ranges::find(holders_, &transaction, &Holder::transaction));
+  grant_waiters();
+}
+
+void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) {
+  std::ranges::find(holders_, &transaction, &Holder::transaction)->modes = modes;
+  grant_waiters();
+}
+
+bool Lock::can_overtake(const LockWaiter& waiter) const {
+  if (waiter.mode != LockMode::kRowExclusive) return false;
+  bool has_tentative_blocker = false;
+  for (const auto& [holder, modes] : holders_) {
+    const ShardTransaction::TentativeLock& tentative = holder->tentative_lock;
+    const LockModes conflicts =
+        holder == &waiter.transaction ? 0 : modes & get_conflicting_modes(waiter.mode);
+    if ((conflicts & ~(tentative.lock == this ? tentative.modes : 0)) != 0) return false;
+    has_tentative_blocker |= conflicts != 0;
+  }
+  const LockWaiter* earlier = find_conflicting_waiter(waiter.mode);
+  return has_tentative_blocker ||
+         (earlier != nullptr && earlier->transaction.tentative_lock.lock == this);
+}
+
+void Lock::overtake_blockers(LockWaiter& waiter) {
+  grant_waiter(waiter);
+  grant_waiters();
+}
+
+void Lock::grant_waiter(LockWaiter& waiter) {
+  waiter.unlink();
+  if (!is_held_by(waiter.transaction)) waiter.on_grant();
+  grant_lock(waiter.transaction, waiter.mode);
+  waiter.is_granted = true;
+  waiter.wakeup.notify_all();
+}
+
+void Lock::grant_waiters() {
+  LockModes blocked_modes = 0;
+  LockModes remaining_modes = 0;
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    LockWaiter& waiter = *next++;
+    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_upgrade(waiter.transaction)) ||
+        has_conflicting_holder(waiter.transaction, waiter.mode)) {
+      blocked_modes |= get_conflicting_modes(waiter.mode);
+      remaining_modes |= get_mode_bit(waiter.mode);
+      // Only upgrades overtake, and they precede all other requests.
+      if ((queued_modes_ & ~blocked_modes) == 0 && !is_upgrade(waiter.transaction)) return;
+      continue;
+    }
+    grant_waiter(waiter);
+  }
+  queued_modes_ = remaining_modes;
+}
+
+TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
+  TransactionList blockers;
+  for (const auto& [holder, modes] : holders_) {
+    if ((modes & get_conflicting_modes(waiter.mode)) != 0 &&
+        !is_same_owner(waiter.transaction, *holder)) {
+      blockers.push_back(holder);
+    }
+  }
+  if (!blockers.empty()) return blockers;
+  // A waiter that is compatible with the holders waits for an earlier request, which is not.
+  if (const LockWaiter* earlier = find_conflicting_waiter(waiter.mode)) {
+    blockers.push_back(&earlier->transaction);
+  }
+  return blockers;
+}
+
+}  // namespace tessera

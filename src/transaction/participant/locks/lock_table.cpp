@@ -1,0 +1,153 @@
+#include "transaction/participant/locks/lock_table.h"
+
+#include <algorithm>
+
+namespace tessera {
+
+ShardTransactionPointer LockTable::find_transaction(TransactionId id) const {
+  const auto found = transactions_.find(id);
+  return found == transactions_.end() ? nullptr : found->second;
+}
+
+ShardTransactionPointer LockTable::add_transaction(TransactionId id, ConnectionId connection_id) {
+  auto transaction = std::make_shared<ShardTransaction>();
+  transaction->id = id;
+  transaction->connection_id = connection_id;
+  transactions_.emplace(id, transaction);
+  return transaction;
+}
+
+void LockTable::remove_transaction(ShardTransaction& transaction) {
+  transaction.state = ShardTransaction::State::kEnded;
+  transaction.ended.notify_all();
+  for (WaitQueue* queue : transaction.awaited_queues) queue->notify_all();
+  for (LockWaiter* waiter : transaction.waiters) {
+    if (waiter->is_linked()) waiter->lock.remove_waiter(*waiter);
+  }
+  transactions_.erase(transaction.id);
+}
+
+bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_count) {
+  for (; max_row_count > 0 && !transaction.rows.empty(); --max_row_count) {
+    const auto row = transaction.rows.back();
+    transaction.rows.pop_back();
+    unlock_row(transaction, row);
+  }
+  if (!transaction.rows.empty()) return false;
+  release_relation_locks(transaction, 0);
+  return true;
+}
+
+void LockTable::release_relation_locks(ShardTransaction& transaction, size_t kept_count) {
+  for (auto& held = transaction.relation_locks; held.size() > kept_count; held.pop_back()) {
+    const auto lock = relation_locks_.find(held.back().relation_id);
+    lock->second.release_lock(transaction);
+    if (lock->second.is_free()) relation_locks_.erase(lock);
+  }
+}
+
+void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterator row) {
+  auto& rows = transaction.rows;
+  rows.erase(std::prev(std::find(rows.rbegin(), rows.rend(), row).base()));
+  unlock_row(transaction, row);
+}
+
+void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterator row,
+                                 LockModes modes) {
+  if (modes == 0) return release_row_lock(transaction, row);
+  row->second.lock.downgrade_lock(transaction, modes);
+}
+
+void LockTable::release_row_early(RowEntry& row) {
+  ShardTransaction* writer = row.lock.find_holder(RowEntry::kWriteModes);
+  if (writer != nullptr && writer->can_release_early && row.is_overwritten_by(*writer))
+    make_write_provisional(row, *writer);
+}
+
+void LockTable::make_write_provisional(RowEntry& row, ShardTransaction& writer) {
+  row.provisional_versions.push_back({&writer, std::move(row.writes.back().value).value_or("")});
+  row.writes.clear();
+  row.lock.downgrade_lock(writer, get_mode_bit(kKeyShareLock));
+}
+
+void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
+  RowEntry& entry = row->second;
+  if (entry.escrow) entry.escrow->release_increments(transaction.id);
+  if (entry.is_writer(transaction)) {
+    if (!entry.writes.empty()) entry.escrow.reset();
+    entry.writes.clear();
+  }
+  std::erase_if(entry.provisional_versions,
+                [&](const auto& version) { return version.writer == &transaction; });
+  entry.lock.release_lock(transaction);
+  if (entry.lock.is_free()) rows_.erase(row);
+}
+
+RowTable::iterator LockTable::open_row(RelationId relation_id, std::string_view key) {
+  const RowIdView row_id(relation_id, key);
+  const auto next = rows_.lower_bound(row_id);
+  if (next != rows_.end() && RowIdView(next->first) == row_id) return next;
+  const auto row = rows_.try_emplace(next, RowId(relation_id, key));
+  if (relation_id == kAdvisoryLockRelationId) row->second.lock.mark_advisory();
+  return row;
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
+    RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp,
+    bool includes_increments) const {
+  std::vector<ShardTransactionPointer> undecided;
+  for (const KeyRange& range : ranges) {
+    for (auto row = rows_.lower_bound(RowIdView(relation_id, range.start));
+         row != rows_.end() && row->first.first == relation_id &&
+         range.contains_key(row->first.second);
+         ++row) {
+      for (const auto& [writer, value] : row->second.provisional_versions) {
+        if (writer->timestamp <= timestamp) undecided.push_back(writer->shared_from_this());
+      }
+      if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
+      for (const auto& [writer, modes] : row->second.lock.get_holders()) {
+        if (writer->is_undecided() && writer->timestamp <= timestamp &&
+            row->second.is_changed_under(modes, includes_increments) &&
+            (undecided.empty() || undecided.back().get() != writer)) {
+          undecided.push_back(writer->shared_from_this());
+        }
+      }
+    }
+  }
+  return undecided;
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
+    std::span<const RelationId> relation_ids) const {
+  std::vector<ShardTransactionPointer> undecided;
+  for (const auto& [id, transaction] : transactions_) {
+    if (!transaction->is_undecided() || !transaction->has_writes) continue;
+    if (relation_ids.empty() || std::ranges::any_of(relation_ids, [&](RelationId relation_id) {
+          return transaction->find_relation_lock(relation_id) != nullptr;
+        })) {
+      undecided.push_back(transaction);
+    }
+  }
+  return undecided;
+}
+
+std::vector<ShardTransactionPointer> LockTable::find_active_transactions(
+    absl::Span<const TransactionId> ids) const {
+  std::vector<ShardTransactionPointer> active;
+  for (const TransactionId id : ids) {
+    ShardTransactionPointer transaction = find_transaction(id);
+    if (transaction && transaction->state == ShardTransaction::State::kActive)
+      active.push_back(std::move(transaction));
+  }
+  return active;
+}
+
+ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,
+                                                         LockMode mode) const {
+  const auto lock = relation_locks_.find(relation_id);
+  if (lock == relation_locks_.end()) return nullptr;
+  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(mode));
+  return holder != nullptr && holder->is_undecided() ? holder->shared_from_this() : nullptr;
+}
+
+}  // namespace tessera

@@ -1,0 +1,237 @@
+#include "worker/execution_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "rpc/frame.h"
+#include "sql/executor/shard_dispatcher.h"
+
+namespace tessera {
+namespace {
+
+// A request commits only if its answer certainly fits in a message: the error for an oversized
+// answer would hide the commit. The coordinator then commits with a request of its own.
+constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
+
+}  // namespace
+
+ExecutionService::ExecutionService(RpcNode& rpc_node, ShardSet& shards,
+                                   ProgramRunner& program_runner)
+    : rpc_node_(rpc_node),
+      shards_(shards),
+      program_runner_(program_runner),
+      deadlock_detector_(rpc_node),
+      admission_queue_(rpc_node.get_loop(), "worker") {
+  rpc_node.register_handler<proto::ExecuteRequest>(
+      [this](proto::ExecuteRequest request, RpcCaller caller) {
+        rpc_node_.get_loop().spawn_task(serve_request(std::move(request), caller));
+      });
+  rpc_node.register_handler<proto::FetchRequest>(
+      [this](const proto::FetchRequest& request, RpcCaller caller) {
+        handle_fetch(request, caller);
+      });
+  rpc_node.register_handler<proto::CancelRequest>(
+      [this](const proto::CancelRequest& request, RpcCaller caller) {
+        const auto found = streams_.find({caller.connection_id, request.execution_id()});
+        if (found != streams_.end()) found->second->execution.cancel_execution();
+      });
+}
+
+void ExecutionService::cancel_connection(ConnectionId connection_id) {
+  for (auto entry = streams_.lower_bound({connection_id, 0});
+       entry != streams_.end() && entry->first.first == connection_id; ++entry) {
+    entry->second->execution.cancel_execution();
+  }
+}
+
+Timestamp ExecutionService::find_oldest_snapshot() {
+  Timestamp oldest = shards_.get_environment().generate_snapshot();
+  for (const auto& [id, stream] : streams_) {
+    if (const Timestamp snapshot = stream->execution.get_snapshot()) {
+      oldest = std::min(oldest, snapshot);
+    }
+  }
+  return oldest;
+}
+
+// A request is rejected as a whole before it changes anything, so the coordinator can resend it.
+Execution::Targets ExecutionService::admit_request(const proto::ExecuteRequest& request,
+                                                   RpcCaller caller) {
+  if (request.shards().empty()) {
+    throw SqlError(SqlState::kInternalError, "ExecuteRequest names no shard");
+  }
+  Execution::Targets targets;
+  for (const auto& shard : request.shards()) {
+    auto primary = shards_.find_primary(shard.shard_id());
+    if (!primary || primary->get_epoch() != shard.epoch()) {
+      if (shard.prior_request_count() > 0 && !request.is_pipelined()) {
+        throw make_unavailable_error(shard.shard_id());
+      }
+      throw SqlError(SqlState::kNotPrimary, "shard {} has no primary of epoch {} here",
+                     shard.shard_id(), shard.epoch());
+    }
+    auto transaction = primary->get_locks().find_transaction(request.transaction_id());
+    if (request.is_pipelined() &&
+        shard.prior_request_count() > (transaction ? transaction->request_count : 0)) {
+      throw SqlError(SqlState::kNotPrimary, "shard {} has refused an earlier request",
+                     shard.shard_id());
+    }
+    if (shard.prior_request_count() != (transaction ? transaction->request_count : 0) ||
+        (transaction && transaction->state != ShardTransaction::State::kActive)) {
+      throw make_unavailable_error(shard.shard_id());
+    }
+    if (primary->is_draining() && request.takes_locks() && !transaction) {
+      throw make_draining_error(shard.shard_id());
+    }
+    targets.push_back({std::move(primary), std::move(transaction)});
+  }
+  for (auto& [primary, transaction, is_settled] : targets) {
+    primary->load.count_request(request.takes_locks());
+    if (!request.takes_locks()) continue;
+    if (!transaction) {
+      transaction =
+          primary->get_locks().add_transaction(request.transaction_id(), caller.connection_id);
+      transaction->start_time = rpc_node_.get_loop().get_time();
+    }
+    ++transaction->request_count;
+    ++transaction->running_request_count;
+  }
+  return targets;
+}
+
+Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller caller) {
+  Execution::Targets targets;
+  try {
+    targets = admit_request(request, caller);
+  } catch (const SqlError& error) {
+    rpc_node_.send_error(caller, error);
+    co_return;
+  }
+  Execution execution(shards_.get_environment(), deadlock_detector_, request, std::move(targets));
+  Stream stream{.execution = execution, .caller = caller};
+  const StreamId stream_id(caller.connection_id, request.execution_id());
+  streams_.emplace(stream_id, &stream);
+  const absl::Cleanup unregister_stream = [&] { streams_.erase(stream_id); };
+
+  proto::ExecuteResponse response;
+  std::unique_ptr<SqlError> failure;
+  try {
+    co_await stream_batches(request, stream, response);
+  } catch (SqlError& error) {
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  // An error can depend on any provisional value.
+  if (failure && execution.has_provisional_reads()) {
+    try {
+      co_await execution.confirm_provisional_versions();
+    } catch (SqlError& error) {
+      *failure = std::move(error);
+    }
+  }
+  const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
+  if (request.takes_locks()) {
+    for (const auto& [primary, transaction, is_settled] : execution.get_targets()) {
+      --transaction->running_request_count;
+      if (transaction->undo_log) transaction->ended.notify_all();
+      // A statement that failed halfway must never commit. After a savepoint, the coordinator
+      // rolls it back or aborts.
+      if (is_redirected || (failure && stream.has_started_program && request.savepoint_id() == 0)) {
+        if (!is_redirected) transaction->failure = std::make_unique<SqlError>(*failure);
+        primary->finish_transaction(*transaction, 0);
+      }
+    }
+  }
+
+  try {
+    if (stream.caller.request_id == 0) co_await wait_for_caller(stream);
+    // The log of a commit confirms the primary. Every other answer needs the lease, errors too.
+    if (!failure && request.commits() && stream.caller.request_id == caller.request_id &&
+        response.batch().size() <= kMaxCommittingBatchSize) {
+      co_await execution.get_targets().front().primary->commit_transaction(
+          request.transaction_id(), request.must_log_commit());
+      response.set_is_committed(true);
+      response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
+      rpc_node_.send_response(stream.caller, response);
+    } else if (failure) {
+      if (!is_redirected) {
+        co_await execution.confirm_leases();
+      }
+      rpc_node_.send_error(stream.caller, *failure);
+    } else {
+      co_await send_batch(stream, response);
+    }
+  } catch (const SqlError& error) {
+    if (stream.caller.request_id != 0) rpc_node_.send_error(stream.caller, error);
+  }
+}
+
+Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, Stream& stream,
+                                        proto::ExecuteResponse& response) {
+  if (request.takes_locks() && request.savepoint_id() != 0) {
+    stream.execution.mark_savepoint();
+    if (request.rolls_back()) co_return co_await stream.execution.roll_back_to_savepoint();
+  }
+  const bool is_new =
+      request.takes_locks() ? !request.holds_other_locks() : request.transaction_id() == 0;
+  if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
+  co_await stream.execution.open_relation();
+  switch (static_cast<ShardOperation>(request.operation())) {
+    case ShardOperation::kValidateReads:
+      co_return co_await stream.execution.validate_reads();
+    case ShardOperation::kAcquireAdvisoryLock:
+      if (co_await stream.execution.acquire_advisory_lock()) response.set_batch("granted");
+      co_return;
+    case ShardOperation::kInheritAdvisoryLocks:
+      co_return stream.execution.inherit_advisory_locks();
+    case ShardOperation::kWatchTransaction:
+      co_return co_await stream.execution.watch_transaction();
+    default:
+      if (request.program().empty()) co_return;
+  }
+
+  absl::InlinedVector<std::string_view, 1> inputs;
+  for (const auto& shard : request.shards()) inputs.push_back(shard.input());
+  stream.has_started_program = true;
+  const auto program = program_runner_.start_program(request.program(), request.arguments(), inputs,
+                                                     stream.execution);
+  // The next batch is produced while the previous one travels.
+  while (co_await program->produce_batch(*response.mutable_batch())) {
+    co_await stream.execution.yield_if_needed();
+    if (response.batch().empty()) continue;
+    stream.execution.forbid_restart();
+    co_await wait_for_caller(stream);
+    response.set_has_more(true);
+    co_await send_batch(stream, response);
+    response.Clear();
+  }
+}
+
+Task<> ExecutionService::wait_for_caller(Stream& stream) {
+  while (stream.caller.request_id == 0) {
+    if (stream.execution.is_canceled()) {
+      throw SqlError(SqlState::kQueryCanceled, "canceling statement");
+    }
+    co_await stream.execution.wait_on_queue(stream.fetch_arrived);
+  }
+}
+
+Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
+  if (stream.execution.has_provisional_reads()) co_await stream.execution.prepare_answer(response);
+  co_await stream.execution.confirm_leases();
+  stream.execution.report_reads(response);
+  response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
+  rpc_node_.send_response(std::exchange(stream.caller, {}), response);
+}
+
+void ExecutionService::handle_fetch(const proto::FetchRequest& request, RpcCaller caller) {
+  const auto found = streams_.find({caller.connection_id, request.execution_id()});
+  if (found == streams_.end()) {
+    rpc_node_.send_error(caller, SqlError(SqlState::kSerializationFailure,
+                                          "could not fetch rows: the connection to a worker was "
+                                          "lost during the statement"));
+    return;
+  }
+  found->second->caller = caller;
+  found->second->fetch_arrived.notify_all();
+}
+
+}  // namespace tessera

@@ -1,0 +1,243 @@
+#include "worker/participant_service.h"
+
+#include "runtime/task_group.h"
+
+namespace tessera {
+namespace {
+
+// A snapshot round stops waiting for a prepared transaction whose home shard has had enough time to
+// fail over.
+constexpr Duration kInDoubtTimeout = 4s;
+constexpr Duration kInDoubtPollInterval = 100ms;
+constexpr Duration kLoadUpdateInterval = 1s;
+
+}  // namespace
+
+ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_view,
+                                       MvccStore& store, HybridClock& clock,
+                                       ProgramRunner& program_runner, Duration decision_retention)
+    : rpc_node_(rpc_node),
+      shards_(rpc_node.get_loop(), store, clock),
+      executions_(rpc_node, shards_, program_runner),
+      recovery_(rpc_node, cluster_view, shards_),
+      decision_expiry_(rpc_node, cluster_view, shards_, decision_retention) {
+  register_method(&ParticipantService::take_snapshot);
+  register_method(&ParticipantService::prepare_shards);
+  register_method(&ParticipantService::commit_on_home);
+  register_method(&ParticipantService::report_load);
+  rpc_node.register_handler<proto::FinishRequest>(
+      [this](proto::FinishRequest request, RpcCaller /*caller*/) {
+        rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
+      });
+  rpc_node.register_handler<proto::ActivityRequest>(
+      [this](const proto::ActivityRequest& /*request*/, RpcCaller caller) {
+        rpc_node_.send_response(caller, list_activity());
+      });
+  rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
+  rpc_node.get_loop().spawn_task(update_load_rates());
+}
+
+template <typename Request, typename Response>
+void ParticipantService::register_method(Task<Response> (ParticipantService::*method)(Request)) {
+  rpc_node_.register_handler<Request>([this, method](Request request, RpcCaller caller) {
+    rpc_node_.get_loop().spawn_task(send_result((this->*method)(std::move(request)), caller));
+  });
+}
+
+template <typename Response>
+Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
+  try {
+    rpc_node_.send_response(caller, co_await task);
+  } catch (const SqlError& error) {
+    rpc_node_.send_error(caller, error);
+  }
+}
+
+void ParticipantService::fill_report(LoopReport& report) {
+  report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
+  report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+}
+
+std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id) {
+  auto primary = shards_.find_primary(shard_id);
+  if (!primary) throw make_unavailable_error(shard_id);
+  return primary;
+}
+
+Task<> ParticipantService::update_load_rates() {
+  EventLoop& loop = rpc_node_.get_loop();
+  while (true) {
+    co_await loop.sleep_for(kLoadUpdateInterval);
+    const TimePoint now = loop.get_time();
+    for (const auto& [shard_id, primary] : shards_.get_primaries()) primary->load.update_rates(now);
+  }
+}
+
+Task<proto::ShardLoadResponse> ParticipantService::report_load(proto::ShardLoadRequest request) {
+  const TimePoint now = rpc_node_.get_loop().get_time();
+  proto::ShardLoadResponse response;
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    primary->load.update_rates(now);
+    shard_ids.push_back(shard_id);
+    auto& shard = *response.add_shards();
+    shard.set_shard_id(shard_id);
+    shard.set_reads_per_second(primary->load.get_reads_per_second());
+    shard.set_writes_per_second(primary->load.get_writes_per_second());
+  }
+  std::vector<RelationId> relation_ids(request.relation_ids().begin(),
+                                       request.relation_ids().end());
+  const std::vector<uint64_t> sizes = co_await shards_.get_environment().store.estimate_shard_sizes(
+      std::move(shard_ids), std::move(relation_ids));
+  for (int index = 0; index < response.shards_size(); ++index) {
+    response.mutable_shards(index)->set_size_bytes(sizes[index]);
+  }
+  co_return response;
+}
+
+Task<> ParticipantService::wait_for_preparations(const proto::SnapshotRequest& request) {
+  for (const ShardId shard_id : request.shard_ids()) {
+    const auto primary = shards_.find_primary(shard_id);
+    if (!primary) continue;
+    for (const auto& predecessor :
+         primary->get_locks().find_active_transactions(request.predecessor_ids())) {
+      while (predecessor->state == ShardTransaction::State::kActive) {
+        co_await predecessor->ended.wait_for_notification(rpc_node_.get_loop());
+      }
+    }
+  }
+}
+
+// An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
+// is still prepared there. So the clock covers it once the prepared transactions have ended.
+Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotRequest request) {
+  ShardEnvironment& environment = shards_.get_environment();
+  environment.clock.observe_timestamp(request.min_timestamp());
+  const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
+                                             request.relation_ids().end());
+  if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
+  std::vector<std::shared_ptr<ShardParticipant>> primaries;
+  std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
+  proto::SnapshotResponse response;
+  for (const ShardId shard_id : request.shard_ids()) {
+    auto primary = shards_.find_primary(shard_id);
+    if (!primary) {
+      response.add_moved_shard_ids(shard_id);
+      continue;
+    }
+    primaries.push_back(std::move(primary));
+    if (request.is_announcement()) continue;
+    for (auto& transaction :
+         primaries.back()->get_locks().find_undecided_in_relations(relation_ids)) {
+      undecided.emplace_back(shard_id, std::move(transaction));
+    }
+  }
+  for (const auto& [shard_id, transaction] : undecided) {
+    while (transaction->state != ShardTransaction::State::kEnded) {
+      const TimePoint now = environment.loop.get_time();
+      if (transaction->is_home_unavailable && now - transaction->prepare_time > kInDoubtTimeout) {
+        response.add_missed_shard_ids(shard_id);
+        break;
+      }
+      co_await transaction->ended.wait_for_notification(environment.loop,
+                                                        now + kInDoubtPollInterval);
+    }
+  }
+  response.set_timestamp(environment.generate_snapshot());
+  for (const auto& primary : primaries) co_await primary->wait_for_lease(request.min_timestamp());
+  co_return response;
+}
+
+Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRequest request) {
+  shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
+  proto::PrepareResponse response;
+  TimeSlice time_slice(rpc_node_.get_loop());
+  TaskGroup votes(rpc_node_.get_loop());
+  for (const ShardId shard_id : request.shard_ids()) {
+    co_await time_slice.yield_if_expired();
+    votes.start_task(prepare_shard(request, shard_id, response));
+  }
+  co_await votes.wait_for_tasks();
+  co_return response;
+}
+
+Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
+                                         proto::PrepareResponse& response) {
+  const TransactionId id = request.transaction_id();
+  const auto primary = get_primary(shard_id);
+  proto::Vote vote;
+  if (shard_id == get_home_shard(id)) {
+    *vote.mutable_participant_shard_ids() = request.participant_shard_ids();
+  }
+  const Timestamp timestamp =
+      co_await (request.participant_shard_ids().empty()
+                    ? primary->prepare_transaction(id)
+                    : primary->vote_for_transaction(id, vote, request.predecessor_ids()));
+  response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
+}
+
+Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequest request) {
+  const TransactionId id = request.transaction_id();
+  shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
+  const auto primary = get_primary(get_home_shard(id));
+  proto::CommitResponse response;
+  response.set_commit_timestamp(
+      co_await primary->commit_transaction(id, request.must_log_commit()));
+  co_return response;
+}
+
+Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
+  TimeSlice time_slice(rpc_node_.get_loop());
+  for (const ShardId shard_id : request.shard_ids()) {
+    co_await time_slice.yield_if_expired();
+    const auto primary = shards_.find_primary(shard_id);
+    if (!primary) continue;
+    const auto transaction = primary->get_locks().find_transaction(request.transaction_id());
+    if (!transaction) continue;
+    // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
+    // chunks can be prepared on the home shard and decided there, so only recovery may end them.
+    if (transaction->is_restored && shard_id == get_home_shard(transaction->id)) continue;
+    primary->finish_transaction(*transaction, request.commit_timestamp());
+  }
+}
+
+void ParticipantService::handle_disconnect(ConnectionId connection_id) {
+  executions_.cancel_connection(connection_id);
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    std::vector<ShardTransactionPointer> orphans;
+    for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
+      if (transaction->connection_id == connection_id) orphans.push_back(transaction);
+    }
+    for (const auto& transaction : orphans) primary->disconnect_transaction(*transaction);
+  }
+  recovery_.request_pass();
+}
+
+proto::ActivityResponse ParticipantService::list_activity() {
+  const TimePoint now = rpc_node_.get_loop().get_time();
+  proto::ActivityResponse response;
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
+      if (transaction->state == ShardTransaction::State::kPrepared) {
+        auto& prepared = *response.add_prepared_transactions();
+        prepared.set_transaction_id(id);
+        prepared.set_shard_id(shard_id);
+        prepared.set_age_microseconds((now - transaction->prepare_time) / 1us);
+        prepared.set_has_coordinator(transaction->connection_id != 0);
+      }
+      for (const LockWaiter* waiter : transaction->waiters) {
+        if (!waiter->is_linked()) continue;
+        for (const ShardTransaction* blocker : waiter->lock.find_blockers(*waiter)) {
+          auto& wait = *response.add_lock_waits();
+          wait.set_transaction_id(id);
+          wait.set_blocking_transaction_id(blocker->id);
+          wait.set_shard_id(shard_id);
+          wait.set_age_microseconds((now - waiter->start_time) / 1us);
+        }
+      }
+    }
+  }
+  return response;
+}
+
+}  // namespace tessera

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "metadata/cluster_client.h"
+#include "transaction/participant/commit/decision_expiry.h"
+#include "transaction/participant/commit/recovery.h"
+#include "worker/execution_service.h"
+
+namespace tessera {
+
+// The transaction layer of one worker event loop. It serves snapshot rounds and the messages of
+// two-phase commit, and owns the services for statements and recovery.
+class ParticipantService {
+ public:
+  ParticipantService(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
+                     HybridClock& clock, ProgramRunner& program_runner,
+                     Duration decision_retention);
+
+  ShardSet& get_shards() { return shards_; }
+  void fill_report(LoopReport& report);
+
+ private:
+  // Registers `method` as the handler of `Request`. Its result or SqlError is the answer.
+  template <typename Request, typename Response>
+  void register_method(Task<Response> (ParticipantService::*method)(Request));
+  template <typename Response>
+  Task<> send_result(Task<Response> task, RpcCaller caller);
+
+  // Throws 40001 unless this loop is the shard's primary.
+  std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
+  Task<> update_load_rates();
+  Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
+  // Waits until the predecessors of `request` are undecided or have ended on its shards.
+  Task<> wait_for_preparations(const proto::SnapshotRequest& request);
+  Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
+  Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
+  Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
+                       proto::PrepareResponse& response);
+  Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
+  Task<> finish_shards(proto::FinishRequest request);
+  void handle_disconnect(ConnectionId connection_id);
+  proto::ActivityResponse list_activity();
+
+  RpcNode& rpc_node_;
+  ShardSet shards_;
+  ExecutionService executions_;
+  TransactionRecovery recovery_;
+  DecisionExpiry decision_expiry_;
+};
+
+}  // namespace tessera
