@@ -86,9 +86,9 @@ class DistributedTransaction : public ShardDispatcher {
 
   // Returns another transaction of the same SQL session, which must be destroyed before this one.
   // They share advisory locks and cancellation, and are one party to a deadlock. This one commits
-  // only if the sibling still has its locks, which must be advisory locks of one shard.
-  virtual std::unique_ptr<DistributedTransaction> create_sibling() = 0;
-  // True if a kWatchTransaction request of a sibling has been answered.
+  // only if the group member still has its locks, which must be advisory locks of one shard.
+  virtual std::unique_ptr<DistributedTransaction> create_group_member() = 0;
+  // True if a kWatchTransaction request of a group member has been answered.
   [[nodiscard]] virtual bool has_lost_watched_locks() const = 0;
 
   // Returns the id of the current transaction, assigning one if necessary.

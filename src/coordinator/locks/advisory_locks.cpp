@@ -55,7 +55,7 @@ Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
     throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks",
                    kMaxSessionLockCount);
   }
-  SessionLock lock{.holder = transaction_.get_distributed_transaction().create_sibling(),
+  SessionLock lock{.holder = transaction_.get_distributed_transaction().create_group_member(),
                    .hold_count = 1};
   lock.holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
   transaction_.throw_if_canceled();

@@ -15,7 +15,7 @@ class RequestStream;
 struct DriverSession;
 
 // The concurrent transactions of one SQL session.
-struct SessionFamily {
+struct LockGroup {
   uint64_t id = 0;
   // The first member runs the session's statements. Each other one holds a session-level lock.
   std::vector<DriverSession*> members;
@@ -84,16 +84,16 @@ struct DriverSession {
   // Notified by results and by cancellation.
   WaitQueue wakeup;
   // Null until the session uses an advisory lock.
-  std::shared_ptr<SessionFamily> family;
+  std::shared_ptr<LockGroup> lock_group;
 
-  SessionFamily& open_family() {
-    if (!family)
-      family = std::make_shared<SessionFamily>(
-          SessionFamily{context.loop.generate_random() | 1U, {this}});
-    return *family;
+  LockGroup& open_lock_group() {
+    if (!lock_group)
+      lock_group =
+          std::make_shared<LockGroup>(LockGroup{context.loop.generate_random() | 1U, {this}});
+    return *lock_group;
   }
   [[nodiscard]] bool has_session_locks() const {
-    return family && family->members.size() > 1 && family->members.front() == this;
+    return lock_group && lock_group->members.size() > 1 && lock_group->members.front() == this;
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);

@@ -15,15 +15,16 @@ bool is_waiting(const DriverSession& session) {
 
 }  // namespace
 
-// A transaction cannot end while a sibling waits. That edge is a member without a `wait_id`, whose
-// rank is too low for a victim.
+// A transaction cannot end while a group member waits. That edge is a member without a `wait_id`,
+// whose rank is too low for a victim.
 void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockProbe& probe) {
   forward_to_streams(session, probe);
-  if (!session.family || probe.path().empty()) return;
-  for (const DriverSession* sibling : session.family->members) {
-    if (sibling == &session || sibling->transaction.id == 0 || !is_waiting(*sibling)) continue;
+  if (!session.lock_group || probe.path().empty()) return;
+  for (const DriverSession* group_member : session.lock_group->members) {
+    if (group_member == &session || group_member->transaction.id == 0 || !is_waiting(*group_member))
+      continue;
     proto::DeadlockProbe redirected = probe;
-    redirected.set_target_transaction_id(sibling->transaction.id);
+    redirected.set_target_transaction_id(group_member->transaction.id);
     if (!probe.has_confirmed_count()) {
       redirected.add_path()->set_transaction_id(session.transaction.id);
     } else if (probe.path(static_cast<int>(probe.confirmed_count() % probe.path_size()))
@@ -32,7 +33,7 @@ void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockP
     } else {
       continue;
     }
-    forward_to_streams(*sibling, redirected);
+    forward_to_streams(*group_member, redirected);
   }
 }
 

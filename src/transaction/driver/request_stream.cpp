@@ -81,7 +81,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
   const bool holds_other_locks =
-      !transaction.participants.empty() || shard_count_ > 1 || session_.family;
+      !transaction.participants.empty() || shard_count_ > 1 || session_.lock_group;
   std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
   PeerGroups<CallPointer> groups;
@@ -143,7 +143,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   if (!request_.takes_locks) return;
   if (request_.operation == ShardOperation::kAcquireAdvisoryLock ||
       request_.operation == ShardOperation::kInheritAdvisoryLocks) {
-    request.set_family_id(session_.open_family().id);
+    request.set_lock_group_id(session_.open_lock_group().id);
   }
   request.set_takes_locks(true);
   request.set_commits(can_commit_);
@@ -186,7 +186,7 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
     }
   }
   if (request_.operation == ShardOperation::kWatchTransaction)
-    session_.open_family().has_lost_watched_locks = true;
+    session_.open_lock_group().has_lost_watched_locks = true;
   call.result = std::move(result);
   session_.wakeup.notify_all();
 }

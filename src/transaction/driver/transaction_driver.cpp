@@ -30,7 +30,7 @@ class SessionTransaction final : public DistributedTransaction {
   SessionTransaction& operator=(const SessionTransaction&) = delete;
   ~SessionTransaction() override {
     SessionTransaction::abort_transaction();
-    if (session_.family) std::erase(session_.family->members, &session_);
+    if (session_.lock_group) std::erase(session_.lock_group->members, &session_);
   }
 
   [[nodiscard]] uint32_t get_shard_count() const override {
@@ -58,8 +58,8 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   void cancel_statement(SqlError error) override {
-    if (!session_.family) return cancel_session(session_, error);
-    for (DriverSession* member : session_.family->members) cancel_session(*member, error);
+    if (!session_.lock_group) return cancel_session(session_, error);
+    for (DriverSession* member : session_.lock_group->members) cancel_session(*member, error);
   }
 
   Task<> yield_if_needed() override {
@@ -144,15 +144,15 @@ class SessionTransaction final : public DistributedTransaction {
     end_transaction();
   }
 
-  std::unique_ptr<DistributedTransaction> create_sibling() override {
-    auto sibling = std::make_unique<SessionTransaction>(session_.context, session_index_);
-    session_.open_family().members.push_back(&sibling->session_);
-    sibling->session_.family = session_.family;
-    return sibling;
+  std::unique_ptr<DistributedTransaction> create_group_member() override {
+    auto group_member = std::make_unique<SessionTransaction>(session_.context, session_index_);
+    session_.open_lock_group().members.push_back(&group_member->session_);
+    group_member->session_.lock_group = session_.lock_group;
+    return group_member;
   }
 
   [[nodiscard]] bool has_lost_watched_locks() const override {
-    return session_.family && session_.family->has_lost_watched_locks;
+    return session_.lock_group && session_.lock_group->has_lost_watched_locks;
   }
 
   Task<TransactionId> acquire_transaction_id() override {
@@ -248,7 +248,7 @@ class SessionTransaction final : public DistributedTransaction {
   // prepared, so it either commits before another session can have them, or does not commit.
   Task<> inherit_session_locks() {
     absl::btree_map<ShardId, std::string> holder_ids;
-    for (const DriverSession* member : session_.family->members) {
+    for (const DriverSession* member : session_.lock_group->members) {
       if (member == &session_) continue;
       const TransactionId id = member->transaction.id;
       encode_value(Value::from_integer(static_cast<int64_t>(id)), holder_ids[get_home_shard(id)]);

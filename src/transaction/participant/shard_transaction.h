@@ -188,7 +188,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   std::vector<RelationRanges> read_ranges;
   // If not 0, its advisory locks do not conflict with those of transactions that have the same
   // value.
-  uint64_t family_id = 0;
+  uint64_t lock_group_id = 0;
   // Its vote in a parallel commit has been appended.
   bool has_voted = false;
   // It has appended its last entry before the outcome, and others may follow it in its row locks.

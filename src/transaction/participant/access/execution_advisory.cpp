@@ -7,7 +7,7 @@ namespace tessera {
 
 Task<bool> Execution::acquire_advisory_lock() {
   const Target& target = targets_.front();
-  target.transaction->family_id = request_.family_id();
+  target.transaction->lock_group_id = request_.lock_group_id();
   const std::string_view input = request_.shards(0).input();
   if (input.size() < 2 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
     throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
@@ -21,8 +21,8 @@ void Execution::inherit_advisory_locks() {
   for (size_t index = 0; index < targets_.size(); ++index) {
     const Target& target = targets_[index];
     check_target(target);
-    ShardTransaction& heir = *target.transaction;
-    heir.family_id = request_.family_id();
+    ShardTransaction& new_holder = *target.transaction;
+    new_holder.lock_group_id = request_.lock_group_id();
     for (std::string_view input = request_.shards(static_cast<int>(index)).input();
          !input.empty();) {
       const auto holder_id = static_cast<TransactionId>(decode_value(input).get_integer());
@@ -36,8 +36,8 @@ void Execution::inherit_advisory_locks() {
       }
       for (const RowTable::iterator& row : holder->rows) {
         Lock& lock = row->second.lock;
-        if (!lock.is_held_by(heir)) heir.rows.push_back(row);
-        lock.restore_holder(heir, lock.get_modes(*holder));
+        if (!lock.is_held_by(new_holder)) new_holder.rows.push_back(row);
+        lock.restore_holder(new_holder, lock.get_modes(*holder));
       }
     }
   }

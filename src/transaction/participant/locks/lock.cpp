@@ -9,7 +9,7 @@ namespace tessera {
 
 bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& right) const {
   return &left == &right ||
-         (is_advisory_ && left.family_id != 0 && left.family_id == right.family_id);
+         (is_advisory_ && left.lock_group_id != 0 && left.lock_group_id == right.lock_group_id);
 }
 
 bool Lock::is_upgrade(const ShardTransaction& transaction) const {
@@ -71,7 +71,8 @@ bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignore
 bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
   for (; modes != 0; modes &= modes - 1) {
     const auto mode = static_cast<LockMode>(std::countr_zero(modes));
-    // Transactions of one family can share an advisory lock, and the log does not have families.
+    // Transactions of one lock group can share an advisory lock, and the log does not have lock
+    // groups.
     if (!is_advisory_ && has_conflicting_holder(transaction, mode)) return false;
     grant_lock(transaction, mode);
   }

@@ -62,7 +62,7 @@ class Lock {
   // For a prepared transaction of the log, or one that inherits an advisory lock. Returns false if
   // `modes` conflict with a holder.
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
-  // Holders of one family do not conflict in an advisory lock.
+  // Holders of one lock group do not conflict in an advisory lock.
   void mark_advisory() { is_advisory_ = true; }
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
