@@ -9,6 +9,8 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "runtime/posix_file_system.h"
+
 namespace tessera {
 namespace {
 
@@ -74,7 +76,7 @@ bool is_file_locked(const fs::path& path) {
 }
 
 OpenFile lock_data_directory(const fs::path& directory) {
-  if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+  create_private_directory(directory);
   const fs::path path = directory / "tessera.lock";
   std::optional<OpenFile> file = try_lock_file(path);
   if (!file.has_value()) {

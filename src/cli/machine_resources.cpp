@@ -4,8 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <system_error>
+
+#include "runtime/control_group.h"
 
 namespace tessera {
 
@@ -14,16 +15,13 @@ uint32_t count_available_cores() {
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) {
     throw std::system_error(errno, std::generic_category(), "could not read the CPU affinity");
   }
-  return CPU_COUNT(&cores);
+  return std::min<uint64_t>(CPU_COUNT(&cores), read_control_group_limits().core_count);
 }
 
 uint64_t get_available_memory_mib() {
-  uint64_t byte_count = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  // The file is absent, or contains "max", if there is no limit.
-  if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
-    byte_count = std::min(byte_count, limit);
-  }
-  return byte_count >> 20;
+  const uint64_t byte_count =
+      static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return std::min(byte_count, read_control_group_limits().memory_byte_count) >> 20;
 }
 
 }  // namespace tessera

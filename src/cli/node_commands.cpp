@@ -163,7 +163,8 @@ void serve_shards(const NodeArguments& arguments) {
       .writer_count = static_cast<int>(arguments.thread_count),
       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
                                           RocksDbOptions().background_thread_count),
-      .write_failure_handler = [&runtime](std::string_view reason) {
+      .io_failure_handler = [&runtime](std::string_view reason) {
+        if (is_device_error(reason)) runtime->terminate_on_corruption(reason);
         runtime->terminate_process(reason);
       }};
   WorkerOptions options{.node = arguments.node,

@@ -11,6 +11,8 @@
 #include <system_error>
 #include <utility>
 
+#include "common/corruption_error.h"
+
 namespace tessera {
 namespace {
 
@@ -24,8 +26,10 @@ auto run_system_call(std::string_view action, const fs::path& path, SystemCall s
     if (result >= 0) return result;
     const int error_number = errno;
     if (error_number == EINTR) continue;
-    throw std::system_error(error_number, std::generic_category(),
-                            fmt::format("could not {} \"{}\"", action, path.native()));
+    const std::system_error error(error_number, std::generic_category(),
+                                  fmt::format("could not {} \"{}\"", action, path.native()));
+    if (error_number == EIO) throw CorruptionError(error.what());
+    throw std::system_error(error);
   }
 }
 
@@ -85,18 +89,11 @@ void sync_directory_entries(const fs::path& path) {
   PosixFile(path, O_RDONLY | O_DIRECTORY).sync_all();
 }
 
-void create_directories_durably(const fs::path& path) {
-  if (fs::is_directory(path)) return;
-  create_directories_durably(path.parent_path());
-  fs::create_directory(path);
-  sync_directory_entries(path.parent_path());
-}
-
 class PosixFileSystem : public FileSystem {
  public:
   explicit PosixFileSystem(const std::string& root_directory)
       : root_(fs::absolute(root_directory)) {
-    create_directories_durably(root_);
+    create_private_directory(root_);
   }
 
   std::unique_ptr<File> open_file(const std::string& path) override {
@@ -130,6 +127,18 @@ class PosixFileSystem : public FileSystem {
 };
 
 }  // namespace
+
+void create_private_directory(const fs::path& path) {
+  // The canonical form of a missing directory can end with a separator.
+  const fs::path directory = (fs::weakly_canonical(fs::absolute(path)) / "").parent_path();
+  fs::path existing_ancestor = directory;
+  while (!fs::exists(existing_ancestor)) existing_ancestor = existing_ancestor.parent_path();
+  if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+  for (fs::path created = directory; created != existing_ancestor;) {
+    created = created.parent_path();
+    sync_directory_entries(created);
+  }
+}
 
 std::unique_ptr<FileSystem> create_posix_file_system(const std::string& root_directory) {
   return std::make_unique<PosixFileSystem>(root_directory);

@@ -37,10 +37,15 @@ bool has_valid_checksum(std::string_view block) {
 }
 
 // An immutable file.
+using FailureHandler = std::function<void(std::string_view)>;
+
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int descriptor, uint64_t size)
-      : path_(std::move(path)), descriptor_(descriptor), size_(size) {}
+  TableFile(std::string path, int descriptor, uint64_t size, const FailureHandler& failure_handler)
+      : path_(std::move(path)),
+        descriptor_(descriptor),
+        size_(size),
+        failure_handler_(failure_handler) {}
   ~TableFile() override { close(descriptor_); }
 
   rocksdb::IOStatus Read(uint64_t offset, size_t byte_count, const rocksdb::IOOptions& /*options*/,
@@ -62,8 +67,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         return rocksdb::IOStatus::Busy();
       } else if (count == 0) {
         break;
-      } else {
-        TESSERA_CHECK(errno == EINTR, "could not read {}", make_errno_status(path_).ToString());
+      } else if (errno != EINTR) {
+        const std::string reason = "could not read " + make_errno_status(path_).ToString();
+        failure_handler_(reason);
+        TESSERA_CHECK(false, "{}", reason);
       }
     }
     *result = {scratch, read_count};
@@ -82,11 +89,14 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   std::string path_;
   int descriptor_;
   uint64_t size_;
+  const FailureHandler& failure_handler_;
 };
 
 class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  NonBlockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  explicit NonBlockingFileSystem(FailureHandler failure_handler)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()),
+        failure_handler_(std::move(failure_handler)) {}
 
   [[nodiscard]] const char* Name() const override { return "TesseraNonBlockingFileSystem"; }
 
@@ -99,9 +109,12 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
     if (!status.ok()) return status;
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return make_errno_status(path);
-    *file = std::make_unique<TableFile>(path, descriptor, size);
+    *file = std::make_unique<TableFile>(path, descriptor, size, failure_handler_);
     return status;
   }
+
+ private:
+  const FailureHandler failure_handler_;
 };
 
 }  // namespace
@@ -122,8 +135,9 @@ bool NonBlockingReadScope::has_refused_read() const { return is_read_refused; }
 
 const std::string* NonBlockingReadScope::find_corrupt_file() const { return corrupt_path; }
 
-std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system() {
-  return std::make_shared<NonBlockingFileSystem>();
+std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system(
+    FailureHandler failure_handler) {
+  return std::make_shared<NonBlockingFileSystem>(std::move(failure_handler));
 }
 
 }  // namespace tessera

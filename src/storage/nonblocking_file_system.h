@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -30,7 +31,9 @@ class NonBlockingReadScope {
 };
 
 // Returns the default file system, with random access files that obey NonBlockingReadScope. Any
-// other failed read stops the process, because a compaction could drop that error too.
-std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system();
+// other failed read calls `failure_handler` and stops the process, because a compaction could drop
+// that error too.
+std::shared_ptr<rocksdb::FileSystem> create_nonblocking_file_system(
+    std::function<void(std::string_view)> failure_handler);
 
 }  // namespace tessera

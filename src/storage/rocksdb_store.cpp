@@ -21,6 +21,7 @@
 
 #include "common/corruption_error.h"
 #include "runtime/blocking_thread_pool.h"
+#include "runtime/posix_file_system.h"
 #include "storage/engine_context.h"
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
@@ -50,7 +51,7 @@ constexpr uint64_t kMaxReclaimAmplification = 4;
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return;
   const std::string message = fmt::format("could not {}: {}", operation, status.ToString());
-  if (status.IsCorruption()) throw CorruptionError(message);
+  if (status.IsCorruption() || is_device_error(message)) throw CorruptionError(message);
   throw std::runtime_error(message);
 }
 
@@ -243,13 +244,14 @@ class RocksDbStore final : public KeyValueStore {
         block_cache_budget_(store_options.block_cache_budget),
         block_cache_(rocksdb::NewLRUCache(block_cache_budget_, /*num_shard_bits=*/-1,
                                           /*strict_capacity_limit=*/false, kIndexCacheRatio)),
-        environment_(rocksdb::NewCompositeEnv(report_write_failures(
-            create_nonblocking_file_system(), store_options.write_failure_handler))),
+        environment_(rocksdb::NewCompositeEnv(
+            report_write_failures(create_nonblocking_file_system(store_options.io_failure_handler),
+                                  store_options.io_failure_handler))),
         options_(make_database_options(store_options, block_cache_)) {
     options_.env = environment_.get();
     options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
     options_.listeners.push_back(std::make_shared<Listener>(*this));
-    std::filesystem::create_directories(directory);
+    create_private_directory(directory);
     rocksdb::DB* database = nullptr;
     check_status(rocksdb::DB::Open(options_, directory, &database),
                  fmt::format("open RocksDB in \"{}\"", directory));

@@ -19,8 +19,8 @@ struct RocksDbOptions {
   int writer_count = 1;
   // The maximum number of concurrent compactions.
   int background_thread_count = 2;
-  // Called on any thread when a write or a sync has failed, as on a full disk.
-  std::function<void(std::string_view)> write_failure_handler = [](std::string_view) {};
+  // Called on any thread when a read, a write or a sync has failed, as on a full disk.
+  std::function<void(std::string_view)> io_failure_handler = [](std::string_view) {};
 };
 
 // Opens or creates the database in `directory`. Throws std::runtime_error, naming the cause, if

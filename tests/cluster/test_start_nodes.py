@@ -14,7 +14,7 @@ from local_cluster import REPOSITORY_ROOT, TESSERA_BINARY, run_tessera
 def start_nodes(directory: Path, address: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(
         [REPOSITORY_ROOT / "scripts/start-nodes", directory / "hosts", address, directory],
-        env={**os.environ, "PATH": f"{TESSERA_BINARY.parent}:{os.environ['PATH']}"},
+        env={**os.environ, "PATH": f"{directory}:{TESSERA_BINARY.parent}:{os.environ['PATH']}"},
         capture_output=True, text=True,
     )
 
@@ -44,3 +44,16 @@ def test_hosts_file_yields_a_cluster_across_zones(tmp_path: Path) -> None:
     finally:
         for path in tmp_path.glob("*.pid"):
             os.kill(int(path.read_text()), signal.SIGKILL)
+
+
+def test_hosts_file_accepts_ipv6_addresses_and_cr_line_ends(tmp_path: Path) -> None:
+    """The programs are replaced by scripts that print their arguments."""
+    for program in ("etcd", "tessera"):
+        (tmp_path / program).write_text('#!/bin/sh\necho "$@"\nsleep 3\n')
+        (tmp_path / program).chmod(0o700)
+    (tmp_path / "hosts").write_text(
+        "etcd fd00::1 # first\retcd [fd00::2]\retcd fd00::3\rcontroller fd00::1\r")
+    result = start_nodes(tmp_path, "fd00::1")
+    assert result.stdout.split("\n") == ["Started etcd-fd00--1", "Started controller-fd00--1", ""]
+    assert "--etcd=[fd00::1]:2379,[fd00::2]:2379,[fd00::3]:2379 " in (
+        tmp_path / "controller-fd00--1.log").read_text()

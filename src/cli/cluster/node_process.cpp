@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "cli/local_files.h"
+#include "runtime/posix_file_system.h"
 
 namespace tessera {
 namespace {
@@ -95,9 +96,7 @@ pid_t spawn_node(const ClusterLayout& layout, const LocalNode& node,
   const std::filesystem::path log_path = layout.get_log_path(node);
   for (const auto& directory :
        {pid_path.parent_path(), log_path.parent_path(), layout.get_data_directory(node)}) {
-    if (std::filesystem::create_directory(directory)) {
-      std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-    }
+    create_private_directory(directory);
   }
   // The old pid is erased before the lock makes the file's contents valid.
   if (!is_file_locked(pid_path)) std::filesystem::remove(pid_path);

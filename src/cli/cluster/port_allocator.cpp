@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <stdexcept>
 
 namespace tessera {
@@ -19,7 +20,26 @@ constexpr int kBlockCount = 709;
 // Keeps the blocks of adjacent SQL ports far apart.
 constexpr int kBlockStride = 271;
 constexpr int kPortCount = kBlockCount * kBlockSize;
-static_assert(kFirstPort + kPortCount <= 32768);
+
+// Returns the first kPortCount ports from kFirstPort on, wrapping around to 1024, that the kernel
+// does not assign to outgoing connections. If it can assign all ports, none is better than another.
+std::vector<uint16_t> list_candidate_ports() {
+  constexpr int kMinPort = 1024;
+  constexpr int kUnprivilegedCount = 65536 - kMinPort;
+  int first_ephemeral_port = 0;
+  int last_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port >>
+      last_ephemeral_port;
+  const bool has_other_ports =
+      last_ephemeral_port - first_ephemeral_port + 1 + kBlockSize <= kUnprivilegedCount;
+  std::vector<uint16_t> ports;
+  for (int index = 0; index < kUnprivilegedCount && ports.size() < kPortCount; ++index) {
+    const int port = kMinPort + (kFirstPort - kMinPort + index) % kUnprivilegedCount;
+    if (!has_other_ports || port < first_ephemeral_port || port > last_ephemeral_port)
+      ports.push_back(port);
+  }
+  return ports;
+}
 
 }  // namespace
 
@@ -42,16 +62,17 @@ std::error_code probe_port(uint16_t port) {
 }
 
 PortAllocator::PortAllocator(uint16_t sql_port, std::set<uint16_t> reserved_ports)
-    : start_offset_(sql_port * kBlockStride % kBlockCount * kBlockSize),
+    : candidate_ports_(list_candidate_ports()),
+      start_offset_(sql_port * kBlockStride % kBlockCount * kBlockSize),
       reserved_ports_(std::move(reserved_ports)) {}
 
 uint16_t PortAllocator::allocate_port() {
-  while (visited_count_ < kPortCount) {
-    const uint16_t port = kFirstPort + (start_offset_ + visited_count_++) % kPortCount;
+  while (visited_count_ < candidate_ports_.size()) {
+    const uint16_t port =
+        candidate_ports_[(start_offset_ + visited_count_++) % candidate_ports_.size()];
     if (!reserved_ports_.contains(port) && !probe_port(port)) return port;
   }
-  throw std::runtime_error(fmt::format("no loopback port from {} to {} is free", kFirstPort,
-                                       kFirstPort + kPortCount - 1));
+  throw std::runtime_error("no loopback port outside net.ipv4.ip_local_port_range is free");
 }
 
 }  // namespace tessera

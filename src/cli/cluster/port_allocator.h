@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <system_error>
+#include <vector>
 
 namespace tessera {
 
@@ -14,9 +15,9 @@ std::string format_loopback_address(uint16_t port);
 // Returns the error that listening on loopback port `port` would give, if any.
 std::error_code probe_port(uint16_t port);
 
-// Finds free loopback ports below Linux's ephemeral range. The search starts at a position derived
-// from the cluster's SQL port, so clusters with different SQL ports avoid each other even while one
-// of them is stopped.
+// Finds free loopback ports outside the kernel's ephemeral range. The search starts at a position
+// derived from the cluster's SQL port, so clusters with different SQL ports avoid each other even
+// while one of them is stopped.
 class PortAllocator {
  public:
   PortAllocator(uint16_t sql_port, std::set<uint16_t> reserved_ports);
@@ -24,8 +25,9 @@ class PortAllocator {
   uint16_t allocate_port();
 
  private:
-  int start_offset_;
-  int visited_count_ = 0;
+  std::vector<uint16_t> candidate_ports_;
+  size_t start_offset_;
+  size_t visited_count_ = 0;
   std::set<uint16_t> reserved_ports_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/corruption_error.h"
+
 namespace tessera {
 namespace {
 
@@ -112,6 +114,8 @@ void SharedLog::submit_file_work(size_t loop_index, BlockingPool pool, Callback 
   auto guarded_work = [this, work = std::move(work)]() mutable {
     try {
       work();
+    } catch (const CorruptionError& error) {
+      runtime_.terminate_on_corruption(fmt::format("could not write the log: {}", error.what()));
     } catch (const std::runtime_error& error) {
       runtime_.terminate_process(fmt::format("could not write the log: {}", error.what()));
     }
