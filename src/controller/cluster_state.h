@@ -18,6 +18,7 @@ struct ClusterState {
   uint64_t version = 0;
   // Epochs come from one counter, so that one number per worker reveals outdated metadata.
   Epoch max_epoch = 0;
+  // The last id block that release 0.1 allocated here. A shard allocates the later ones.
   uint64_t max_id_block = 0;
   std::map<NodeId, proto::ClusterNodeRecord> nodes;
   // Indexed by ShardId. Empty until the shards have been placed.

@@ -11,13 +11,14 @@
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
 #include "controller/state_planner.h"
+#include "controller/stored_state.h"
 #include "rpc/rpc_node.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
 namespace {
 
-// These limits keep a change of every record below kMaxMetadataWriteSize.
+// These limits keep every bucket of node records below kMaxMetadataWriteSize.
 constexpr size_t kMaxNodeCount = 2000;
 constexpr size_t kMaxNodeRecordSize = 400;
 // A large delta takes a while to reach a thousand nodes, whose heartbeats meanwhile report the old
@@ -133,14 +134,13 @@ class Controller::Service {
       if (!records.has_value()) continue;
       const uint64_t previous_version = state_.version;
       try {
-        state_ = decode_state(*records, state_prefix_);
+        state_ = decode_state(stored_state_.load_records(*records), state_prefix_);
       } catch (const std::runtime_error& error) {
         runtime_.terminate_process(error.what());
         co_return;
       }
       // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
       if (state_.version < previous_version) monitor_ = {};
-      stored_values_ = *records;
       has_state_ = true;
       co_await reconcile_state();
       spdlog::warn("a write of {} to the metadata store failed", options_.name);
@@ -169,11 +169,10 @@ class Controller::Service {
       if (!election_.needs_renewal()) co_return true;
       co_return co_await election_.write_as_leader({});
     }
-    MetadataRecords values = encode_state(change.next, state_prefix_);
-    std::erase_if(
-        values, [this](const auto& entry) { return stored_values_[entry.first] == entry.second; });
-    if (!co_await election_.write_as_leader(values)) co_return false;
-    for (auto& [key, value] : values) stored_values_[key] = std::move(value);
+    for (MetadataRecords& values :
+         stored_state_.plan_writes(encode_state(change.next, state_prefix_))) {
+      if (!co_await election_.write_as_leader(std::move(values))) co_return false;
+    }
     publish_state(std::move(change.next));
     co_return true;
   }
@@ -241,6 +240,8 @@ class Controller::Service {
     if (!response.rejection_reason().empty()) return response;
 
     response.set_garbage_collection_horizon(horizon_);
+    response.set_max_id_block(
+        std::max(state_.max_id_block, monitor_.get_reported_maxima().id_block));
     if (registration == RegistrationStatus::kIncarnationMismatch) {
       response.set_incarnation_to_replace(state_.nodes.at(heartbeat.node().id()).incarnation());
       return response;
@@ -253,11 +254,6 @@ class Controller::Service {
     // A drained shard accepts no writes until its next primary is appointed.
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
       request_change();
-    }
-    if (registration == RegistrationStatus::kRegistered && heartbeat.needs_id_block()) {
-      const proto::ClusterNodeRecord& node = state_.nodes.at(heartbeat.node().id());
-      if (monitor_.is_saved_by_workers(state_, node.version()))
-        response.set_usable_id_block(node.id_block());
     }
     if (registration == RegistrationStatus::kRegistered &&
         heartbeat.map_version() < state_.version && !has_large_delta_in_flight(connection_id)) {
@@ -276,8 +272,7 @@ class Controller::Service {
   LeaderElection election_;
   // Always a state that was durable in the store.
   ClusterState state_;
-  // The stored form of `state_`.
-  MetadataRecords stored_values_;
+  StoredState stored_state_{state_prefix_};
   bool has_state_ = false;
   NodeMonitor monitor_;
   std::map<ConnectionId, TimePoint> large_delta_times_;

@@ -14,9 +14,8 @@ namespace {
 // that have not reported.
 constexpr uint64_t kCounterMargin = 1024;
 // They also skip a further amount that depends on the time. Otherwise two recoveries from the same
-// reports would issue the same values. Id blocks have only 22 bits.
+// reports would issue the same values.
 constexpr uint64_t kMaxCounterOffset = uint64_t{1} << 30;
-constexpr uint64_t kMaxIdBlockOffset = uint64_t{1} << 13;
 
 // Takes each shard's placement from `map` if it is newer, and returns the number of such shards.
 //
@@ -67,28 +66,21 @@ bool recover_outdated_metadata(StateChange& change) {
   const ClusterState& previous = change.previous;
   const ReportedMaxima& maxima = change.monitor.get_reported_maxima();
   if (adopted_count == 0 && maxima.map_version <= previous.version &&
-      maxima.epoch <= previous.max_epoch && maxima.id_block <= previous.max_id_block) {
+      maxima.epoch <= previous.max_epoch) {
     return false;
   }
   spdlog::warn(
-      "the metadata is outdated: it has version {}, epoch {} and id block {}; "
-      "nodes report {}, {} and {}, and {} newer placements",
-      previous.version, previous.max_epoch, previous.max_id_block, maxima.map_version, maxima.epoch,
-      maxima.id_block, adopted_count);
+      "the metadata is outdated: it has version {} and epoch {}; "
+      "nodes report {} and {}, and {} newer placements",
+      previous.version, previous.max_epoch, maxima.map_version, maxima.epoch, adopted_count);
   ClusterState& next = change.next;
   const uint64_t offset = XXH3_64bits(&change.wall_time, sizeof(change.wall_time));
   next.version =
       std::max(previous.version, maxima.map_version) + kCounterMargin + offset % kMaxCounterOffset;
   next.max_epoch =
       std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
-  next.max_id_block = std::max(previous.max_id_block, maxima.id_block) + kCounterMargin +
-                      offset % kMaxIdBlockOffset;
   change.is_changed = true;
-  for (auto& [id, node] : next.nodes) {
-    // A block that has not been delivered yet can come from the outdated counter.
-    node.clear_id_block();
-    change.mark_changed(node);
-  }
+  for (auto& [id, node] : next.nodes) change.mark_changed(node);
   return true;
 }
 

@@ -111,18 +111,6 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
-bool NodeMonitor::is_saved_by_workers(const ClusterState& state, uint64_t map_version) const {
-  // Until outdated metadata has been repaired, the reported versions are those of other maps.
-  if (maxima_.map_version > state.version) return false;
-  bool has_worker = false;
-  for (const auto& [id, node] : state.nodes) {
-    if (get_node_role(node) != NodeRole::kWorker || !is_responsive(node)) continue;
-    if (!has_reported_on(node, map_version)) return false;
-    has_worker = true;
-  }
-  return has_worker;
-}
-
 bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
                              const proto::ClusterShardRecord& shard) const {
   return is_responsive(primary) && has_reported_on(primary, shard.version()) &&
@@ -184,7 +172,8 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   // While shards move, the nodes rarely all have the very latest map.
   const auto is_ready = [&](const proto::ClusterNodeRecord& node) {
     return !state.shards.empty() && !node.is_removed() && is_responsive(node) &&
-           has_reported_on(node, state.failover_version);
+           has_reported_on(node, state.failover_version) &&
+           !find_status(node)->heartbeat.is_starting();
   };
   std::set<NodeId> lagging_ids;
   for (const auto& [id, node] : state.nodes) {

@@ -45,8 +45,6 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
-  // True if some worker is responsive, and all those that are have saved `map_version`.
-  [[nodiscard]] bool is_saved_by_workers(const ClusterState& state, uint64_t map_version) const;
   // True if the responsive `primary` has reported that it serves this version of `shard`.
   [[nodiscard]] bool is_serving(const proto::ClusterNodeRecord& primary,
                                 const proto::ClusterShardRecord& shard) const;

@@ -40,8 +40,6 @@ class StatePlanner {
     advance_moves(change_);
     advance_operations(change_);
     update_transfer_targets();
-    // Ids wait for the placement: by then the workers have reported the blocks in their data.
-    allocate_id_blocks();
     for (const auto& [id, node] : next_.nodes) {
       next_.failover_version = std::max(next_.failover_version, node.version());
     }
@@ -205,20 +203,6 @@ class StatePlanner {
     shard.clear_transfer_target();
     shard.set_primary_incarnation(next_.nodes.at(primary).incarnation());
     change_.mark_changed(shard);
-  }
-
-  void allocate_id_blocks() {
-    for (const proto::NodeHeartbeatRequest* heartbeat : monitor_.get_heartbeats()) {
-      if (!heartbeat->needs_id_block() ||
-          get_registration_status(next_, *heartbeat) != RegistrationStatus::kRegistered) {
-        continue;
-      }
-      proto::ClusterNodeRecord& node = next_.nodes.at(heartbeat->node().id());
-      // A recorded block that the process has not received yet answers its request.
-      if (node.id_block() > heartbeat->node().id_block()) continue;
-      node.set_id_block(++next_.max_id_block);
-      change_.mark_changed(node);
-    }
   }
 
   StateChange& change_;

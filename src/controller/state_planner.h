@@ -9,8 +9,8 @@
 namespace tessera {
 
 // Makes the changes that the heartbeats and `pending_operations` call for: recovery from outdated
-// metadata, registration, liveness, the initial placement, moves, the appointment of primaries and
-// id blocks. It performs no I/O.
+// metadata, registration, liveness, the initial placement, moves and the appointment of primaries.
+// It performs no I/O.
 void plan_state_change(StateChange& change, const ControllerOptions& options,
                        std::span<PendingOperation> pending_operations);
 

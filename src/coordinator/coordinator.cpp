@@ -2,6 +2,7 @@
 
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/temporary_tables.h"
+#include "coordinator/id_block_client.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
@@ -13,6 +14,7 @@ struct Coordinator::Components {
   CoordinatorOptions options;
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
+  std::optional<IdBlockClient> id_allocator;
   std::vector<std::unique_ptr<LoopContext>> loops;
   std::unique_ptr<PgwireServer> pgwire_server;
 };
@@ -26,12 +28,13 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
                                  options.node.batch_interval);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
+  auto& id_allocator = components_->id_allocator.emplace(runtime.get_loop(0), *cluster_client);
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
     RpcNode& rpc_node = rpc_server->get_node(index);
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
-        components_->options, runtime.get_loop(index), rpc_node, view, *cluster_client,
-        create_transaction_driver(rpc_node, view, *cluster_client),
+        components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
+        create_transaction_driver(rpc_node, view, id_allocator),
         create_default_settings(options.user)));
     loop.spill_storage = create_spill_storage(runtime, index);
     register_catalog_handlers(loop);

@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "metadata/heartbeat.h"
-#include "metadata/id_block_allocator.h"
 #include "metadata/map_file.h"
 
 namespace tessera {
@@ -24,6 +23,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
   request.mutable_unserved_shards()->Add(report.unserved_shards.begin(),
                                          report.unserved_shards.end());
+  request.set_is_starting(request.is_starting() || report.is_starting);
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
@@ -45,7 +45,7 @@ bool has_all_replica_nodes(const ClusterMap& map) {
   });
 }
 
-// All members other than `loops_`, `id_allocator_` and `horizon_` belong to loop 0.
+// All members other than `loops_` and `horizon_` belong to loop 0.
 class HeartbeatClient final : public ClusterClient {
  public:
   HeartbeatClient(Runtime& runtime, RpcServer& rpc_server, NodeRole role,
@@ -85,7 +85,7 @@ class HeartbeatClient final : public ClusterClient {
     loop_.post_callback([this] { wake_sender(); });
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
-  uint64_t allocate_unique_id() override { return id_allocator_.allocate_id(); }
+  [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
  private:
   struct LoopState {
@@ -93,10 +93,6 @@ class HeartbeatClient final : public ClusterClient {
     ClusterView view;
     std::vector<std::function<void(LoopReport&)>> reporters;
   };
-
-  [[nodiscard]] bool needs_id_block() const {
-    return get_node_role(node_) == NodeRole::kCoordinator && id_allocator_.needs_block();
-  }
 
   Task<> send_heartbeats() {
     // Reporters are added after the constructor returns.
@@ -127,7 +123,6 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_worker_count(worker_count_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
-    request_.set_needs_id_block(needs_id_block());
     request_.set_max_id_block(newest_map_.max_id_block());
     request_.set_oldest_snapshot(kMaxTimestamp);
     // Callbacks run in FIFO order, so each loop has `installed_version_` when it reports.
@@ -186,8 +181,8 @@ class HeartbeatClient final : public ClusterClient {
     leader_index_ = controller_index;
     leader_response_time_ = loop_.get_time();
     horizon_ = response.garbage_collection_horizon();
+    max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
-    receive_id_block(response.usable_id_block());
     if (response.needs_newest_map()) {
       is_newest_map_needed_ = true;
       wake_sender();
@@ -241,7 +236,7 @@ class HeartbeatClient final : public ClusterClient {
 
   Task<> install_maps() {
     while (true) {
-      while (installed_version_ == map_->version || (needs_id_block() && node_.id_block() == 0)) {
+      while (installed_version_ == map_->version) {
         co_await map_received_.wait_for_notification(loop_);
       }
       const std::shared_ptr<const ClusterMap> map = map_;
@@ -276,20 +271,13 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
 
-  void receive_id_block(uint64_t block) {
-    if (block <= node_.id_block()) return;
-    node_.set_id_block(block);
-    if (id_allocator_.needs_block()) id_allocator_.add_block(block);
-    map_received_.notify_all();
-  }
-
   Runtime& runtime_;
   EventLoop& loop_;
   RpcServer& rpc_server_;
   RpcNode& rpc_node_;
   std::vector<std::string> controller_addresses_;
   std::deque<LoopState> loops_;
-  IdBlockAllocator id_allocator_;
+  uint64_t max_known_id_block_ = 0;
   std::atomic<Timestamp> horizon_ = 0;
 
   proto::ClusterNodeRecord node_;

@@ -53,22 +53,24 @@ struct LoopReport {
   // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
   Timestamp oldest_snapshot = kMaxTimestamp;
   std::vector<ShardProgress> shard_progress;
+  // Coordinators: the process has no id block yet, so it cannot run writes.
+  bool is_starting = false;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.
 class UniqueIdAllocator {
  public:
   virtual ~UniqueIdAllocator() = default;
-  // Never waits: a block is allocated before the first map is installed, and the next one long
-  // before it is needed. Throws SqlError 40001 if none is left.
+  // Never waits: throws SqlError 40001 if no id is available.
   virtual uint64_t allocate_unique_id() = 0;
 };
 
 // A worker's or coordinator's link to the controller: it registers the process, sends heartbeats
 // and keeps each loop's ClusterView current. The first map that it installs was read from the
-// metadata store after this process started. Only coordinators can allocate ids.
-class ClusterClient : public UniqueIdAllocator {
+// metadata store after this process started.
+class ClusterClient {
  public:
+  virtual ~ClusterClient() = default;
   virtual ClusterView& get_view(size_t loop_index) = 0;
   // `reporter` is called on loop `loop_index` for each heartbeat. Call it before the loops run.
   virtual void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) = 0;
@@ -76,6 +78,8 @@ class ClusterClient : public UniqueIdAllocator {
   virtual void request_heartbeat() = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
+  // Returns the highest id block that the controller knows of. Call it on loop 0.
+  [[nodiscard]] virtual uint64_t get_max_known_id_block() const = 0;
 };
 
 std::unique_ptr<ClusterClient> create_cluster_client(Runtime& runtime, RpcServer& rpc_server,

@@ -1,6 +1,7 @@
 #include "metadata/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -16,9 +17,17 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr auto kRequestTimeout = 1500ms;
+constexpr const char* kCompactionPath = "/v3/kv/compaction";
 constexpr int kPageRecordCount = 32;
 // etcd keeps every revision until it is compacted, and refuses writes once it reaches its quota.
 constexpr int64_t kRetainedRevisionCount = 1000;
+constexpr size_t kRetainedByteCount = size_t{64} << 20;
+constexpr auto kMaintenanceTimeout = 10s;
+
+// etcd has raised its NOSPACE alarm, and refuses writes until that is deactivated.
+struct QuotaError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // The gateway encodes bytes in base64 and 64-bit integers as strings, and omits default values.
 std::string decode_bytes(const Json& object, const char* field) {
@@ -31,6 +40,23 @@ std::string decode_bytes(const Json& object, const char* field) {
 
 int64_t decode_integer(const Json& object, const char* field) {
   return std::stoll(object.at(field).get<std::string>());
+}
+
+int64_t get_revision(const Json& response) {
+  return decode_integer(response.at("header"), "revision");
+}
+
+Json post_request(HttpClient& client, const std::string& path, const Json& request) {
+  const HttpResponse response = client.send_post(path, request.dump());
+  if (response.status_code == 200) return Json::parse(response.body);
+  if (absl::StrContains(response.body, "database space exceeded")) {
+    throw QuotaError(
+        "etcd has raised its NOSPACE alarm; if this repeats, raise its --quota-backend-bytes");
+  }
+  // Another client has compacted further.
+  if (path == kCompactionPath && absl::StrContains(response.body, "has been compacted")) return {};
+  throw std::runtime_error(
+      fmt::format("{} returned status {}: {}", path, response.status_code, response.body));
 }
 
 Json encode_transaction(const MetadataTransaction& transaction) {
@@ -66,9 +92,14 @@ class EtcdStore final : public MetadataStore {
   Task<bool> write_records(MetadataTransaction transaction) override {
     bool is_written = false;
     co_await run_operation([&] {
-      const Json response = call_gateway("/v3/kv/txn", encode_transaction(transaction));
-      is_written = response.value("succeeded", false);
-      if (is_written) compact_history(decode_integer(response.at("header"), "revision"));
+      try {
+        const Json response = call_gateway("/v3/kv/txn", encode_transaction(transaction));
+        is_written = response.value("succeeded", false);
+        if (is_written) compact_history(transaction, get_revision(response));
+      } catch (const QuotaError&) {
+        reclaim_space();
+        throw;
+      }
     });
     co_return is_written;
   }
@@ -98,12 +129,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   Json call_gateway(const std::string& path, const Json& request) {
-    const HttpResponse response = members_[member_index_].client.send_post(path, request.dump());
-    if (response.status_code != 200) {
-      throw std::runtime_error(
-          fmt::format("{} returned status {}: {}", path, response.status_code, response.body));
-    }
-    return Json::parse(response.body);
+    return post_request(members_[member_index_].client, path, request);
   }
 
   MetadataRecords read_pages(const std::string& prefix) {
@@ -125,15 +151,47 @@ class EtcdStore final : public MetadataStore {
     }
   }
 
-  void compact_history(int64_t revision) {
-    if (revision % kRetainedRevisionCount != 0 || revision == kRetainedRevisionCount) return;
-    call_gateway("/v3/kv/compaction",
-                 {{"revision", std::to_string(revision - kRetainedRevisionCount)}});
+  void compact_history(const MetadataTransaction& transaction, int64_t revision) {
+    for (const auto& [key, value] : transaction.values) retained_byte_count_ += value.size();
+    // A restored store issues earlier revisions again.
+    retained_revision_ = std::min(retained_revision_, revision);
+    if (revision - retained_revision_ < kRetainedRevisionCount &&
+        retained_byte_count_ < kRetainedByteCount)
+      return;
+    retained_byte_count_ = 0;
+    if (const int64_t first_revision = std::exchange(retained_revision_, revision)) {
+      call_gateway(kCompactionPath, {{"revision", std::to_string(first_revision)}});
+    }
+  }
+
+  // Follows etcd's maintenance guide: compacts, defragments each member and deactivates the alarms.
+  void reclaim_space() {
+    spdlog::warn("etcd has raised its NOSPACE alarm; compacting and defragmenting it");
+    const int64_t revision = get_revision(call_gateway("/v3/maintenance/status", Json::object()));
+    for (const Member& member : members_) {
+      try {
+        HttpClient client(member.address, kMaintenanceTimeout);
+        post_request(client, kCompactionPath,
+                     {{"revision", std::to_string(revision)}, {"physical", true}});
+        post_request(client, "/v3/maintenance/defragment", Json::object());
+      } catch (const std::runtime_error& error) {
+        spdlog::warn("could not defragment etcd at {}: {}", member.address, error.what());
+      }
+    }
+    const Json response =
+        call_gateway("/v3/maintenance/alarm", {{"action", "GET"}, {"alarm", "NOSPACE"}});
+    for (Json alarm : response.value("alarms", Json::array())) {
+      alarm["action"] = "DEACTIVATE";
+      call_gateway("/v3/maintenance/alarm", alarm);
+    }
   }
 
   EventLoop& loop_;
   std::deque<Member> members_;
   size_t member_index_ = 0;
+  // The next compaction keeps the revisions from this one on.
+  int64_t retained_revision_ = 0;
+  size_t retained_byte_count_ = 0;
 };
 
 }  // namespace

@@ -58,7 +58,6 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
     const auto position = std::ranges::find(nodes, node.id(), &proto::ClusterNodeRecord::id);
     if (position != nodes.end()) nodes.erase(position);
     if (!node.is_removed()) *nodes.Add() = node;
-    saved_map.set_max_id_block(std::max(saved_map.max_id_block(), node.id_block()));
   }
   while (std::cmp_less(map.shards_size(), delta.shard_count())) map.add_shards();
   for (const proto::ClusterShardRecord& shard : delta.shards()) {

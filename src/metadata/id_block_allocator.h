@@ -9,6 +9,9 @@
 
 namespace tessera {
 
+// This shard's log allocates the blocks, so no loss of the metadata store can repeat one.
+inline constexpr ShardId kIdBlockShardId = 0;
+
 // Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id is thread-safe;
 // the other methods belong to one thread.
 class IdBlockAllocator {
@@ -24,7 +27,8 @@ class IdBlockAllocator {
       const uint64_t block_index = sequence_number >> block_bit_count_;
       if (block_index >= block_count_.load()) {
         throw SqlError(SqlState::kSerializationFailure,
-                       "could not allocate an id: the controller has not granted an id block");
+                       "could not allocate an id: shard {} has not granted an id block",
+                       kIdBlockShardId);
       }
       block = blocks_[block_index % blocks_.size()].load();
     } while (!next_sequence_number_.compare_exchange_weak(sequence_number, sequence_number + 1));

@@ -1,5 +1,6 @@
 #include "worker/participant_service.h"
 
+#include "metadata/id_block_allocator.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
@@ -25,6 +26,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   register_method(&ParticipantService::prepare_shards);
   register_method(&ParticipantService::commit_on_home);
   register_method(&ParticipantService::report_load);
+  register_method(&ParticipantService::allocate_id_block);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller /*caller*/) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
@@ -62,6 +64,13 @@ std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_
   auto primary = shards_.find_primary(shard_id);
   if (!primary) throw make_unavailable_error(shard_id);
   return primary;
+}
+
+Task<proto::IdBlockResponse> ParticipantService::allocate_id_block(proto::IdBlockRequest request) {
+  proto::IdBlockResponse response;
+  response.set_block(
+      co_await get_primary(kIdBlockShardId)->allocate_id_block(request.max_known_block()));
+  co_return response;
 }
 
 Task<> ParticipantService::update_load_rates() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/cluster_client.h"
+#include "transaction/id_block.pb.h"
 #include "transaction/participant/commit/decision_expiry.h"
 #include "transaction/participant/commit/recovery.h"
 #include "worker/execution_service.h"
@@ -27,6 +28,7 @@ class ParticipantService {
 
   // Throws 40001 unless this loop is the shard's primary.
   std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
+  Task<proto::IdBlockResponse> allocate_id_block(proto::IdBlockRequest request);
   Task<> update_load_rates();
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
   // Waits until the predecessors of `request` are undecided or have ended on its shards.

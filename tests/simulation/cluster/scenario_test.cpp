@@ -339,6 +339,27 @@ TEST(Scenario, IdIsNotReusedWhenTheMetadataLosesABlockThatNoWorkerHasSeen) {
   EXPECT_NE(cluster.run_with_retries(query), first_id->value_or("none"));
 }
 
+TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkersAreDown) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  const MetadataRecords old_records = cluster.metadata.get_records();
+  uint64_t previous_block = 0;
+  for (size_t round = 0; round < 6; ++round) {
+    SimulatedProcess& worker = cluster.workers[round % 3].process;
+    worker.crash_process();
+    cluster.metadata.restore_records(old_records);
+    for (SimulatedProcess* controller : cluster.controllers) controller->restart_process();
+    cluster.coordinators[0].process.restart_process();
+    cluster.simulator.run_for(15s);
+    const uint64_t block =
+        get_id_block(std::stoull(cluster.run_with_retries("SELECT tessera_next_xact_id()")));
+    // Consecutive blocks show that no random margin is what keeps them apart.
+    if (round > 0) EXPECT_EQ(block, previous_block + 1);
+    previous_block = block;
+    cluster.start_process(worker);
+    cluster.simulator.run_for(15s);
+  }
+}
+
 TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     ScenarioCluster cluster({}, seed);

@@ -21,10 +21,6 @@ Epoch find_max_epoch(const ClusterMap& map) {
   return std::ranges::max(map.shards, {}, &ShardPlacement::epoch).epoch;
 }
 
-uint64_t allocate_id_block(TestNode& coordinator) {
-  return coordinator.client->allocate_unique_id() >> kIdBlockBitCount;
-}
-
 class ControllerTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(cluster_.wait_until_ready()); }
@@ -145,13 +141,11 @@ TEST_F(ControllerTest, RaisesTheEpochsOfARestartedPrimary) {
 }
 
 TEST_F(ControllerTest, KeepsThePlacementAcrossARestartOfEveryProcess) {
-  const uint64_t id_block = allocate_id_block(*cluster_.coordinator);
   for (SimulatedProcess* controller : cluster_.controllers) controller->restart_process();
   for (const TestNode& node : cluster_.nodes) node.process->restart_process();
   ASSERT_TRUE(cluster_.wait_until_ready(1500ms));
   expect_balanced_primaries();
   EXPECT_EQ(find_min_epoch(cluster_.get_map()), 2);
-  EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
 }
 
 TEST_F(ControllerTest, MovesNoPrimaryBecauseOfItsOwnFaults) {
@@ -204,7 +198,6 @@ TEST_F(ControllerTest, WaitsForTheWorkersBeforeItAllocatesFromRestoredMetadata) 
   const MetadataRecords backup = cluster_.metadata.get_records();
   cluster_.coordinator->process->restart_process();
   ASSERT_TRUE(cluster_.wait_until_ready());
-  const uint64_t id_block = allocate_id_block(*cluster_.coordinator);
 
   for (const TestNode* worker : cluster_.workers) worker->process->pause_process();
   for (SimulatedProcess* controller : cluster_.controllers) controller->restart_process();
@@ -213,7 +206,6 @@ TEST_F(ControllerTest, WaitsForTheWorkersBeforeItAllocatesFromRestoredMetadata) 
   simulator_.run_for(1s);
   for (const TestNode* worker : cluster_.workers) worker->process->resume_process();
   ASSERT_TRUE(cluster_.wait_until_ready());
-  EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
 }
 
 Task<> write_across_restores(SimulatedMetadataService& service, LeaderElection& election,
@@ -291,7 +283,6 @@ TEST_F(ControllerTest, RaisesCountersAfterTheMetadataIsRestoredOrLost) {
     cluster_.coordinator->process->restart_process();
     simulator_.run_for(5s);
     const Epoch max_epoch = find_max_epoch(cluster_.get_map());
-    const uint64_t id_block = allocate_id_block(*cluster_.coordinator);
     // A worker without data must not change the placement, although its name sorts first.
     cluster_.add_node(fmt::format("added-{}", max_epoch), NodeRole::kWorker);
     simulator_.run_for(1s);
@@ -304,7 +295,6 @@ TEST_F(ControllerTest, RaisesCountersAfterTheMetadataIsRestoredOrLost) {
     }
     ASSERT_TRUE(cluster_.wait_until_ready());
     EXPECT_GT(find_min_epoch(cluster_.get_map()), max_epoch);
-    EXPECT_GT(allocate_id_block(*cluster_.coordinator), id_block);
   }
 }
 
@@ -365,7 +355,6 @@ uint64_t run_random_faults(uint64_t seed) {
     return *processes[simulator.generate_random() % processes.size()];
   };
 
-  std::set<uint64_t> ids;
   for (int step = 0; step < 40; ++step) {
     SimulatedProcess& process = draw_process();
     switch (simulator.generate_random() % 8) {
@@ -389,10 +378,6 @@ uint64_t run_random_faults(uint64_t seed) {
         process.restart_process();
     }
     simulator.run_for(simulator.generate_duration(0s, 2s));
-    const TestNode& coordinator = *cluster.coordinator;
-    if (coordinator.process->is_running() && coordinator.client->get_view(0).has_map()) {
-      EXPECT_TRUE(ids.insert(coordinator.client->allocate_unique_id()).second);
-    }
   }
 
   simulator.heal_partitions();

@@ -59,6 +59,7 @@ class EtcdStoreTest : public testing::Test {
                                         "--initial-advertise-peer-urls=" + peer_url,
                                         "--initial-cluster=default=" + peer_url,
                                         "--unsafe-no-fsync",
+                                        "--quota-backend-bytes=16777216",
                                         "--logger=zap",
                                         "--log-level=error"};
     std::vector<char*> arguments;
@@ -170,6 +171,16 @@ TEST_F(EtcdStoreTest, CompactsOldRevisions) {
   EXPECT_EQ(client.send_post("/v3/kv/range", R"({"key": "YQ==", "revision": "1000"})").status_code,
             200);
 }
+
+Task<> write_beyond_quota(MetadataStore& store) {
+  const MetadataTransaction transaction{"absent", "", {{"a", std::string(size_t{1} << 20, 'x')}}};
+  int write_count = 0;
+  while (write_count < 60 && co_await store.write_records(transaction)) ++write_count;
+  EXPECT_LT(write_count, 60);
+  EXPECT_TRUE(co_await store.write_records(transaction));
+}
+
+TEST_F(EtcdStoreTest, RecoversFromTheNospaceAlarm) { run_scenario(write_beyond_quota(*store_)); }
 
 }  // namespace
 }  // namespace tessera

@@ -172,6 +172,19 @@ Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {
   co_return applied_index_ >= index;
 }
 
+Task<uint64_t> ShardParticipant::allocate_id_block(uint64_t max_known_block) {
+  const auto self = shared_from_this();
+  const uint64_t block =
+      std::max({max_known_block, state_.get_max_id_block(), last_appended_id_block_}) + 1;
+  last_appended_id_block_ = block;
+  const TransactionId first_id = make_transaction_id(block << kIdBlockBitCount, shard_id_);
+  if (!co_await wait_until_applied(
+          append_entry(proto::ShardEntry::ALLOCATE_ID_BLOCK, first_id, 0))) {
+    throw make_unavailable_error(shard_id_);
+  }
+  co_return block;
+}
+
 ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id) {
   ShardTransactionPointer transaction = locks_.find_transaction(id);
   if (!transaction || transaction->state != State::kActive ||

@@ -107,6 +107,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<Timestamp> find_settled_timestamp();
   // Deletes decisions below `cutoff`, which must be settled on every shard.
   Task<> expire_decisions(Timestamp cutoff);
+  // Returns an id block above `max_known_block` and above every block in this shard's log, once it
+  // is durable there. Throws 40001 if the primary stops first.
+  Task<uint64_t> allocate_id_block(uint64_t max_known_block);
 
  private:
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
@@ -152,6 +155,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   WaitQueue drain_started_;
   std::shared_ptr<ShardSnapshot> detached_rows_;
   ShardState::Relations detached_relations_;
+  uint64_t last_appended_id_block_ = 0;
   LogIndex applied_index_ = 0;
   WaitQueue applied_;
   LockTable locks_;

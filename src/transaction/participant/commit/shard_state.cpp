@@ -41,6 +41,8 @@ void ShardState::apply_entry(std::string_view payload) {
       for (const TransactionId batch_id : entry.expired_batch_ids())
         decisions_.expire_batch(batch_id);
       break;
+    case proto::ShardEntry::ALLOCATE_ID_BLOCK:
+      break;
     default:
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
                     shard_id_);

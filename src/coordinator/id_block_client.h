@@ -1,0 +1,26 @@
+#pragma once
+
+#include "metadata/cluster_client.h"
+#include "metadata/id_block_allocator.h"
+
+namespace tessera {
+
+// Allocates a coordinator's ids from blocks, which it requests from kIdBlockShardId on loop 0: the
+// first one at startup, and each further one when half of the current one is used.
+class IdBlockClient final : public UniqueIdAllocator {
+ public:
+  // Call it before the loops run. Both arguments outlive this object.
+  IdBlockClient(EventLoop& loop, ClusterClient& cluster_client);
+
+  uint64_t allocate_unique_id() override { return allocator_.allocate_id(); }
+
+ private:
+  Task<> request_blocks();
+
+  EventLoop& loop_;
+  ClusterClient& cluster_client_;
+  IdBlockAllocator allocator_;
+  bool has_block_ = false;
+};
+
+}  // namespace tessera
