@@ -177,6 +177,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   switch (static_cast<ShardOperation>(request.operation())) {
     case ShardOperation::kValidateReads:
       co_return co_await stream.execution.validate_reads();
+    case ShardOperation::kCheckReads:
+      co_return co_await stream.execution.check_reads();
     case ShardOperation::kAcquireAdvisoryLock:
       if (co_await stream.execution.acquire_advisory_lock()) response.set_batch("granted");
       co_return;

@@ -152,12 +152,17 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
 Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_outdated) {
   KeyStatements statements = create_statements(session_, change);
   std::vector<Row> values = co_await decode_values(session_, change);
+  // No lock protects the reason for a violation, so the read is repeated for the read set.
+  const bool is_serializable =
+      session_.transaction.get_isolation_level() == IsolationLevel::kSerializable;
   if (change.kind == Kind::kReferencingWrite) {
     // The lock keeps the result valid, so SERIALIZABLE need not validate this read.
     values = co_await statements.lock_referenced_rows(
         values, session_.transaction.is_repeatable_read() ? IsolationLevel::kRepeatableRead
                                                           : IsolationLevel::kReadCommitted);
     if (values.empty()) co_return;
+    if (is_serializable)
+      co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);
     const Row* value =
         can_be_outdated ? co_await statements.find_stored_value(values) : values.data();
     if (value != nullptr) throw statements.make_missing_row_error(*value);
@@ -169,7 +174,10 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
     values = co_await statements.lock_referenced_rows(values, IsolationLevel::kReadCommitted);
     value = co_await statements.find_referenced_value(values);
   }
-  if (value != nullptr) throw statements.make_referenced_row_error(*value);
+  if (value == nullptr) co_return;
+  if (is_serializable)
+    co_await statements.find_referenced_value({value, 1}, IsolationLevel::kSerializable);
+  throw statements.make_referenced_row_error(*value);
 }
 
 Task<> ForeignKeyEnforcer::run_undeferred_checks() {

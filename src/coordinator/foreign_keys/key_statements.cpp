@@ -109,9 +109,9 @@ Task<std::vector<Row>> KeyStatements::lock_referenced_rows(std::span<const Row> 
   co_return missing;
 }
 
-Task<const Row*> KeyStatements::find_referenced_value(std::span<const Row> values) {
-  const std::vector<size_t> found =
-      co_await run_for_values(Kind::kFindReferencing, values, IsolationLevel::kReadCommitted);
+Task<const Row*> KeyStatements::find_referenced_value(std::span<const Row> values,
+                                                      IsolationLevel level) {
+  const std::vector<size_t> found = co_await run_for_values(Kind::kFindReferencing, values, level);
   co_return found.empty() ? nullptr : &values[found.front()];
 }
 

@@ -23,7 +23,8 @@ class KeyStatements {
   // Locks the referenced row of each value FOR KEY SHARE, and returns the values that have none.
   Task<std::vector<Row>> lock_referenced_rows(std::span<const Row> values, IsolationLevel level);
   // Returns a value that a committed row or one of this transaction references, or null.
-  Task<const Row*> find_referenced_value(std::span<const Row> values);
+  Task<const Row*> find_referenced_value(std::span<const Row> values,
+                                         IsolationLevel level = IsolationLevel::kReadCommitted);
   // Returns a value that a row of the table has, where NULL equals NULL, or null.
   Task<const Row*> find_stored_value(std::span<const Row> values);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.

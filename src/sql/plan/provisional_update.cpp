@@ -25,6 +25,12 @@ std::optional<ProvisionalUpdate> analyze_provisional_update(const PlanNode& root
 
   std::vector<uint32_t> returned_columns;
   for (const ExpressionPtr& output : update->returning) add_used_columns(*output, returned_columns);
+  // A generated column is computed from the new row, and uses no other generated column.
+  for (const auto& [index, value] : update->assignments) {
+    if (relation.columns[index].is_generated && std::ranges::count(returned_columns, index) > 0) {
+      add_used_columns(*value, returned_columns);
+    }
+  }
   ProvisionalUpdate result{.revealed_columns = returned_columns};
   for (const Assignment& assignment : update->assignments) {
     if (is_locked_key_column(relation, assignment.column_index)) return std::nullopt;

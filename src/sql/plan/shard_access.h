@@ -39,9 +39,11 @@ struct LockedRow {
     kUpdated,
     // The row has been deleted since the snapshot, or was written by this statement: skip it.
     kSkipped,
-    // Only for kKeyShareLock under REPEATABLE READ: `value` has replaced `snapshot_value`, which is
-    // a conflict only if their keys differ.
-    kUpdatedAfterSnapshot,
+    // These two are only for kKeyShareLock. `value` has replaced `snapshot_value`, which counts as
+    // kUnchanged unless their keys differ. Then the first is a serialization failure, and the
+    // second counts as kUpdated.
+    kConflictIfKeyChanged,
+    kUpdatedIfKeyChanged,
   };
   State state = State::kUnchanged;
   std::string value;
@@ -101,6 +103,10 @@ class ShardAccess {
   virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                                  std::vector<KeyRange> ranges) = 0;
 
+  // Whether the transaction has inserted a key on the shard whose deletion its snapshot does not
+  // have. Those are two rows, and a cursor returns both, the older one first.
+  virtual bool has_reused_keys(ShardId /*shard_id*/) { return false; }
+
   // Returns a key of `range` from which on it has roughly `key_count` rows. Any key of it is
   // correct.
   virtual Task<std::string> find_tail_start(ShardId /*shard_id*/, RelationId /*relation_id*/,
@@ -143,6 +149,8 @@ class ShardAccess {
   // Lets this request's cursors return outdated values of escrow columns instead of waiting for
   // other transactions' increments. lock_row still returns the newest version.
   virtual void ignore_pending_increments() {}
+  // For NOWAIT: cursors throw 55P03 instead of waiting for a commit that is in doubt.
+  virtual void limit_commit_waits() {}
   // Lets lock_row return provisional versions. `update` must outlive the program.
   virtual void accept_provisional_versions(const ProvisionalUpdate& /*update*/) {}
   // Waits until the versions that lock_row has returned are committed. Throws 40001 if one is not.
@@ -150,7 +158,7 @@ class ShardAccess {
   // Increments a row that a cursor returned, under a lock that only other increments share. Returns
   // false if the row needs lock_row and write_row instead, which is correct for every row.
   virtual Task<bool> increment_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
-                                   std::string_view /*key*/,
+                                   std::string_view /*key*/, const Row& /*missing_values*/,
                                    IncrementCallback /*decide_increment*/) {
     co_return false;
   }

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/planner/pipeline.h"
+
 namespace tessera {
 namespace {
 
@@ -75,6 +77,15 @@ ExpressionPtr KeyedScanBuilder::localize_expression(const ExpressionPtr& express
     guard_columns(node);
     return add_input(node);
   });
+}
+
+PlanNodePtr KeyedScanBuilder::take_locking_fragment(LockPolicy policy, const ExpressionUses& uses) {
+  ProjectNode projection;
+  for (const ExpressionPtr& column : Pipeline::renumber_columns(uses)) {
+    const bool is_stored = column->index < first_column_ + scan_.relation->columns.size();
+    projection.expressions.push_back(is_stored ? localize_columns(column) : add_input(column));
+  }
+  return make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, take_scan()));
 }
 
 void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {

@@ -26,6 +26,10 @@ class KeyedScanBuilder {
   // Requires the table's columns in `expression` to be unchanged when the row is locked.
   void guard_columns(const ExpressionPtr& expression);
 
+  // Returns a fragment that locks the rows and outputs the columns of their newest versions that
+  // `uses` need, which then refer to those. The row identity stays that of the snapshot.
+  PlanNodePtr take_locking_fragment(LockPolicy policy, const ExpressionUses& uses);
+
   // The columns of the KeyedGather's input, over the FROM clause.
   ExpressionList& get_inputs() { return inputs_; }
   PlanNodePtr take_scan() { return make_plan_node(std::move(scan_)); }

@@ -39,12 +39,26 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   source.column_count = count_source_columns(source.source);
   const bool is_join = statement.from.has_value();
   if (statement.from) source = join_items(std::move(source), std::move(*statement.from));
-  ExpressionList& inputs = scan.get_inputs();
+  // A session function such as nextval must be called under the row's lock.
+  std::optional<KeyedScanBuilder> lock_scan;
+  PlanNodePtr lock_fragment;
+  if (absl::c_any_of(scan.get_inputs(), [](const ExpressionPtr& input) {
+        return input->contains_kind(ExpressionKind::kSessionCall);
+      })) {
+    lock_scan.emplace(statement.relation, 0, statement.where, context);
+    lock_fragment =
+        lock_scan->take_locking_fragment({kNoKeyUpdateLock}, list_uses(scan.get_inputs()));
+  }
+  ExpressionList& inputs = (lock_scan ? *lock_scan : scan).get_inputs();
   Pipeline pipeline =
       plan_joins(std::move(source.source), statement.where, list_uses(inputs), context);
   // A row with several matches is modified once.
   if (is_join) pipeline.add_operator(DistinctNode{{inputs[0], inputs[1]}});
   pipeline.project_rows(inputs);
+  if (lock_fragment) {
+    pipeline.add_keyed_gather({}, std::move(lock_fragment));
+    pipeline.project_rows(scan.get_inputs());
+  }
   pipeline.add_keyed_gather({}, make_plan_node(std::move(modification), scan.take_scan()));
   return pipeline.take_root();
 }

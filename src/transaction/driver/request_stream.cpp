@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transaction/driver/commit_protocol.h"
+#include "transaction/driver/read_check.h"
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
 
@@ -29,8 +30,10 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       shard_count_(request_.shards.size()),
       savepoint_id_(session.statement.options.savepoint_id),
       is_rollback_(session.statement.is_rollback),
-      reports_reads_(session.statement.options.isolation_level == IsolationLevel::kSerializable &&
-                     !request_.program.empty()),
+      reports_reads_(is_rollback_ ? session.transaction.is_serializable
+                                  : session.statement.options.isolation_level ==
+                                            IsolationLevel::kSerializable &&
+                                        !request_.program.empty()),
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
@@ -293,6 +296,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     if (error.sqlstate == SqlState::kStalePlan) {
       session_.statement.stale_relation_id = request_.relation.relation_id;
     } else if (reports_reads_) {
+      if (error.sqlstate == SqlState::kUniqueViolation) co_await check_reads(session_);
       record_failed_reads(call);
     }
     throw SqlError(error);

@@ -38,6 +38,15 @@ struct RowEntry {
     std::string value;
   };
 
+  // What the writer has found under the key if it found no row.
+  enum class Deletion : uint8_t {
+    kNone,
+    // A deletion that the snapshots of running statements can precede.
+    kRecent,
+    // A deletion of a row that the writer's own snapshot has. The writer still sees that row.
+    kAfterSnapshot,
+  };
+
   // Whether `writes` belong to `transaction`. Others can hold kKeyShareLock meanwhile.
   [[nodiscard]] bool is_writer(const ShardTransaction& transaction) const {
     return (lock.get_modes(transaction) & kWriteModes) != 0;
@@ -60,6 +69,7 @@ struct RowEntry {
   }
 
   Lock lock;
+  Deletion prior_deletion = Deletion::kNone;
   // Oldest first, at most one per statement.
   absl::InlinedVector<Write, 1> writes;
   // Null until the row is incremented, and after any other write ends. A write in `writes` includes
@@ -181,6 +191,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   size_t written_byte_count = 0;
   bool has_writes = false;
   bool has_increments = false;
+  // One of `rows` has had RowEntry::Deletion::kAfterSnapshot.
+  bool has_reused_keys = false;
   // LOCK TABLE has given it a mode that excludes others.
   bool has_explicit_lock = false;
   // It is SERIALIZABLE and committing, and other such transactions must not change `read_ranges`.

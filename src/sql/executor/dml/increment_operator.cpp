@@ -60,7 +60,8 @@ class IncrementOperator final : public Operator {
       };
       operands_.clear();
       if (co_await context_.access->increment_row(get_scanned_shard(row), relation_.id,
-                                                  get_scanned_key(row), decide)) {
+                                                  get_scanned_key(row), relation_.missing_values,
+                                                  decide)) {
         ++context_.affected_row_count;
       } else if (!co_await update_exclusively(row)) {
         continue;

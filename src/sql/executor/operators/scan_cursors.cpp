@@ -38,18 +38,24 @@ uint64_t evaluate_shard_row_limit(const ScanNode& scan, ExecutionContext& contex
 // Reads the rows of index entries, in the order of the entries.
 class IndexCursor final : public RowCursor {
  public:
-  IndexCursor(RelationId table_id, ShardId shard_id, std::unique_ptr<RowCursor> entries,
-              ShardAccess& access)
-      : table_id_(table_id),
+  IndexCursor(const ScanNode& scan, ShardId shard_id, std::unique_ptr<RowCursor> entries,
+              ExecutionContext& context)
+      : scan_(scan),
+        context_(context),
+        table_id_(scan.relation->id),
         shard_id_(shard_id),
         entry_cursor_(std::move(entries)),
-        access_(access) {}
+        access_(*context.access) {}
 
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override {
     if (!std::exchange(has_snapshot_, true)) co_await access_.fix_snapshot(shard_id_, table_id_);
     if (!row_cursor_) {
       if (!co_await entry_cursor_->read_rows(max_row_count, rows)) entry_cursor_.reset();
       if (rows.get_row_count() == 0) co_return entry_cursor_ != nullptr;
+      if (access_.has_reused_keys(shard_id_)) {
+        rows = co_await read_verified_rows(rows);
+        co_return entry_cursor_ != nullptr;
+      }
       std::vector<KeyRange> keys(rows.get_row_count());
       for (size_t index = 0; index < keys.size(); ++index) {
         keys[index] = {.start = std::string(rows.get_value(index)), .is_single_key = true};
@@ -61,6 +67,32 @@ class IndexCursor final : public RowCursor {
   }
 
  private:
+  // A reused row key leads to two rows, and a reused entry can occur twice.
+  Task<RowBuffer> read_verified_rows(const RowBuffer& entries) {
+    RowBuffer rows;
+    RowBuffer candidates;
+    IndexEntry row_entry;
+    for (size_t entry_index = 0; entry_index < entries.get_row_count(); ++entry_index) {
+      const std::pair<std::string, std::string> entry(entries.get_key(entry_index),
+                                                      entries.get_value(entry_index));
+      if (entry == std::exchange(last_entry_, entry)) continue;
+      const auto cursor = access_.open_cursor(shard_id_, table_id_,
+                                              {{.start = entry.second, .is_single_key = true}});
+      co_await cursor->read_rows(kBatchRowCount, candidates);
+      for (size_t index = 0; index < candidates.get_row_count(); ++index) {
+        const std::string_view value = candidates.get_value(index);
+        row_entry.assign_row(scan_.index->index, decode_stored_row(*scan_.relation, value),
+                             entry.second, context_);
+        if (row_entry.get_local_key() == entry.first) rows.append_row(entry.second, value);
+      }
+    }
+    co_return rows;
+  }
+
+  const ScanNode& scan_;
+  ExecutionContext& context_;
+  // The key and the value.
+  std::pair<std::string, std::string> last_entry_;
   RelationId table_id_;
   ShardId shard_id_;
   // Each is null while it has nothing to read.
@@ -151,7 +183,7 @@ std::unique_ptr<RowCursor> ScanCursors::open_range_cursor(size_t shard_index) {
                                      reads_index_ ? scan_.index->index.descriptor.id : table_id,
                                      std::move(ranges), scan_.is_backward);
   if (!reads_index_) return cursor;
-  return std::make_unique<IndexCursor>(table_id, shard_id, std::move(cursor), access);
+  return std::make_unique<IndexCursor>(scan_, shard_id, std::move(cursor), context_);
 }
 
 std::vector<KeyRange> ScanCursors::take_ranges(size_t shard_index) {

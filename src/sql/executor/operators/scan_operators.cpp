@@ -151,13 +151,29 @@ class SingleRowOperator final : public Operator {
   std::span<const Value> row_;
 };
 
+// Replaces the states that depend on the relation's key columns.
+void resolve_key_share(const RelationDescriptor& relation, LockedRow& row) {
+  using enum LockedRow::State;
+  if (row.state != kConflictIfKeyChanged && row.state != kUpdatedIfKeyChanged) return;
+  const bool is_key_changed =
+      has_changed_key(relation, decode_stored_row(relation, row.snapshot_value),
+                      decode_stored_row(relation, row.value));
+  if (is_key_changed && row.state == kConflictIfKeyChanged) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent update");
+  }
+  row.state = is_key_changed ? kUpdated : kUnchanged;
+}
+
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
 // if it still passes the filter.
 class LockOperator final : public Operator {
  public:
   LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
                ExecutionContext& context)
-      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {}
+      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {
+    if (policy.wait_policy == LockWaitPolicy::kNoWait) context.access->limit_commit_waits();
+  }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -176,15 +192,7 @@ class LockOperator final : public Operator {
         }
         throw;
       }
-      if (locked_row.state == LockedRow::State::kUpdatedAfterSnapshot) {
-        if (has_changed_key(*scan_.relation,
-                            decode_stored_row(*scan_.relation, locked_row.snapshot_value),
-                            decode_stored_row(*scan_.relation, locked_row.value))) {
-          throw SqlError(SqlState::kSerializationFailure,
-                         "could not serialize access due to concurrent update");
-        }
-        locked_row.state = LockedRow::State::kUnchanged;
-      }
+      if (policy_.mode == kKeyShareLock) resolve_key_share(*scan_.relation, locked_row);
       if (scan_.recheck_guard && locked_row.state == LockedRow::State::kUpdated &&
           !decode_matching_row(scan_, scan_.recheck_guard, locked_row.value, row, context_)) {
         throw SqlError(SqlState::kSerializationFailure,

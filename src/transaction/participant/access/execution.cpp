@@ -16,6 +16,10 @@ namespace {
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
 
+// The outcome of an acknowledged commit can still be on its way, so lock_timeout and NOWAIT end a
+// wait for an outcome only after this long.
+constexpr Duration kMinCommitWaitTimeout = 200ms;
+
 // A prepared transaction is part of the shard's saved state, which is one protobuf message.
 constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
 
@@ -198,10 +202,11 @@ Task<> Execution::open_relation() {
   if (!request_.takes_locks() && targets_.size() > 1 && snapshot_ != 0) co_await settle_targets();
 }
 
-Task<> Execution::wait_for_transaction(const Target& target, ShardTransaction& other) {
+Task<> Execution::wait_for_transaction(const Target& target, ShardTransaction& other,
+                                       TimePoint deadline) {
   // An abort can arrive without a CancelRequest, which is lost with the request's connection.
   if (target.transaction) target.transaction->awaited_queues.push_back(&other.ended);
-  co_await wait_on_queue(other.ended);
+  co_await wait_on_queue(other.ended, deadline);
   if (target.transaction) {
     auto& queues = target.transaction->awaited_queues;
     queues.erase(std::ranges::find(queues, &other.ended));
@@ -211,9 +216,19 @@ Task<> Execution::wait_for_transaction(const Target& target, ShardTransaction& o
 
 Task<> Execution::wait_until_ended(const Target& target,
                                    std::vector<ShardTransactionPointer> transactions) {
+  const Duration timeout(limits_commit_waits_ ? 1 : request_.lock_timeout_nanoseconds());
+  const TimePoint deadline =
+      timeout == Duration::zero()
+          ? TimePoint::max()
+          : environment_.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
   for (const ShardTransactionPointer& transaction : transactions) {
     while (transaction->state != ShardTransaction::State::kEnded) {
-      co_await wait_for_transaction(target, *transaction);
+      if (environment_.loop.get_time() >= deadline) {
+        throw SqlError(SqlState::kLockNotAvailable,
+                       "could not obtain lock: transaction {} has not ended on shard {}",
+                       transaction->id, target.primary->get_shard_id());
+      }
+      co_await wait_for_transaction(target, *transaction, deadline);
     }
   }
   check_target(target);
@@ -304,6 +319,7 @@ Task<bool> Execution::acquire_lock(const Target& target, Lock& lock, LockPolicy 
 
 Task<> Execution::wait_for_lock(const Target& target, LockWaiter& waiter) {
   ShardTransaction& transaction = *target.transaction;
+  ++lock_wait_count_;
   waiter.victim_rank = request_.victim_rank();
   transaction.waiters.push_back(&waiter);
   deadlock_detector_.add_waiter(waiter);
@@ -367,6 +383,12 @@ Task<RowEntry*> Execution::acquire_row_lock(const Target& target, RelationId rel
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
   if (accepts_provisional_version) LockTable::release_row_early(row->second);
+  // The writer of a provisional version counts as a holder.
+  if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&
+      !row->second.provisional_versions.empty() && !row->second.is_writer(*target.transaction)) {
+    if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return nullptr;
+    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
+  }
   const bool is_locked =
       co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
   const auto& versions = row->second.provisional_versions;
@@ -390,6 +412,7 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   const Target& target = get_target(shard_id);
   const bool accepts_provisional_version =
       provisional_update_ != nullptr && policy.mode == kNoKeyUpdateLock;
+  const uint64_t prior_wait_count = lock_wait_count_;
   const RowEntry* row =
       co_await acquire_row_lock(target, relation_id, key, policy, accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
@@ -397,6 +420,12 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   const TransactionId id = target.transaction->id;
   if (row->escrow && row->escrow->is_incremented_since(id, request_.command_id())) {
     co_return LockedRow{.state = LockedRow::State::kSkipped};
+  }
+  // The key also identifies a row that another transaction has deleted.
+  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && request_.is_repeatable_read() &&
+      policy.mode != kKeyShareLock) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent delete");
   }
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= request_.command_id();
@@ -413,16 +442,26 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
   RowVersion newest =
       co_await (is_provisional ? read_provisional_version(target, relation_id, key, *row)
                                : read_newest_version(target, relation_id, key));
-  if (newest.commit_timestamp <= seen_timestamp) co_return LockedRow{.state = unchanged_state};
+  // Garbage collection can have removed a deletion, with its timestamp.
+  if (newest.value && newest.commit_timestamp <= seen_timestamp)
+    co_return LockedRow{.state = unchanged_state};
+  const KeyChangeHistory& history = target.primary->get_key_changes();
+  // As in PostgreSQL, an update that held kUpdateLock counts as a change of the key. The catalog
+  // locks its rows in order to read their newest versions.
+  if (policy.mode == kKeyShareLock && newest.value &&
+      !history.find_change(relation_id, key, snapshot_) &&
+      (request_.is_repeatable_read() || (lock_wait_count_ == prior_wait_count && !is_written &&
+                                         relation_id >= kFirstUserRelationId &&
+                                         history.is_complete_after(relation_id, snapshot_)))) {
+    RowVersion seen = co_await environment_.store.read_row({relation_id, shard_id}, key, snapshot_);
+    check_target(target);
+    co_return LockedRow{.state = request_.is_repeatable_read()
+                                     ? LockedRow::State::kConflictIfKeyChanged
+                                     : LockedRow::State::kUpdatedIfKeyChanged,
+                        .value = std::move(*newest.value),
+                        .snapshot_value = std::move(seen.value).value_or("")};
+  }
   if (request_.is_repeatable_read()) {
-    if (policy.mode == kKeyShareLock && newest.value) {
-      RowVersion seen =
-          co_await environment_.store.read_row({relation_id, shard_id}, key, snapshot_);
-      check_target(target);
-      co_return LockedRow{.state = LockedRow::State::kUpdatedAfterSnapshot,
-                          .value = std::move(*newest.value),
-                          .snapshot_value = std::move(seen.value).value_or("")};
-    }
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent {}",
                    newest.value ? "update" : "delete");
@@ -435,8 +474,8 @@ Task<LockedRow> Execution::lock_row(ShardId shard_id, RelationId relation_id, st
     row = &target.primary->get_locks().open_row(relation_id, *result.new_key)->second;
   const Increment* total =
       row->escrow ? row->escrow->find_total_before(id, request_.command_id()) : nullptr;
-  result.value =
-      total != nullptr ? add_to_encoded_row(*newest.value, *total) : std::move(*newest.value);
+  result.value = total != nullptr ? row->escrow->add_to_version(*newest.value, *total)
+                                  : std::move(*newest.value);
   co_return result;
 }
 
@@ -446,10 +485,11 @@ Task<LockedRow> Execution::follow_key_changes(const Target& target, RelationId r
   const KeyChangeHistory& history = target.primary->get_key_changes();
   LockedRow result{.state = LockedRow::State::kUpdated};
   for (Timestamp timestamp = snapshot_; row != nullptr;) {
-    if (!history.is_complete_after(timestamp)) {
+    if (!history.is_complete_after(relation_id, timestamp)) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not serialize access due to concurrent update")
-          .with_detail("The row to be locked may have received another primary key.")
+          .with_detail(
+              "The row to be locked may have been replaced, or received another primary key.")
           .with_hint("The transaction did not commit and can be retried.");
     }
     // A change is recorded before its locks are released, so none can be missing for a locked key.
@@ -479,7 +519,7 @@ void Execution::write_row(ShardId shard_id, RelationId relation_id, std::string_
   RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
   TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
   if (!value) target.transaction->key_changes.record_deletion(relation_id, key);
-  buffer_write(target, row, key.size(), std::move(value));
+  buffer_write(target, row, {relation_id, key}, std::move(value));
 }
 
 Task<bool> Execution::move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
@@ -503,21 +543,49 @@ Task<bool> Execution::insert_row(ShardId shard_id, RelationId relation_id, std::
   if (row.writes.empty()) {
     const RowVersion newest = co_await read_newest_version(target, relation_id, key);
     if (newest.value) co_return false;
+    if (newest.commit_timestamp != 0)
+      co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
   }
   // A pipelined request of the same transaction can have written the row during the read.
   if (!row.writes.empty() && row.writes.back().value) co_return false;
-  buffer_write(target, row, key.size(), std::move(value));
+  buffer_write(target, row, {relation_id, key}, std::move(value));
   co_return true;
 }
 
-void Execution::buffer_write(const Target& target, RowEntry& row, size_t key_size,
+Task<> Execution::classify_deletion(const Target& target, RelationId relation_id,
+                                    std::string_view key, Timestamp deletion_timestamp,
+                                    RowEntry& row) {
+  if (deletion_timestamp <= environment_.store.get_garbage_collection_horizon()) co_return;
+  row.prior_deletion = RowEntry::Deletion::kRecent;
+  if (!request_.is_repeatable_read() || deletion_timestamp <= snapshot_) co_return;
+  const RowVersion seen = co_await environment_.store.read_row(
+      {relation_id, target.primary->get_shard_id()}, key, snapshot_);
+  check_target(target);
+  if (!seen.value) co_return;
+  row.prior_deletion = RowEntry::Deletion::kAfterSnapshot;
+  target.transaction->has_reused_keys = true;
+}
+
+bool Execution::has_reused_keys(ShardId shard_id) {
+  const Target& target = get_target(shard_id);
+  return target.transaction && target.transaction->has_reused_keys;
+}
+
+void Execution::buffer_write(const Target& target, RowEntry& row, RowIdView row_id,
                              std::optional<std::string> value) {
-  const size_t row_size = key_size + (value ? value->size() : 0);
+  const auto& [relation_id, key] = row_id;
+  const size_t row_size = key.size() + (value ? value->size() : 0);
   if (row_size > kMaxRowSize) {
     throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
                    row_size, kMaxRowSize);
   }
   count_written_bytes(target, row_size);
+  // Nobody follows index entries.
+  if (value && relation_id == request_.relation_id() &&
+      (row.writes.empty() ? row.prior_deletion != RowEntry::Deletion::kNone
+                          : !row.writes.back().value)) {
+    target.transaction->key_changes.record_reinsertion(relation_id, key);
+  }
   if (row.writes.empty() || row.writes.back().command_id != request_.command_id()) {
     row.writes.push_back({.command_id = request_.command_id()});
     if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);

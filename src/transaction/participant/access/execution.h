@@ -44,8 +44,9 @@ class Execution final : public ShardAccess {
   // and adds the others to `response`.
   Task<> prepare_answer(proto::ExecuteResponse& response);
   [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }
-  // These four implement the ShardOperations.
+  // These implement the ShardOperations.
   Task<> validate_reads();
+  Task<> check_reads();
   Task<bool> acquire_advisory_lock();
   void inherit_advisory_locks();
   Task<> watch_transaction();
@@ -82,7 +83,9 @@ class Execution final : public ShardAccess {
   void accept_provisional_versions(const ProvisionalUpdate& update) override;
   Task<> confirm_provisional_versions() override;
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           IncrementCallback decide_increment) override;
+                           const Row& missing_values, IncrementCallback decide_increment) override;
+  void limit_commit_waits() override { limits_commit_waits_ = true; }
+  bool has_reused_keys(ShardId shard_id) override;
   std::string generate_row_key(ShardId shard_id) override;
   bool is_relation_missing(ShardId shard_id, RelationId relation_id) override;
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override;
@@ -120,7 +123,8 @@ class Execution final : public ShardAccess {
   // Implements ShardRequest::waits_for_writers_of.
   Task<> wait_for_writers(const Target& target);
   // Waits for one notification of `other.ended`. Throws as soon as the request's transaction ends.
-  Task<> wait_for_transaction(const Target& target, ShardTransaction& other);
+  Task<> wait_for_transaction(const Target& target, ShardTransaction& other,
+                              TimePoint deadline = TimePoint::max());
   Task<> wait_until_ended(const Target& target, std::vector<ShardTransactionPointer> transactions);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(Target& target, RelationId relation_id, std::span<const KeyRange> ranges);
@@ -153,13 +157,17 @@ class Execution final : public ShardAccess {
   Task<LockedRow> follow_key_changes(const Target& target, RelationId relation_id,
                                      std::string_view key, const RowEntry* row, LockPolicy policy);
   Task<> undo_changes(const Target& target, const ShardTransaction::UndoLog::Mark& mark);
-  void buffer_write(const Target& target, RowEntry& row, size_t key_size,
+  // Sets RowEntry::prior_deletion for a locked key whose newest version is a deletion.
+  Task<> classify_deletion(const Target& target, RelationId relation_id, std::string_view key,
+                           Timestamp deletion_timestamp, RowEntry& row);
+  void buffer_write(const Target& target, RowEntry& row, RowIdView row_id,
                     std::optional<std::string> value);
   // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
   void record_read(const Target& target, RelationId relation_id, const KeyRange& range);
   // Takes back the read of a row: its escrow lock protects the columns that an increment uses.
   void record_increment(const Target& target, RelationId relation_id, std::string_view key);
   Task<> protect_reads(const Target& target, std::vector<RelationRanges> reads);
+  Task<> compare_reads(const Target& target, std::span<const RelationRanges> reads);
   Task<bool> is_range_unchanged(const Target& target, RelationId relation_id, KeyRange range);
   void count_written_bytes(const Target& target, size_t byte_count);
   // The transaction holds the escrow lock of `row`.
@@ -181,6 +189,8 @@ class Execution final : public ShardAccess {
   bool has_provisional_reads_ = false;
   bool reveals_provisional_values_ = false;
   bool can_restart_ = true;
+  bool limits_commit_waits_ = false;
+  uint64_t lock_wait_count_ = 0;
   WaitQueue* current_queue_ = nullptr;
   std::vector<proto::ReadRange> read_ranges_;
 };

@@ -12,9 +12,7 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
   check_target(target);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
-  if (!locks_existing_row && request_.reports_reads()) {
-    record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
-  }
+
   const auto check_visibility = [&](const RowVersion& version) {
     if (request_.is_repeatable_read() && version.commit_timestamp > snapshot_) {
       throw SqlError(SqlState::kSerializationFailure,
@@ -25,6 +23,10 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
   const auto known = locks.get_rows().find(RowIdView(relation_id, key));
   const bool is_locked = known != locks.get_rows().end();
   const LockModes held_modes = is_locked ? known->second.lock.get_modes(transaction) : 0;
+  // A rollback reports only the locks that it releases, and not those that it downgrades.
+  if (request_.reports_reads() && (!locks_existing_row || held_modes != 0)) {
+    record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  }
   const bool can_have_changed =
       (held_modes & (RowEntry::kWriteModes | get_mode_bit(kEscrowLock))) != 0;
   if (!locks_existing_row && is_locked && !can_have_changed && known->second.writes.empty()) {
@@ -41,7 +43,7 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
     co_await acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
   }
   const auto entry = locks.open_row(relation_id, key);
-  const RowEntry& row = entry->second;
+  RowEntry& row = entry->second;
   const uint32_t command_id = request_.command_id();
   if (!row.writes.empty()) {
     const RowEntry::Write& write = row.writes.back();
@@ -49,13 +51,17 @@ Task<std::optional<ConflictingRow>> Execution::find_conflicting_row(ShardId shar
     co_return ConflictingRow{*write.value, write.command_id >= command_id};
   }
   RowVersion newest = co_await read_newest_version(target, relation_id, key);
-  if (!newest.value) co_return std::nullopt;
+  if (!newest.value) {
+    if (newest.commit_timestamp != 0)
+      co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
+    co_return std::nullopt;
+  }
   check_visibility(newest);
   ConflictingRow conflict{std::move(*newest.value)};
   if (row.escrow) {
     conflict.is_written_by_statement = row.escrow->is_incremented_since(transaction.id, command_id);
     if (const Increment* total = row.escrow->find_total_before(transaction.id, command_id)) {
-      conflict.value = add_to_encoded_row(conflict.value, *total);
+      conflict.value = row.escrow->add_to_version(conflict.value, *total);
     }
   }
   if (!locks_existing_row) locks.restore_row_lock(transaction, entry, held_modes);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/execution_context.h"
 #include "transaction/participant/access/execution.h"
 #include "types/row_codec.h"
 
@@ -21,7 +22,7 @@ void Execution::ignore_pending_increments() {
 }
 
 Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                    IncrementCallback decide_increment) {
+                                    const Row& missing_values, IncrementCallback decide_increment) {
   const Target& target = get_target(shard_id);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
@@ -43,6 +44,7 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     }
     const IncrementAction action = try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
+      entry.escrow->set_missing_values(missing_values);
       record_increment(target, relation_id, key);
       co_return true;
     }
@@ -66,7 +68,8 @@ IncrementAction Execution::try_increment(const Target& target, RowTable::iterato
   EscrowRow* escrow = row->second.escrow.get();
   const KeyChangeHistory& history = target.primary->get_key_changes();
   if (escrow == nullptr || escrow->is_incremented_since(transaction.id, request_.command_id()) ||
-      !history.is_complete_after(snapshot_) || history.find_change(relation_id, key, snapshot_) ||
+      !history.is_complete_after(relation_id, snapshot_) ||
+      history.find_change(relation_id, key, snapshot_) ||
       target.primary->get_state().get_increments().count_unmerged_increments(relation_id, key) >=
           kMaxUnmergedIncrementCount) {
     return IncrementAction::kLockExclusively;
@@ -77,9 +80,14 @@ IncrementAction Execution::try_increment(const Target& target, RowTable::iterato
   const IncrementAction action = decide_increment(outcomes, increment);
   if (action != IncrementAction::kApply) return action;
 
-  // The log and the IncrementMerger each hold a copy of the row.
-  size_t row_size = key.size();
-  for (const Value& value : outcomes.current) row_size += value.get_memory_size();
+  // The log and the IncrementMerger each hold a copy of the row and of the increment.
+  const size_t row_size =
+      key.size() + get_row_memory_size(outcomes.current) + get_row_memory_size(increment);
+  // The logged row and the transaction's total can each be as large as the bounds.
+  if (row_size + get_row_memory_size(outcomes.lowest) + get_row_memory_size(outcomes.highest) >
+      kMaxRowSize / 2) {
+    return IncrementAction::kLockExclusively;
+  }
   count_written_bytes(target, 2 * row_size);
   if (!escrow->add_pending_increment(transaction.id, request_.command_id(), increment)) {
     return IncrementAction::kLockExclusively;

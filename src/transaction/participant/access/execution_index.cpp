@@ -34,7 +34,7 @@ Task<> Execution::overwrite_row(ShardId shard_id, RelationId relation_id, std::s
                                 std::optional<std::string> value) {
   const Target& target = get_target(shard_id);
   RowEntry& row = *co_await acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
-  buffer_write(target, row, key.size(), std::move(value));
+  buffer_write(target, row, {relation_id, key}, std::move(value));
 }
 
 Task<std::optional<std::string>> Execution::lock_newest_row(ShardId shard_id,
@@ -61,6 +61,15 @@ void Execution::release_unused_lock(ShardId shard_id, RelationId relation_id,
   const size_t kept_count = log && !log->marks.empty() ? log->marks.back().row_count : 0;
   const auto end = transaction.rows.rend() - static_cast<ptrdiff_t>(kept_count);
   if (std::find(transaction.rows.rbegin(), end, row) != end) {
+    if (log && !log->marks.empty()) {
+      const auto first =
+          log->upgrades.begin() + static_cast<ptrdiff_t>(log->marks.back().upgrade_count);
+      const auto is_released = [&](const auto& upgrade) {
+        return upgrade.first == &row->second.lock;
+      };
+      log->upgrades.erase(std::remove_if(first, log->upgrades.end(), is_released),
+                          log->upgrades.end());
+    }
     locks.release_row_lock(transaction, row);
   }
 }

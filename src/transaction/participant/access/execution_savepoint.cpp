@@ -70,6 +70,11 @@ Task<> Execution::undo_changes(const Target& target, const UndoLog::Mark& mark) 
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
   }
   while (transaction.rows.size() > mark.row_count) {
+    // The client keeps what it has learned under the lock.
+    const auto& [relation_id, key] = transaction.rows.back()->first;
+    if (request_.reports_reads() && target.primary->get_relation(relation_id).version != 0) {
+      record_read(target, relation_id, {.start = key, .is_single_key = true});
+    }
     locks.release_row_lock(transaction, transaction.rows.back());
     if (transaction.rows.size() % kRowCountPerYield != 0) continue;
     co_await time_slice_.yield_if_expired();

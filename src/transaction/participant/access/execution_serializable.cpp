@@ -105,13 +105,33 @@ Task<> Execution::validate_reads() {
     const Target& target = targets_[index];
     co_await protect_reads(target,
                            decode_read_ranges(request_.shards(static_cast<int>(index)).input()));
-    for (const auto& [relation_id, ranges] : target.transaction->read_ranges) {
-      for (const KeyRange& range : ranges) {
-        co_await yield_if_needed();
-        if (!co_await is_range_unchanged(target, relation_id, range)) {
-          throw make_dependency_error(shard_ids_[index],
-                                      "rows that the transaction read have changed");
-        }
+    co_await compare_reads(target, target.transaction->read_ranges);
+  }
+}
+
+Task<> Execution::check_reads() {
+  for (size_t index = 0; index < targets_.size(); ++index) {
+    Target& target = targets_[index];
+    // The newest versions need the primary.
+    target.is_settled = false;
+    check_target(target);
+    const auto reads = decode_read_ranges(request_.shards(static_cast<int>(index)).input());
+    for (const auto& [relation_id, ranges] : reads) {
+      co_await wait_until_ended(
+          target, target.primary->get_locks().find_undecided_in_ranges(
+                      relation_id, ranges, kMaxTimestamp, /*includes_increments=*/true));
+    }
+    co_await compare_reads(target, reads);
+  }
+}
+
+Task<> Execution::compare_reads(const Target& target, std::span<const RelationRanges> reads) {
+  for (const auto& [relation_id, ranges] : reads) {
+    for (const KeyRange& range : ranges) {
+      co_await yield_if_needed();
+      if (!co_await is_range_unchanged(target, relation_id, range)) {
+        throw make_dependency_error(target.primary->get_shard_id(),
+                                    "rows that the transaction read have changed");
       }
     }
   }
@@ -142,6 +162,8 @@ Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relati
   const TableShard table{relation_id, target.primary->get_shard_id()};
   const auto is_dropped = [&] {
     check_target(target);
+    // check_reads cannot tell a dropped relation from one that the transaction has created.
+    if (!target.transaction) return false;
     const auto* lock = target.transaction->find_relation_lock(relation_id);
     return relation_id >= kFirstUserRelationId && (lock == nullptr || !lock->new_version) &&
            target.primary->get_relation(relation_id).version == 0;
@@ -151,6 +173,8 @@ Task<bool> Execution::is_range_unchanged(const Target& target, RelationId relati
   MvccStore& store = environment_.store;
   if (range.is_single_key) {
     const RowVersion newest = co_await read_newest_version(target, relation_id, range.start);
+    // Garbage collection can have removed a deletion that followed the snapshot.
+    if (!newest.value && snapshot_ < store.get_garbage_collection_horizon()) co_return false;
     co_return newest.commit_timestamp <= snapshot_ && !is_dropped();
   }
   while (true) {

@@ -9,6 +9,7 @@ namespace {
 // Per shard. It holds about 500 updates of short keys.
 constexpr size_t kMaxHistorySize = size_t{192} << 10;
 constexpr size_t kEntryOverheadSize = 160;
+constexpr size_t kMaxIncompleteRelationCount = 256;
 
 }  // namespace
 
@@ -27,6 +28,12 @@ void PendingKeyChanges::record_move(RelationId relation_id, std::string_view old
   successors_[std::move(original)] = new_key;
 }
 
+void PendingKeyChanges::record_reinsertion(RelationId relation_id, std::string_view key) {
+  if (successors_.try_emplace(Key(relation_id, key)).second) {
+    operations_.emplace_back(Key(relation_id, key), key);
+  }
+}
+
 void PendingKeyChanges::record_deletion(RelationId relation_id, std::string_view key) {
   if (original_keys_.empty()) return;
   if (auto moved = original_keys_.extract(Key(relation_id, key))) {
@@ -40,7 +47,9 @@ void PendingKeyChanges::truncate_operations(size_t operation_count) {
   auto operations = std::exchange(*this, {}).operations_;
   operations.resize(operation_count);
   for (const auto& [key, new_key] : operations) {
-    if (new_key) {
+    if (new_key == key.second) {
+      record_reinsertion(key.first, key.second);
+    } else if (new_key) {
       record_move(key.first, key.second, *new_key);
     } else {
       record_deletion(key.first, key.second);
@@ -55,7 +64,8 @@ size_t KeyChangeHistory::get_entry_size(const Changes::value_type& entry) {
 
 void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp) {
   if (changes.get_successors().size() > kMaxHistorySize / kEntryOverheadSize) {
-    mark_incomplete(commit_timestamp);
+    for (const auto& [key, new_key] : changes.get_successors())
+      mark_relation_incomplete(key.first, commit_timestamp);
     return;
   }
   for (const auto& [key, new_key] : changes.get_successors()) {
@@ -67,7 +77,7 @@ void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp c
   }
   while (byte_count_ > kMaxHistorySize) {
     const auto oldest = eviction_order_.front();
-    mark_incomplete(std::get<2>(oldest->first));
+    mark_relation_incomplete(std::get<0>(oldest->first), std::get<2>(oldest->first));
     byte_count_ -= get_entry_size(*oldest);
     changes_.erase(oldest);
     eviction_order_.pop_front();
@@ -76,6 +86,22 @@ void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp c
 
 void KeyChangeHistory::mark_incomplete(Timestamp timestamp) {
   incomplete_timestamp_ = std::max(incomplete_timestamp_, timestamp);
+}
+
+void KeyChangeHistory::mark_relation_incomplete(RelationId relation_id, Timestamp timestamp) {
+  Timestamp& known = incomplete_relations_[relation_id];
+  known = std::max(known, timestamp);
+  if (incomplete_relations_.size() <= kMaxIncompleteRelationCount) return;
+  const auto oldest = std::ranges::min_element(incomplete_relations_, {},
+                                               [](const auto& entry) { return entry.second; });
+  mark_incomplete(oldest->second);
+  incomplete_relations_.erase(oldest);
+}
+
+bool KeyChangeHistory::is_complete_after(RelationId relation_id, Timestamp timestamp) const {
+  const auto found = incomplete_relations_.find(relation_id);
+  return timestamp >= incomplete_timestamp_ &&
+         (found == incomplete_relations_.end() || timestamp >= found->second);
 }
 
 std::optional<KeyChangeHistory::Change> KeyChangeHistory::find_change(RelationId relation_id,

@@ -11,7 +11,8 @@
 #include "common/ids.h"
 
 // An UPDATE of a primary key is stored as a deletion and an insertion. These classes connect the
-// two, so that a READ COMMITTED statement with an older snapshot can follow the row.
+// two, so that a READ COMMITTED statement with an older snapshot can follow the row. They also
+// tell it that a row with the key of a deleted one is another row.
 namespace tessera {
 
 // The new key of a row that has moved to another shard. No stored row has it.
@@ -21,11 +22,14 @@ inline constexpr std::string_view kRelocatedKey;
 class PendingKeyChanges {
  public:
   using Key = std::pair<RelationId, std::string>;
-  // For each key that an update has left or reached: the present key of the row that had this key
-  // before the transaction, or nothing if that row has been deleted or never existed.
+  // For each key that an update has left or reached, or that was reinserted: the present key of the
+  // row that had this key before the transaction, or nothing if that row has been deleted or never
+  // existed.
   using Successors = std::map<Key, std::optional<std::string>>;
 
   void record_move(RelationId relation_id, std::string_view old_key, std::string_view new_key);
+  // A new row takes the key of a deleted one.
+  void record_reinsertion(RelationId relation_id, std::string_view key);
   void record_deletion(RelationId relation_id, std::string_view key);
   [[nodiscard]] const Successors& get_successors() const { return successors_; }
   [[nodiscard]] size_t get_operation_count() const { return operations_.size(); }
@@ -33,7 +37,8 @@ class PendingKeyChanges {
   void truncate_operations(size_t operation_count);
 
  private:
-  // The recorded keys in order, each with its new key unless the row was deleted.
+  // The recorded keys in order, each with its new key unless the row was deleted. A reinsertion has
+  // the same key twice.
   std::vector<std::pair<Key, std::optional<std::string>>> operations_;
   Successors successors_;
   // The inverse of `successors_`.
@@ -52,9 +57,7 @@ class KeyChangeHistory {
   void add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp);
   // Declares that changes at or below `timestamp` can be missing.
   void mark_incomplete(Timestamp timestamp);
-  [[nodiscard]] bool is_complete_after(Timestamp timestamp) const {
-    return timestamp >= incomplete_timestamp_;
-  }
+  [[nodiscard]] bool is_complete_after(RelationId relation_id, Timestamp timestamp) const;
   // Returns the first change after `timestamp` of the row that had `key` at that time.
   [[nodiscard]] std::optional<Change> find_change(RelationId relation_id, std::string_view key,
                                                   Timestamp timestamp) const;
@@ -65,11 +68,15 @@ class KeyChangeHistory {
 
   static size_t get_entry_size(const Changes::value_type& entry);
 
+  void mark_relation_incomplete(RelationId relation_id, Timestamp timestamp);
+
   Changes changes_;
   // Oldest first.
   std::list<Changes::iterator> eviction_order_;
   size_t byte_count_ = 0;
   Timestamp incomplete_timestamp_ = 0;
+  // The same for single relations, so that the changes of one table fail no statement on another.
+  std::map<RelationId, Timestamp> incomplete_relations_;
 };
 
 }  // namespace tessera

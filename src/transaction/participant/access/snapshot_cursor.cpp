@@ -103,7 +103,10 @@ std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& rang
     }
     if (has_stored_row() && stored_rows.get_key(stored_index) == key) {
       if (total != nullptr) {
-        rows.append_row(key, add_to_encoded_row(stored_rows.get_value(stored_index), *total));
+        rows.append_row(
+            key, row->second.escrow->add_to_version(stored_rows.get_value(stored_index), *total));
+      } else if (row->second.prior_deletion == RowEntry::Deletion::kAfterSnapshot) {
+        rows.append_row(key, stored_rows.get_value(stored_index));
       }
       ++stored_index;
     }

@@ -35,7 +35,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
       entry.escrow->encode_increment(transaction.id, row);
     }
     row.set_lock_modes(entry.lock.get_modes(transaction));
-    byte_count += row.key().size() + row.value().size();
+    byte_count += row.key().size() + row.value().size() + row.increment().size();
   }
   if (row_index == transaction.rows.size()) {
     for (const auto& held : transaction.relation_locks) {

@@ -118,8 +118,10 @@ void EscrowRow::wake_waiters() {
   }
 }
 
-std::string add_to_encoded_row(std::string_view encoded_row, const Increment& increment) {
-  Row row = decode_row(encoded_row);
+std::string EscrowRow::add_to_version(std::string_view encoded_row,
+                                      const Increment& increment) const {
+  Row row(committed_.size());
+  decode_all_columns(encoded_row, row, missing_values_);
   add_increment(row, increment);
   std::string result;
   encode_row(row, result);

@@ -39,6 +39,11 @@ class EscrowRow {
   // Returns the total of the statements of `id` before `command_id`, or null if there is none.
   [[nodiscard]] const Increment* find_total_before(TransactionId id, uint32_t command_id) const;
   [[nodiscard]] bool is_incremented_since(TransactionId id, uint32_t command_id) const;
+  // Takes RelationDescriptor::missing_values, which add_to_version needs.
+  void set_missing_values(const Row& values) { missing_values_ = values; }
+  // Returns a version of the row plus `increment`. The version can precede an ADD COLUMN.
+  [[nodiscard]] std::string add_to_version(std::string_view encoded_row,
+                                           const Increment& increment) const;
   // Adds the total of `id`, if it has one, to `write`.
   void encode_increment(TransactionId id, proto::RowWrite& write) const;
 
@@ -68,6 +73,7 @@ class EscrowRow {
 
   void wake_waiters();
 
+  Row missing_values_;
   // With the increments of the transactions that have released the lock.
   Row committed_;
   // With the increments whose commit has been appended to the log.
@@ -78,8 +84,5 @@ class EscrowRow {
   absl::btree_map<TransactionId, Reservation> reservations_;
   boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>> waiters_;
 };
-
-// Returns `encoded_row` plus `increment`.
-std::string add_to_encoded_row(std::string_view encoded_row, const Increment& increment);
 
 }  // namespace tessera

@@ -76,6 +76,7 @@ void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterat
   if (entry.is_writer(transaction)) {
     if (!entry.writes.empty()) entry.escrow.reset();
     entry.writes.clear();
+    entry.prior_deletion = RowEntry::Deletion::kNone;
   }
   std::erase_if(entry.provisional_versions,
                 [&](const auto& version) { return version.writer == &transaction; });
@@ -122,7 +123,11 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
   std::vector<ShardTransactionPointer> undecided;
   for (const auto& [id, transaction] : transactions_) {
     if (!transaction->is_undecided() || !transaction->has_writes) continue;
-    if (relation_ids.empty() || std::ranges::any_of(relation_ids, [&](RelationId relation_id) {
+    // Only the last PREPARE entry has the relation locks, and a failover can precede it.
+    const bool has_unknown_relations =
+        transaction->is_restored && transaction->relation_locks.empty();
+    if (relation_ids.empty() || has_unknown_relations ||
+        std::ranges::any_of(relation_ids, [&](RelationId relation_id) {
           return transaction->find_relation_lock(relation_id) != nullptr;
         })) {
       undecided.push_back(transaction);

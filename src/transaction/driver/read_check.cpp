@@ -1,0 +1,42 @@
+#include "transaction/driver/read_check.h"
+
+#include "runtime/task_group.h"
+#include "transaction/peer_groups.h"
+
+namespace tessera {
+namespace {
+
+// The check cannot be canceled, so it does not wait for a transaction that is in doubt.
+constexpr Duration kCommitWaitTimeout = 1s;
+
+Task<> send_check(RpcPeer& peer, proto::ExecuteRequest request) {
+  const auto result = co_await peer.call_method<proto::ExecuteResponse>(request);
+  if (result.status == RpcStatus::kOk) co_return;
+  if (result.error->sqlstate == SqlState::kSerializationFailure) throw SqlError(*result.error);
+  throw make_unreachable_error(request.shards(0).shard_id(), *result.error);
+}
+
+}  // namespace
+
+// The requests name no transaction, because the shard of the failed statement has ended it.
+Task<> check_reads(DriverSession& session) {
+  ClusterView& view = session.context.cluster_view;
+  PeerGroups<proto::ExecuteRequest> requests;
+  for (const auto& [shard_id, reads] : session.transaction.read_sets) {
+    auto& shard = *requests.open_group(view.get_primary_peer(shard_id)).add_shards();
+    shard.set_shard_id(shard_id);
+    shard.set_epoch(view.get_map().shards[shard_id].epoch);
+    shard.set_input(reads.encode_ranges());
+  }
+  TaskGroup calls(session.context.loop);
+  for (auto& [peer, request] : requests.get_groups()) {
+    request.set_execution_id(++session.context.last_execution_id);
+    request.set_snapshot(session.transaction.snapshot);
+    request.set_lock_timeout_nanoseconds(kCommitWaitTimeout.count());
+    request.set_operation(static_cast<uint32_t>(ShardOperation::kCheckReads));
+    calls.start_task(send_check(*peer, std::move(request)));
+  }
+  co_await calls.wait_for_tasks();
+}
+
+}  // namespace tessera

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "transaction/driver/driver_session.h"
+
+namespace tessera {
+
+// Throws 40001 unless everything that the SERIALIZABLE transaction has read is known to be
+// unchanged. It must precede an error that depends on the newest versions, such as a unique
+// violation, which could otherwise contradict those reads.
+Task<> check_reads(DriverSession& session);
+
+}  // namespace tessera
