@@ -152,7 +152,8 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {
-      if (!is_redirected) {
+      // 55P03 says nothing about the rows, and must not be delayed.
+      if (!is_redirected && failure->sqlstate != SqlState::kLockNotAvailable) {
         co_await execution.confirm_leases();
       }
       rpc_node_.send_error(stream.caller, *failure);
@@ -199,7 +200,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   while (co_await program->produce_batch(*response.mutable_batch())) {
     co_await stream.execution.yield_if_needed();
     if (response.batch().empty()) continue;
-    stream.execution.forbid_restart();
+    co_await stream.execution.forbid_restart();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
     co_await send_batch(stream, response);

@@ -32,7 +32,9 @@ class PlanFinalizer {
     }
     for (uint32_t index = 0; index < plan_.ctes.size(); ++index) finalize_cte(index);
     finalize_node(*plan_.root, /*is_in_fragment=*/false);
-    plan_.has_several_cursors |= plan_.scans.size() > 1 || (repeats_scans_ && !plan_.scans.empty());
+    plan_.has_several_cursors |=
+        plan_.scans.size() > 1 ||
+        ((repeats_scans_ || has_call_before_scans_) && !plan_.scans.empty());
   }
 
  private:
@@ -52,6 +54,8 @@ class PlanFinalizer {
     for_each_expression(operation, [&](ExpressionPtr& expression) {
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
+      has_call_before_scans_ |=
+          plan_.scans.empty() && expression->volatility == Volatility::kVolatile;
       if (is_in_fragment || !(can_await || (join != nullptr && &expression == &join->condition))) {
         expression = hoist_session_calls(expression);
       }
@@ -157,6 +161,8 @@ class PlanFinalizer {
   std::vector<bool> is_cte_finalized_;
   // A fragment has several scans or can run several times.
   bool repeats_scans_ = false;
+  // A session function, such as pg_advisory_lock, can wait. The snapshot must precede it.
+  bool has_call_before_scans_ = false;
 };
 
 }  // namespace

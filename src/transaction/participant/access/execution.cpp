@@ -103,6 +103,14 @@ Task<> Execution::settle_targets() {
   }
 }
 
+Task<> Execution::forbid_restart() {
+  if (can_restart_ && targets_.size() == 1 && snapshot_ != 0) {
+    targets_.front().is_settled = false;
+    co_await settle_targets();
+  }
+  can_restart_ = false;
+}
+
 Task<> Execution::yield_if_needed() {
   co_await time_slice_.yield_if_expired();
   check_target(targets_.front());
@@ -237,7 +245,7 @@ Task<> Execution::wait_until_ended(const Target& target,
 Task<> Execution::stabilize_ranges(Target& target, RelationId relation_id,
                                    std::span<const KeyRange> ranges) {
   // Only settle_targets covers ranges that were unknown when the target became settled.
-  if (targets_.size() == 1) target.is_settled = false;
+  if (targets_.size() == 1 && can_restart_) target.is_settled = false;
   check_target(target);
   if (target.is_settled) co_return;
   const LockTable& locks = target.primary->get_locks();

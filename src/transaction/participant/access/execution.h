@@ -53,8 +53,9 @@ class Execution final : public ShardAccess {
   // Moves the ranges that have been read since the last call to `response`.
   void report_reads(proto::ExecuteResponse& response);
   void cancel_execution();
-  // Call it before sending a batch, after which the request cannot start again.
-  void forbid_restart() { can_restart_ = false; }
+  // Call it before sending a batch, after which the request cannot start again. A read then
+  // continues even if its shard moves.
+  Task<> forbid_restart();
   // Waits for a notification of `queue`, or for cancel_execution.
   Task<> wait_on_queue(WaitQueue& queue, TimePoint deadline = TimePoint::max());
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/executor/execution_context.h"
 #include "transaction/participant/access/execution.h"
 #include "types/row_codec.h"
 
@@ -14,6 +13,12 @@ namespace {
 constexpr int kMaxAmbiguousWaitCount = 16;
 // Bounds the memory behind a prepared increment whose home shard is unavailable.
 constexpr size_t kMaxUnmergedIncrementCount = size_t{1} << 16;
+
+size_t sum_value_sizes(const Row& row) {
+  size_t byte_count = 0;
+  for (const Value& value : row) byte_count += value.get_memory_size();
+  return byte_count;
+}
 
 }  // namespace
 
@@ -81,10 +86,10 @@ IncrementAction Execution::try_increment(const Target& target, RowTable::iterato
   if (action != IncrementAction::kApply) return action;
 
   // The log and the IncrementMerger each hold a copy of the row and of the increment.
-  const size_t row_size =
-      key.size() + get_row_memory_size(outcomes.current) + get_row_memory_size(increment);
+  const size_t row_size = key.size() + sum_value_sizes(outcomes.current) +
+                          sum_value_sizes(increment) - increment.size() * Value().get_memory_size();
   // The logged row and the transaction's total can each be as large as the bounds.
-  if (row_size + get_row_memory_size(outcomes.lowest) + get_row_memory_size(outcomes.highest) >
+  if (row_size + sum_value_sizes(outcomes.lowest) + sum_value_sizes(outcomes.highest) >
       kMaxRowSize / 2) {
     return IncrementAction::kLockExclusively;
   }
