@@ -127,26 +127,31 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   const bool starts_plan = !std::exchange(portal.has_started, true);
   if (!starts_plan && !portal.execution) co_return QueryProgress{};
   RowBatch batch;
-  for (int attempt_count = 1;; ++attempt_count) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
     const StatementPlan* plan = statement.compiled->plan.get();
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    const uint64_t irreversible_call_count = session.get_irreversible_call_count();
+    std::unique_ptr<SqlError> failure;
     if (starts_plan) {
       const bool fixes_snapshot = session.transaction.is_repeatable_read() &&
                                   !session.transaction.has_started() && !is_last_statement;
       start_execution(session, portal, is_last_statement);
       // The first query fixes the transaction's snapshot even if it reads no shard.
-      if (fixes_snapshot) {
-        co_await session.transaction.get_distributed_transaction().acquire_snapshot({}, {});
-      }
+      if (fixes_snapshot) co_await transaction.acquire_snapshot({}, {});
     }
     try {
       bool has_more = true;
       while (has_more && writer.get_row_count() < max_row_count) {
-        if (session.client.is_output_full()) co_await session.client.flush_output();
+        // A flush can be canceled. The rows of a committed request are all in memory already.
+        if (session.client.is_output_full() && transaction.get_committed_id() == 0) {
+          co_await session.client.flush_output();
+        }
         has_more = co_await portal.execution->read_rows(
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
@@ -164,18 +169,27 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         writer.finish_result();
       }
       co_return progress;
-    } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kStalePlan) throw;
+    } catch (SqlError& error) {
+      if (error.sqlstate != SqlState::kStalePlan && error.sqlstate != SqlState::kDeadlockDetected) {
+        throw;
+      }
+      failure = std::make_unique<SqlError>(std::move(error));
+    }
+    portal.execution.reset();
+    if (failure->sqlstate == SqlState::kStalePlan) {
+      ++stale_plan_count;
       for (const DescriptorPtr& relation : statement.compiled->relations) {
         session.loop.descriptor_cache.invalidate_descriptor(relation);
       }
       statement.catalog_generation = 0;
-      if (!starts_plan || writer.get_row_count() > 0 || attempt_count == kMaxPlanAttemptCount ||
-          !session.transaction.get_distributed_transaction().can_retry_statement()) {
-        throw;
-      }
     }
-    portal.execution.reset();
+    const bool has_visible_effect =
+        !starts_plan || writer.get_row_count() > 0 ||
+        session.get_irreversible_call_count() != irreversible_call_count;
+    if (has_visible_effect || stale_plan_count == kMaxPlanAttemptCount ||
+        !co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate)) {
+      throw SqlError(std::move(*failure));
+    }
   }
 }
 

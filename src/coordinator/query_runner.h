@@ -15,10 +15,11 @@ struct QueryProgress {
 };
 
 // Sends the next rows of `portal` to the client, at most `max_row_count`, as DataRow or, for COPY
-// TO, as CopyData. A portal that has not started gets its execution from its statement's plan. If a
-// shard finds that plan stale before it has had any effect, it is made again.
+// TO, as CopyData. A portal that has not started gets its execution from its statement's plan.
+// After a stale plan, or a deadlock that its own lock order has caused, the statement is undone and
+// runs again, unless it has sent a row or changed the session's state.
 //
-// `is_last_statement` promises that the caller commits next.
+// `is_last_statement` promises that the caller commits next, and that nothing can fail before that.
 Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compiler, Portal& portal,
                               size_t max_row_count, bool is_last_statement);
 

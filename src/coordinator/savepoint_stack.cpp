@@ -43,6 +43,10 @@ void SavepointStack::start_rollback() {
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
 }
 
+void SavepointStack::restore_outermost_modes() {
+  if (!is_empty()) session_.settings.restore_modes(savepoints_.front().settings);
+}
+
 void SavepointStack::remove_all_savepoints() {
   if (!is_empty()) truncate_stack(0);
 }

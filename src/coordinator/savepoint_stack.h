@@ -23,6 +23,8 @@ class SavepointStack {
   Task<> roll_back_to_savepoint(std::string_view name);
   // After an error: undoes the changes since the innermost savepoint, without waiting for shards.
   void start_rollback();
+  // Restores the transaction modes of the time before the outermost savepoint.
+  void restore_outermost_modes();
   // For the end of the transaction.
   void remove_all_savepoints();
 

@@ -31,6 +31,7 @@ BindingContext SessionContext::create_binding_context(std::span<const Descriptor
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
+  if (!is_repeatable_function(function)) ++irreversible_call_count_;
   return call_session_function(*this, function, arguments);
 }
 

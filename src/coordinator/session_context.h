@@ -43,6 +43,8 @@ struct SessionContext final : SessionServices {
     return foreign_keys.enforce_changes(std::move(changes));
   }
   [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
+  // Counts the calls of functions whose effects the undo of a statement does not remove.
+  [[nodiscard]] uint64_t get_irreversible_call_count() const { return irreversible_call_count_; }
 
   LoopContext& loop;
   SessionClient& client;
@@ -63,6 +65,9 @@ struct SessionContext final : SessionServices {
   std::unique_ptr<RowSource> copy_source;
   // Whether the running statement reads or writes a stored table.
   bool statement_uses_tables = false;
+
+ private:
+  uint64_t irreversible_call_count_ = 0;
 };
 
 }  // namespace tessera

@@ -448,6 +448,15 @@ std::optional<Value> try_call_session_function(SessionContext& session,
   return compute_result({*catalog, function, arguments});
 }
 
+// A repeated nextval only leaves a gap, and the undo releases transaction-level advisory locks.
+bool is_repeatable_function(const SessionFunction& function) {
+  constexpr std::string_view kRepeatableNames[] = {"nextval", "currval", "lastval", "pg_sleep"};
+  const SessionFunctionDefinition& definition = get_function_table().definitions[function.id];
+  return definition.volatility != Volatility::kVolatile ||
+         std::ranges::count(kRepeatableNames, definition.name) > 0 ||
+         definition.name.find("advisory_xact_lock") != std::string::npos;
+}
+
 Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,
                                   std::span<const Value> arguments) {
   return get_function_table().implementations[function.id]({session, function, arguments});

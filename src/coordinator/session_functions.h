@@ -16,5 +16,7 @@ Task<Value> call_session_function(SessionContext& session, const SessionFunction
 std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments);
+// Whether a statement that has called `function` may be undone and run again.
+bool is_repeatable_function(const SessionFunction& function);
 
 }  // namespace tessera

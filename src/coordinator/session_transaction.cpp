@@ -37,6 +37,7 @@ SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : 
 SessionTransaction::StatementScope::~StatementScope() {
   if (timer_id_ != 0) owner_.loop_.event_loop.cancel_timer(timer_id_);
   owner_.is_in_statement_ = false;
+  owner_.has_lowered_isolation_level_ = false;
   if (!owner_.cancellation_) return;
   owner_.client_.set_interruption(nullptr);
   owner_.cancellation_.reset();
@@ -80,6 +81,7 @@ void SessionTransaction::check_writable(std::string_view command) const {
 }
 
 IsolationLevel SessionTransaction::get_isolation_level() const {
+  if (has_lowered_isolation_level_) return IsolationLevel::kReadCommitted;
   const auto level = settings_.get_transaction_modes().isolation_level;
   if (level == ast::IsolationLevel::kSerializable) return IsolationLevel::kSerializable;
   return level == ast::IsolationLevel::kRepeatableRead ? IsolationLevel::kRepeatableRead

@@ -40,6 +40,8 @@ class SessionTransaction {
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] IsolationLevel get_isolation_level() const;
+  // Runs the rest of the client statement under READ COMMITTED.
+  void lower_isolation_level() { has_lowered_isolation_level_ = true; }
   // Whether all statements share one snapshot.
   [[nodiscard]] bool is_repeatable_read() const {
     return get_isolation_level() != IsolationLevel::kReadCommitted;
@@ -97,6 +99,7 @@ class SessionTransaction {
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;
+  bool has_lowered_isolation_level_ = false;
   uint64_t statement_number_ = 0;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;

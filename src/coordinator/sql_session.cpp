@@ -322,6 +322,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   context_.activity.record_statement(compiled->source->text);
   const auto* copy = compiled->find_node<ast::CopyStatement>();
   CommandTag tag;
+  // Any other error would tell the client that a committed transaction has aborted.
+  std::unique_ptr<SqlError> lost_result_error;
   if (const auto* control = compiled->find_node<ast::TransactionStatement>()) {
     tag.command = co_await block_.run_statement(*control);
   } else if (const auto* cursor = compiled->find_node<ast::DeclareCursorStatement>()) {
@@ -335,9 +337,19 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     if (!portal.has_started && !compiled->syntax->is_plannable()) {
       co_await utilities_.prepare_portal(portal);
     }
-    const QueryProgress progress =
-        co_await run_query(context_, compiler_, portal, max_row_count,
-                           ends_implicit_transaction && block_.has_implicit_transaction());
+    const bool is_last_statement = ends_implicit_transaction && block_.has_implicit_transaction() &&
+                                   block_.is_ready_to_commit();
+    QueryProgress progress;
+    try {
+      progress = co_await run_query(context_, compiler_, portal, max_row_count, is_last_statement);
+    } catch (const SqlError& error) {
+      const TransactionId id =
+          context_.transaction.get_distributed_transaction().get_committed_id();
+      if (id == 0) throw;
+      portal.execution.reset();
+      lost_result_error = std::make_unique<SqlError>(make_unknown_outcome_error(id).with_detail(
+          fmt::format("The result of its last statement was lost: {}.", error.message)));
+    }
     if (progress.is_suspended) {
       context_.client.send_portal_suspended();
       co_return;
@@ -353,6 +365,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   if (ends_implicit_transaction && block_.has_implicit_transaction()) {
     co_await block_.commit_transaction();
   }
+  if (lost_result_error) throw SqlError(std::move(*lost_result_error));
   send_command_tag(tag);
 }
 
@@ -373,6 +386,8 @@ void SqlSession::send_command_tag(const CommandTag& tag) {
 
 Task<> SqlSession::synchronize_pipeline() {
   if (!block_.has_implicit_transaction()) co_return;
+  // Deferred checks can wait for locks.
+  const SessionTransaction::StatementScope scope(context_.transaction);
   try {
     co_await block_.commit_transaction();
   } catch (SqlError& error) {

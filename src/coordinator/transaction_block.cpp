@@ -1,7 +1,5 @@
 #include "coordinator/transaction_block.h"
 
-#include "coordinator/ddl/temporary_tables.h"
-
 namespace tessera {
 namespace {
 
@@ -100,14 +98,25 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
   co_return "ROLLBACK";
 }
 
+bool TransactionBlock::is_ready_to_commit() const {
+  return !session_.foreign_keys.get_deferred_checks().has_checks() &&
+         !session_.deferrable_keys.has_pending_keys() &&
+         session_.catalog.get_temporary_schema().commit_actions.empty();
+}
+
+Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
+  co_await session_.foreign_keys.run_deferred_checks();
+  co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
+  co_return co_await run_commit_actions(session_);
+}
+
 Task<> TransactionBlock::commit_transaction(bool is_chained) {
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
-  if (session_.foreign_keys.get_deferred_checks().has_checks() ||
-      session_.deferrable_keys.has_pending_keys()) {
+  CommitActionKeys obsolete_actions;
+  if (!is_ready_to_commit()) {
     try {
-      co_await session_.foreign_keys.run_deferred_checks();
-      co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
+      obsolete_actions = co_await run_precommit_work();
     } catch (const SqlError&) {
       abort_transaction(/*keeps_modes=*/false);
       throw;
@@ -130,10 +139,11 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
-  if (!session_.catalog.get_temporary_schema().commit_actions.empty())
-    co_await run_commit_actions(session_);
   session_.settings.end_transaction(!error, is_chained && !error);
   if (error) std::rethrow_exception(error);
+  for (const auto& key : obsolete_actions) {
+    session_.catalog.get_temporary_schema().commit_actions.erase(key);
+  }
 }
 
 void TransactionBlock::fail_transaction() {
@@ -155,6 +165,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   if (std::exchange(is_recoverable_, false)) {
     session_.transaction.get_distributed_transaction().consume_reserved_id();
   }
+  savepoints_.restore_outermost_modes();
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   reset_state(BlockStatus::kIdle);

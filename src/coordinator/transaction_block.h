@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/portal.h"
 #include "coordinator/savepoint_stack.h"
 #include "coordinator/session_context.h"
@@ -37,6 +38,9 @@ class TransactionBlock {
 
   // Runs a transaction control statement and returns the command tag.
   Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
+  // Whether nothing remains to be checked or done before the commit. Only then may a request of the
+  // transaction's last statement commit it.
+  [[nodiscard]] bool is_ready_to_commit() const;
   // Ends the transaction, also when it throws.
   Task<> commit_transaction(bool is_chained = false);
   // Rolls back to the innermost savepoint or, without one, aborts. Either releases the locks at
@@ -47,6 +51,8 @@ class TransactionBlock {
 
  private:
   Task<std::string_view> run_savepoint_statement(const ast::TransactionStatement& statement);
+  // Runs the deferred checks and then the ON COMMIT actions.
+  Task<CommitActionKeys> run_precommit_work();
   void abort_transaction(bool keeps_modes);
   void reset_state(BlockStatus status);
 

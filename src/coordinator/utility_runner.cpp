@@ -99,7 +99,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .parameters = portal.parameters,
              .cursor = cursor.get()});
   // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
-  const bool reads_all = statement.is_holdable || plan.takes_locks || plan.has_several_cursors;
+  const bool reads_all = statement.is_holdable || !can_suspend_plan(plan);
   co_await fill_cursor(*cursor, reads_all ? kNoRowLimit : 1);
   portals_.attach_to_savepoint(portal);
   session_.cursors.add_cursor(statement, std::move(cursor), portal.savepoint_number);

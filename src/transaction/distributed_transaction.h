@@ -45,9 +45,8 @@ struct RelationChange {
 };
 
 // The coordinator's side of the successive transactions of one session. A transaction starts with
-// its first statement. After any error other than a kStalePlan that can_retry_statement allows,
-// the caller must call abort_transaction or roll back to a savepoint. Destruction aborts. Not
-// thread-safe.
+// its first statement. After an error, the caller must call abort_transaction, roll back to a
+// savepoint, or get true from try_undo_statement. Destruction aborts. Not thread-safe.
 //
 // 40001 and 40P01 mean that the transaction did not commit. 08007 names the transaction id and
 // means that it may have. No other error hides a commit.
@@ -56,9 +55,13 @@ class DistributedTransaction : public ShardDispatcher {
   // Starts a statement, with a new snapshot under READ COMMITTED, and clears any cancellation.
   // Streams of earlier statements stay readable at their own snapshots until the transaction ends.
   virtual void begin_statement(const StatementOptions& options) = 0;
-  // True if no shard has accepted a locking request of the current statement, so that it can be
-  // planned and started again.
-  [[nodiscard]] virtual bool can_retry_statement() const = 0;
+  // For a statement that has failed with `cause`, and whose streams have been destroyed.
+  // `savepoint_id` is the result of get_savepoint_id before it began. Returns true once every shard
+  // has acknowledged the undo of its writes and locks, so that it can run again. Returns false if
+  // it cannot be undone or would fail again. Throws like finish_rollback.
+  virtual Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) = 0;
+  // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
+  [[nodiscard]] virtual TransactionId get_committed_id() const = 0;
   // Makes the statement's current and later operations throw `error`, unless it commits first.
   // It has no effect on commit_transaction.
   virtual void cancel_statement(SqlError error) = 0;
@@ -91,6 +94,8 @@ class DistributedTransaction : public ShardDispatcher {
   // True if a kWatchTransaction request of a group member has been answered.
   [[nodiscard]] virtual bool has_lost_watched_locks() const = 0;
 
+  // False implies that the transaction has locked and written nothing.
+  [[nodiscard]] virtual bool has_transaction_id() const = 0;
   // Returns the id of the current transaction, assigning one if necessary.
   virtual Task<TransactionId> acquire_transaction_id() = 0;
   // Returns the id of the session's next transaction that takes a lock or fails. Transactions that
@@ -99,9 +104,14 @@ class DistributedTransaction : public ShardDispatcher {
   // Call it before aborting a transaction because of an error. The reserved id then belongs to
   // that transaction, and no later one can commit under it.
   virtual void consume_reserved_id() = 0;
+  // Keeps the current transaction, which the client has not asked for, from taking the reserved id.
+  virtual void mark_internal() = 0;
   // Asks the home shard of `id`. With `force_abort`, the result is never kInProgress.
   virtual Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) = 0;
 };
+
+// Returns the 08007 error.
+SqlError make_unknown_outcome_error(TransactionId id);
 
 // The transactions of one coordinator event loop.
 class TransactionDriver {

@@ -82,24 +82,24 @@ Task<> remove_abandoned_schemas(SessionContext& session) {
   }
 }
 
-Task<> apply_commit_actions(SessionContext& session) {
-  TemporarySchema& schema = session.catalog.get_temporary_schema();
-  for (const auto& [table_key, action] : std::map(schema.commit_actions)) {
-    CatalogKey key = session.catalog.make_key({schema.name, table_key.second});
-    const DescriptorPtr table =
-        co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
-    if (!table || table->oid != table_key.first) {
-      schema.commit_actions.erase(table_key);
-    } else if (action == ast::CreateTableStatement::CommitAction::kDrop) {
-      co_await drop_with_dependents(session, std::move(key));
-    } else {
-      std::vector<DescriptorPtr> tables{table};
-      std::string text =
-          fmt::format("DELETE FROM {}.{}", format_name(schema.name), format_name(table->name));
-      const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
-      co_await session.transaction.run_plan(plan);
+// The same commit empties or drops the referencing tables, so their keys need no enforcement.
+Task<> delete_all_rows(SessionContext& session, RelationDescriptor table) {
+  const auto& actions = session.catalog.get_temporary_schema().commit_actions;
+  for (const ReferencingKey& key : std::exchange(table.referencing_keys, {})) {
+    if (std::ranges::none_of(
+            actions, [&](const auto& action) { return action.first.second == key.table.name; })) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "unsupported ON COMMIT and foreign key combination")
+          .with_detail(fmt::format(
+              R"(Table "{}" references "{}", but they do not have the same ON COMMIT setting.)",
+              key.table.name, table.name));
     }
   }
+  std::string text =
+      fmt::format("DELETE FROM {}.{}", format_name(table.schema), format_name(table.name));
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(table))};
+  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
+  co_await session.transaction.run_plan(plan);
 }
 
 }  // namespace
@@ -114,12 +114,27 @@ Task<> discard_temporary_relations(SessionContext& session) {
   if (!name.empty()) co_await drop_with_dependents(session, session.catalog.make_key({"", name}));
 }
 
-Task<> run_commit_actions(SessionContext& session) {
-  if (const auto failure = co_await run_transaction(session, apply_commit_actions(session))) {
-    session.send_notice(NoticeSeverity::kWarning,
-                        {failure->sqlstate, "could not apply ON COMMIT to a temporary table: {}",
-                         failure->message});
+Task<CommitActionKeys> run_commit_actions(SessionContext& session) {
+  CommitActionKeys obsolete_actions;
+  // Each commit has applied its actions, so only a transaction that writes has any to apply.
+  if (!session.transaction.get_distributed_transaction().has_transaction_id()) {
+    co_return obsolete_actions;
   }
+  const TemporarySchema& schema = session.catalog.get_temporary_schema();
+  for (const auto& [table_key, action] : std::map(schema.commit_actions)) {
+    CatalogKey key = session.catalog.make_key({schema.name, table_key.second});
+    const DescriptorPtr table =
+        co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
+    if (!table || table->oid != table_key.first) {
+      obsolete_actions.push_back(table_key);
+    } else if (action == ast::CreateTableStatement::CommitAction::kDrop) {
+      co_await drop_with_dependents(session, std::move(key));
+      obsolete_actions.push_back(table_key);
+    } else {
+      co_await delete_all_rows(session, *table);
+    }
+  }
+  co_return obsolete_actions;
 }
 
 void start_schema_removal(LoopContext& loop, CatalogKey schema) {

@@ -10,9 +10,11 @@ std::string make_temporary_schema_name(const ClusterView& cluster_view, uint64_t
 
 // DISCARD TEMP, in the session's transaction.
 Task<> discard_temporary_relations(SessionContext& session);
-// Applies ON COMMIT DROP and DELETE ROWS, in a transaction that follows the committed one. A
-// failure is a warning, and the next commit tries again.
-Task<> run_commit_actions(SessionContext& session);
+
+using CommitActionKeys = std::vector<decltype(TemporarySchema::commit_actions)::key_type>;
+// Applies ON COMMIT DROP and DELETE ROWS, as the last work of the session's transaction. Returns
+// the actions whose tables no longer exist if it commits.
+Task<CommitActionKeys> run_commit_actions(SessionContext& session);
 
 // Drops the schema of a session that has ended, in the background.
 void start_schema_removal(LoopContext& loop, CatalogKey schema);

@@ -77,6 +77,19 @@ ReferentialAction get_action(const ReferenceChange& change) {
                                                 : change.get_key().on_delete;
 }
 
+// Whether the transaction has dropped the key of `change` since it made the change.
+bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change) {
+  const auto is_same_key = [&old_key = change.get_key()](const ForeignKey& key) {
+    return key.oid == old_key.oid && (key.oid != 0 || key.name == old_key.name);
+  };
+  return std::ranges::any_of(catalog.get_changes(), [&](const auto& entry) {
+    const DescriptorPtr& table = entry.second;
+    return table && table->oid == change.relation->oid &&
+           std::ranges::none_of(table->foreign_keys, is_same_key) &&
+           std::ranges::none_of(table->referencing_keys, is_same_key, &ReferencingKey::key);
+  });
+}
+
 // Returns the schema of the first constraint that `name` can mean.
 Task<std::string> resolve_constraint(SessionContext& session,
                                      std::span<const DescriptorPtr> entries,
@@ -182,7 +195,10 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
 
 Task<> ForeignKeyEnforcer::run_undeferred_checks() {
   const std::vector<ReferenceChange> checks = deferred_.take_immediate_checks();
-  for (const ReferenceChange& check : checks) co_await run_check(check, /*can_be_outdated=*/true);
+  for (const ReferenceChange& check : checks) {
+    if (!is_key_dropped(session_.catalog, check))
+      co_await run_check(check, /*can_be_outdated=*/true);
+  }
 }
 
 Task<> ForeignKeyEnforcer::run_deferred_checks() {

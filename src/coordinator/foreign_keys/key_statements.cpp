@@ -177,7 +177,6 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
   co_return indexes;
 }
 
-// kStalePlan must not escape: the session would run the client's statement again.
 Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row parameters,
                                                     std::optional<IsolationLevel> level) {
   std::vector<DataType> parameter_types = value_types_;
@@ -187,6 +186,8 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
     co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
     const std::string text = format_statement(kind, form);
+    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
     std::shared_ptr<const StatementPlan> plan;
     try {
       plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
@@ -201,7 +202,7 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     for (const DescriptorPtr& relation : plan->relations) {
       session_.loop.descriptor_cache.invalidate_descriptor(relation);
     }
-    if (!session_.transaction.get_distributed_transaction().can_retry_statement()) break;
+    if (!co_await transaction.try_undo_statement(savepoint_id, SqlState::kStalePlan)) break;
   }
   throw make_changed_table_error(key_);
 }

@@ -21,10 +21,7 @@ void begin_index_statement(SessionContext& session, const TransactionBlock& bloc
                            std::string_view command, bool is_concurrent) {
   session.transaction.check_writable(command);
   if (is_concurrent) block.reject_inside_block(fmt::format("{} CONCURRENTLY", command));
-  if (block.has_single_statement()) {
-    session.settings.apply_statement(ast::SetTransactionStatement{
-        .modes = {.isolation_level = ast::IsolationLevel::kReadCommitted}});
-  }
+  if (block.has_single_statement()) session.transaction.lower_isolation_level();
 }
 
 std::vector<std::string> list_constraint_names(const RelationDescriptor& table) {

@@ -82,6 +82,7 @@ Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> 
     std::exception_ptr error;
     bool is_retryable = false;
     try {
+      session.transaction.get_distributed_transaction().mark_internal();
       co_await work();
       co_await session.transaction.commit_transaction();
     } catch (const SqlError& failure) {

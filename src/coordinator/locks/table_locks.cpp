@@ -27,6 +27,8 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, 
 // Returns false if a concurrent change has replaced the descriptor.
 Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& table,
                           LockPolicy policy) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.get_savepoint_id();
   try {
     co_await lock_on_shards(session, table, policy);
     co_return true;
@@ -35,11 +37,10 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
         policy.wait_policy == LockWaitPolicy::kNoWait) {
       error.message = fmt::format(R"(could not obtain lock on relation "{}")", table.name);
     }
-    if (error.sqlstate != SqlState::kStalePlan ||
-        !session.transaction.get_distributed_transaction().can_retry_statement()) {
-      throw;
-    }
+    if (error.sqlstate != SqlState::kStalePlan) throw;
   }
+  transaction.start_rollback(savepoint_id);
+  co_await transaction.finish_rollback();
   co_return false;
 }
 

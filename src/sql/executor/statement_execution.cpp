@@ -53,12 +53,10 @@ class PlanExecution final : public StatementExecution {
         co_await subqueries_->run_uncorrelated_subqueries();
       }
       root_ = create_operator(*plan_->root, context_);
-      // A later request would get the snapshot of whichever statement the session has run since.
-      const bool can_suspend = !plan_->takes_locks && !plan_->has_several_cursors;
       // Foreign keys and global indexes are enforced before the client sees a row.
       if (has_pending_modifications_ ||
           ((plan_->changes_references || writes_global_entries()) && plan_->returns_rows()) ||
-          (max_row_count != kNoRowLimit && !can_suspend && plan_->returns_rows())) {
+          (max_row_count != kNoRowLimit && !can_suspend_plan(*plan_) && plan_->returns_rows())) {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;
         root_ = create_sort_operator({}, std::move(root_), context_);
@@ -133,6 +131,18 @@ class PlanExecution final : public StatementExecution {
 };
 
 }  // namespace
+
+// A request after the first row would get the snapshot of whichever statement the session has run
+// since. Only an operator with one input is certain to read it before it returns a row.
+bool can_suspend_plan(const StatementPlan& plan) {
+  if (plan.takes_locks || plan.has_several_cursors) return false;
+  const PlanNode* node = plan.root.get();
+  while (!std::holds_alternative<GatherNode>(node->operation)) {
+    if (node->inputs.size() != 1) return plan.scans.empty();
+    node = node->inputs.front().get();
+  }
+  return true;
+}
 
 std::unique_ptr<StatementExecution> start_statement(std::shared_ptr<const StatementPlan> plan,
                                                     Row parameters, const FunctionContext& context,

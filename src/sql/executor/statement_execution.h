@@ -43,8 +43,7 @@ class StatementExecution {
   // SqlError, kStalePlan included; the execution cannot continue after that.
   //
   // Pass kNoRowLimit unless the client has set a row limit. If the first call has a limit, a plan
-  // with `takes_locks` or `has_several_cursors` runs to completion within that call and buffers its
-  // result.
+  // that cannot be suspended runs to completion within that call and buffers its result.
   virtual Task<bool> read_rows(RowBatch& batch, size_t max_row_count) = 0;
 
   // The count in the command tag, once read_rows has returned false: the rows inserted, updated
@@ -53,6 +52,9 @@ class StatementExecution {
   // For EXPLAIN ANALYZE. Call it before read_rows.
   virtual void collect_statistics(PlanStatistics& /*statistics*/) {}
 };
+
+// Whether other statements can run between two calls of read_rows without changing the result.
+bool can_suspend_plan(const StatementPlan& plan);
 
 // `parameters` has one value per StatementPlan::parameter_types. `context` is copied; seed its
 // random state for each statement. `dispatcher` and `services` must outlive the result. Nothing is

@@ -1,5 +1,6 @@
 #include "transaction/driver/commit_protocol.h"
 
+#include "common/check.h"
 #include "runtime/task_group.h"
 #include "transaction/parallel_commit.h"
 #include "transaction/peer_groups.h"
@@ -145,6 +146,8 @@ void send_abort(const TransactionRecord& transaction) {
 }
 
 Task<> run_commit_protocol(DriverSession& session) {
+  TESSERA_CHECK(session.transaction.has_home_participant(),
+                "the home shard of transaction {} is not a participant", session.transaction.id);
   return can_commit_in_parallel(session.transaction) ? commit_in_parallel(session)
                                                      : commit_sequentially(session);
 }

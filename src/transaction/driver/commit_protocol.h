@@ -7,11 +7,9 @@ namespace tessera {
 
 // Presumed-abort two-phase commit, from the coordinator's side, in one of two forms:
 // - Parallel, for a few shards. All of them log their votes at once, and the home shard's vote
-// lists
-//   the others. The commit point is when the last vote is durable.
+//   lists the others. The commit point is when the last vote is durable.
 // - Sequential. The participants other than the home shard prepare. Then the home shard logs its
-// own
-//   writes and the decision in one entry, which is the commit point.
+//   own writes and the decision in one entry, which is the commit point.
 // The second phase is a message without a response. The coordinator stores nothing, so participants
 // never depend on its return.
 //
@@ -27,7 +25,5 @@ Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, boo
 // Forces the outcome of a commit request that got no answer, and returns the commit timestamp.
 // Throws 40001 after an abort, and 08007 if the home shard stays unavailable.
 Task<Timestamp> resolve_commit(DriverSession& session);
-
-SqlError make_unknown_outcome_error(TransactionId id);
 
 }  // namespace tessera

@@ -7,6 +7,7 @@
 
 #include "transaction/distributed_transaction.h"
 #include "transaction/driver/driver_context.h"
+#include "transaction/driver/retry_policy.h"
 #include "transaction/read_set.h"
 
 namespace tessera {
@@ -54,18 +55,19 @@ struct TransactionRecord {
   absl::btree_map<ShardId, ReadSet> read_sets;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
+  RetryPolicy retry_policy;
+
+  [[nodiscard]] bool has_home_participant() const {
+    return participants.contains(get_home_shard(id));
+  }
 };
 
 struct StatementRecord {
   StatementOptions options;
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
-  bool has_accepted_locking_request = false;
-  // The statement is the rollback to `options.savepoint_id`.
+  // A rollback is in progress, and cannot be canceled.
   bool is_rollback = false;
-  // The relations of the latest locking request and of the latest kStalePlan.
-  RelationId locking_relation_id = 0;
-  RelationId stale_relation_id = 0;
   std::unique_ptr<SqlError> cancellation;
 };
 

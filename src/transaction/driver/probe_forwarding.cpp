@@ -9,6 +9,13 @@ void forward_to_streams(const DriverSession& session, const proto::DeadlockProbe
   for (const RequestStream* stream : session.streams) stream->forward_probe(probe);
 }
 
+// A probe that confirms a cycle comes from the last member that it has checked.
+void record_blocked_wait(DriverSession& session, const proto::DeadlockProbe& probe) {
+  if (probe.confirmed_count() == 0 || probe.path().empty()) return;
+  const auto index = static_cast<int>((probe.confirmed_count() - 1) % probe.path_size());
+  session.transaction.retry_policy.record_blocked_wait(probe.path(index).wait_id());
+}
+
 bool is_waiting(const DriverSession& session) {
   return std::ranges::any_of(session.streams, &RequestStream::takes_locks);
 }
@@ -17,10 +24,11 @@ bool is_waiting(const DriverSession& session) {
 
 // A transaction cannot end while a group member waits. That edge is a member without a `wait_id`,
 // whose rank is too low for a victim.
-void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockProbe& probe) {
+void forward_deadlock_probe(DriverSession& session, const proto::DeadlockProbe& probe) {
+  record_blocked_wait(session, probe);
   forward_to_streams(session, probe);
   if (!session.lock_group || probe.path().empty()) return;
-  for (const DriverSession* group_member : session.lock_group->members) {
+  for (DriverSession* group_member : session.lock_group->members) {
     if (group_member == &session || group_member->transaction.id == 0 || !is_waiting(*group_member))
       continue;
     proto::DeadlockProbe redirected = probe;
@@ -33,6 +41,7 @@ void forward_deadlock_probe(const DriverSession& session, const proto::DeadlockP
     } else {
       continue;
     }
+    record_blocked_wait(*group_member, probe);
     forward_to_streams(*group_member, redirected);
   }
 }

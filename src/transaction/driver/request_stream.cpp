@@ -20,7 +20,8 @@ bool is_refusal(const SqlError& error) {
 }  // namespace
 
 RequestStream::RequestStream(DriverSession& session, ShardRequest request,
-                             std::optional<uint64_t> new_relation_version)
+                             std::optional<uint64_t> new_relation_version,
+                             uint32_t rollback_savepoint_id)
     : session_(session),
       request_(std::move(request)),
       new_relation_version_(new_relation_version),
@@ -28,20 +29,35 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       command_id_(session.command_id),
       snapshot_(session.statement.snapshot),
       shard_count_(request_.shards.size()),
-      savepoint_id_(session.statement.options.savepoint_id),
-      is_rollback_(session.statement.is_rollback),
+      savepoint_id_(rollback_savepoint_id),
+      is_rollback_(rollback_savepoint_id != 0),
       reports_reads_(is_rollback_ ? session.transaction.is_serializable
                                   : session.statement.options.isolation_level ==
                                             IsolationLevel::kSerializable &&
                                         !request_.program.empty()),
       retry_pacer_(session.context) {
   session.streams.push_back(this);
-  if (request_.takes_locks) session.statement.locking_relation_id = request_.relation.relation_id;
+  if (request_.takes_locks && !is_rollback_) choose_undo_mark();
   needs_snapshot_ = session.statement.options.isolation_level != IsolationLevel::kReadCommitted &&
                     !request_.program.empty() &&
                     (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
   if (!needs_snapshot_ && !follows_refused_call()) send_calls(std::exchange(request_.shards, {}));
+}
+
+// A mark costs the shard an undo log. A statement's only request needs none if it has one shard,
+// and neither does a request that only makes its shards participants or prepares the commit.
+void RequestStream::choose_undo_mark() {
+  RetryPolicy& policy = session_.transaction.retry_policy;
+  if (request_.program.empty() && request_.relation.relation_id == 0 &&
+      request_.operation != ShardOperation::kAcquireAdvisoryLock) {
+    return;
+  }
+  is_unmarked_ = shard_count_ == 1 && request_.is_whole_statement &&
+                 session_.statement.options.savepoint_id == 0;
+  if (is_unmarked_) return policy.record_unmarked_request(command_id_);
+  savepoint_id_ = command_id_;
+  if (shard_count_ > 1) policy.record_unordered_request(command_id_);
 }
 
 bool RequestStream::follows_unanswered_call() const {
@@ -113,7 +129,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
   can_commit_ = request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
                 session_.statement.options.is_last_statement && !transaction.is_serializable &&
                 !session_.has_session_locks() && transaction.participants.size() == 1 &&
-                transaction.participants.contains(get_home_shard(transaction.id));
+                transaction.has_home_participant();
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
     send_rpc(call, call->request);
@@ -237,7 +253,6 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     }
     proto::ExecuteResponse& response = result.response;
     session_.observe_timestamp(response.timestamp());
-    session_.statement.has_accepted_locking_request |= request_.takes_locks;
     session_.transaction.is_committed |= response.is_committed();
     for (const TransactionId id : response.predecessor_ids()) {
       auto& known_ids = session_.transaction.predecessor_ids;
@@ -293,9 +308,10 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   }
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
-    if (error.sqlstate == SqlState::kStalePlan) {
-      session_.statement.stale_relation_id = request_.relation.relation_id;
-    } else if (reports_reads_) {
+    if (is_unmarked_ && !call.has_received_batch) {
+      session_.transaction.retry_policy.record_unmarked_failure();
+    }
+    if (reports_reads_ && error.sqlstate != SqlState::kStalePlan) {
       if (error.sqlstate == SqlState::kUniqueViolation) co_await check_reads(session_);
       record_failed_reads(call);
     }

@@ -16,8 +16,9 @@ namespace tessera {
 // destroyed before the session.
 class RequestStream final : public ShardStream {
  public:
+  // Unless `rollback_savepoint_id` is 0, the request undoes the commands from that one on.
   RequestStream(DriverSession& session, ShardRequest request,
-                std::optional<uint64_t> new_relation_version);
+                std::optional<uint64_t> new_relation_version, uint32_t rollback_savepoint_id = 0);
   RequestStream(const RequestStream&) = delete;
   RequestStream& operator=(const RequestStream&) = delete;
   ~RequestStream() override;
@@ -42,6 +43,7 @@ class RequestStream final : public ShardStream {
   };
   using CallPointer = std::shared_ptr<Call>;
 
+  void choose_undo_mark();
   void send_calls(std::vector<ShardInput> shards);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   template <typename Request>
@@ -66,8 +68,11 @@ class RequestStream final : public ShardStream {
   uint32_t command_id_;
   Timestamp snapshot_;
   size_t shard_count_;
+  // The undo mark that the shards record before the request, or roll back to. 0 means none.
   uint32_t savepoint_id_;
   bool is_rollback_;
+  // The request has effects that only an abort can undo.
+  bool is_unmarked_ = false;
   bool reports_reads_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;

@@ -48,13 +48,20 @@ class SessionTransaction final : public DistributedTransaction {
     time_slice_.restart_slice();
   }
 
-  // DDL locks a relation on all of its shards before it commits on any. So if one shard rejects a
-  // relation version, none can have accepted it within the same statement.
-  [[nodiscard]] bool can_retry_statement() const override {
-    const StatementRecord& statement = session_.statement;
-    return !statement.has_accepted_locking_request &&
-           (statement.locking_relation_id == 0 ||
-            statement.locking_relation_id == statement.stale_relation_id);
+  Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) override {
+    const TransactionRecord& transaction = session_.transaction;
+    if (transaction.is_committed || !transaction.retry_policy.allows_retry(savepoint_id, cause)) {
+      co_return false;
+    }
+    start_rollback(savepoint_id);
+    co_await finish_rollback();
+    co_return true;
+  }
+
+  [[nodiscard]] bool has_transaction_id() const override { return session_.transaction.id != 0; }
+
+  [[nodiscard]] TransactionId get_committed_id() const override {
+    return session_.transaction.is_committed ? session_.transaction.id : 0;
   }
 
   void cancel_statement(SqlError error) override {
@@ -100,14 +107,14 @@ class SessionTransaction final : public DistributedTransaction {
   // The rollback is a locking request, so its count reveals a lost request or primary.
   void start_rollback(uint32_t savepoint_id) override {
     enter_rollback();
-    session_.statement.options.savepoint_id = savepoint_id;
     ShardRequest request{.takes_locks = true};
     for (const auto& [shard_id, participant] : session_.transaction.participants) {
       if (participant.last_command_id >= savepoint_id)
         request.shards.push_back({.shard_id = shard_id});
     }
     if (request.shards.empty()) return;
-    rollback_request_ = std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+    rollback_request_ =
+        std::make_unique<RequestStream>(session_, std::move(request), std::nullopt, savepoint_id);
   }
 
   Task<> finish_rollback() override {
@@ -117,11 +124,7 @@ class SessionTransaction final : public DistributedTransaction {
     std::string batch;
     if (stream) co_await stream->read_batch(batch);
     session_.statement.is_rollback = false;
-    // A failed statement can have assigned the id without reaching the home shard.
-    const TransactionRecord& transaction = session_.transaction;
-    if (transaction.id != 0 && !transaction.participants.contains(get_home_shard(transaction.id))) {
-      start_home_request();
-    }
+    session_.transaction.retry_policy.record_undo();
   }
 
   Task<> commit_transaction() override {
@@ -129,7 +132,7 @@ class SessionTransaction final : public DistributedTransaction {
     if (session_.transaction.id == 0 || session_.transaction.is_committed) co_return;
     session_.statement = {};
     try {
-      if (home_request_) co_await finish_home_request();
+      if (home_request_ || !session_.transaction.has_home_participant()) co_await join_home_shard();
       if (session_.has_session_locks()) co_await inherit_session_locks();
       if (session_.transaction.is_serializable) co_await validate_reads();
     } catch (const SqlError&) {
@@ -156,12 +159,9 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   Task<TransactionId> acquire_transaction_id() override {
-    if (session_.transaction.id == 0) {
-      assign_id(choose_random_shard());
-      start_home_request();
-    }
+    if (session_.transaction.id == 0) assign_id(choose_random_shard());
     session_.transaction.is_id_disclosed = true;
-    co_await finish_home_request();
+    co_await join_home_shard();
     co_return session_.transaction.id;
   }
 
@@ -175,6 +175,8 @@ class SessionTransaction final : public DistributedTransaction {
   void consume_reserved_id() override {
     if (is_next_id_usable_) next_id_ = 0;
   }
+
+  void mark_internal() override { is_next_id_usable_ = false; }
 
   Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) override {
     if (get_home_shard(id) >= get_shard_count() || get_id_block(id) == 0) {
@@ -215,7 +217,6 @@ class SessionTransaction final : public DistributedTransaction {
 
   void assign_id(ShardId home_shard) {
     TransactionRecord& transaction = session_.transaction;
-    if (transaction.id != 0) return;
     transaction.is_id_disclosed = next_id_ != 0 && is_next_id_usable_;
     transaction.id =
         transaction.is_id_disclosed ? std::exchange(next_id_, 0) : allocate_id(home_shard);
@@ -285,6 +286,15 @@ class SessionTransaction final : public DistributedTransaction {
     const std::unique_ptr<RequestStream> stream = std::move(home_request_);
     std::string batch;
     if (stream) co_await stream->read_batch(batch);
+  }
+
+  // Precedes everything that lets others ask for the transaction status: the disclosure of the id,
+  // and the commit. The request that assigned the id can have been refused or never sent.
+  Task<> join_home_shard() {
+    co_await finish_home_request();
+    if (session_.transaction.has_home_participant()) co_return;
+    start_home_request();
+    co_await finish_home_request();
   }
 
   void end_transaction() {

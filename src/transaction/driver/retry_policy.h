@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "common/sql_state.h"
+
+namespace tessera {
+
+// Decides whether a failed statement of one transaction may be undone and run again (README.md).
+// A statement consists of the commands from its savepoint id on.
+class RetryPolicy {
+ public:
+  // For a locking request whose shard keeps no undo mark.
+  void record_unmarked_request(uint32_t command_id) {
+    previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
+  }
+  // The shard has responded to that request with an error, so it either has not run the program or
+  // has aborted the transaction.
+  void record_unmarked_failure() { unmarked_command_id_ = previous_unmarked_command_id_; }
+  // For a locking request to several shards, which acquires its locks in no defined order.
+  void record_unordered_request(uint32_t command_id) { unordered_command_id_ = command_id; }
+  // The lock wait `wait_id` is part of a cycle, in which it waits for this transaction.
+  void record_blocked_wait(uint64_t wait_id) {
+    const auto known = std::ranges::find(blocked_wait_ids_, wait_id);
+    if (known == blocked_wait_ids_.end()) {
+      blocked_wait_ids_.push_back(wait_id);
+    } else if (std::cmp_less(known - blocked_wait_ids_.begin(), undone_wait_count_)) {
+      has_persistent_cycle_ = true;
+    }
+  }
+  void record_undo() {
+    undone_wait_count_ = blocked_wait_ids_.size();
+    has_persistent_cycle_ = false;
+  }
+
+  [[nodiscard]] bool allows_retry(uint32_t savepoint_id, SqlState cause) const {
+    if (unmarked_command_id_ >= savepoint_id) return false;
+    return cause == SqlState::kStalePlan ||
+           (cause == SqlState::kDeadlockDetected && unordered_command_id_ >= savepoint_id &&
+            !has_persistent_cycle_);
+  }
+
+ private:
+  // The latest such commands, or 0.
+  uint32_t unmarked_command_id_ = 0;
+  uint32_t previous_unmarked_command_id_ = 0;
+  uint32_t unordered_command_id_ = 0;
+  // The first `undone_wait_count_` were recorded before the last undo.
+  std::vector<uint64_t> blocked_wait_ids_;
+  size_t undone_wait_count_ = 0;
+  // A wait has outlasted an undo, so it is for a lock of an earlier statement.
+  bool has_persistent_cycle_ = false;
+};
+
+}  // namespace tessera
