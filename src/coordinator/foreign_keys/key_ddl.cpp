@@ -85,7 +85,6 @@ Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr t
   const QualifiedName table_name = get_name(*table);
   const ForeignKey* old_key = find_foreign_key(*table, name);
   TESSERA_CHECK(old_key != nullptr, "table {} has no foreign key {}", table->name, name);
-  reject_pending_checks(session, *table, "ALTER TABLE");
   co_await change_table(session, old_key->referenced_table, [&](RelationDescriptor& changed) {
     reject_pending_checks(session, changed, "ALTER TABLE");
     const auto copy = absl::c_find_if(changed.referencing_keys, [&](const ReferencingKey& other) {
