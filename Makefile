@@ -25,7 +25,7 @@ THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
-SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench)
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench tests/cluster)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error

@@ -2,7 +2,6 @@
 
 import difflib
 import re
-import subprocess
 from functools import cache
 from pathlib import Path
 
@@ -10,22 +9,12 @@ import pytest
 
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from psql_script import run_script
 
 CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
 DISTRIBUTION_LINE = re.compile(
     r"^SELECT create_(distributed|reference)_table\(.*\\g /dev/null$", re.MULTILINE
 )
-
-
-def run_script(script: str, environment: dict[str, str]) -> list[str]:
-    """Returns the column names, rows, command tags and SQLSTATEs, each after its statement."""
-    result = subprocess.run(
-        ["psql", "--no-psqlrc", "--no-align", "--echo-queries", "--pset=null=(null)",
-         "--pset=footer=off", "--set=VERBOSITY=sqlstate"],
-        input=script, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-        text=True, timeout=120, check=True,
-    )
-    return result.stdout.splitlines()
 
 
 def read_case(path: Path, is_distributed: bool) -> str:
