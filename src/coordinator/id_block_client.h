@@ -13,6 +13,9 @@ class IdBlockClient final : public UniqueIdAllocator {
   IdBlockClient(EventLoop& loop, ClusterClient& cluster_client);
 
   uint64_t allocate_unique_id() override { return allocator_.allocate_id(); }
+  [[nodiscard]] bool is_future_id(uint64_t id) const override {
+    return allocator_.is_future_id(id);
+  }
 
  private:
   Task<> request_blocks();

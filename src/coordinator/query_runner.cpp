@@ -135,7 +135,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
-    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
     std::unique_ptr<SqlError> failure;
     if (starts_plan) {

@@ -169,7 +169,8 @@ Task<> SessionTransaction::commit_transaction() {
 
 void SessionTransaction::abort_transaction() {
   transaction_timestamp_.reset();
-  if (std::exchange(has_started_, false)) transaction_->abort_transaction();
+  has_started_ = false;
+  transaction_->abort_transaction();
 }
 
 void SessionTransaction::cancel_statement(SqlError error) {

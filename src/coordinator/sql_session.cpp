@@ -338,7 +338,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
       co_await utilities_.prepare_portal(portal);
     }
     const bool is_last_statement = ends_implicit_transaction && block_.has_implicit_transaction() &&
-                                   block_.is_ready_to_commit();
+                                   block_.can_commit_in_statement();
     QueryProgress progress;
     try {
       progress = co_await run_query(context_, compiler_, portal, max_row_count, is_last_statement);

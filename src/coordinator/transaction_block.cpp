@@ -98,10 +98,15 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
   co_return "ROLLBACK";
 }
 
-bool TransactionBlock::is_ready_to_commit() const {
-  return !session_.foreign_keys.get_deferred_checks().has_checks() &&
-         !session_.deferrable_keys.has_pending_keys() &&
-         session_.catalog.get_temporary_schema().commit_actions.empty();
+// Only commit_transaction publishes catalog changes after an unknown outcome.
+bool TransactionBlock::can_commit_in_statement() const {
+  return !has_precommit_work() && !session_.catalog.has_changes();
+}
+
+bool TransactionBlock::has_precommit_work() const {
+  return session_.foreign_keys.get_deferred_checks().has_checks() ||
+         session_.deferrable_keys.has_pending_keys() ||
+         !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
@@ -114,7 +119,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   CommitActionKeys obsolete_actions;
-  if (!is_ready_to_commit()) {
+  if (has_precommit_work()) {
     try {
       obsolete_actions = co_await run_precommit_work();
     } catch (const SqlError&) {

@@ -38,9 +38,8 @@ class TransactionBlock {
 
   // Runs a transaction control statement and returns the command tag.
   Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
-  // Whether nothing remains to be checked or done before the commit. Only then may a request of the
-  // transaction's last statement commit it.
-  [[nodiscard]] bool is_ready_to_commit() const;
+  // Whether a request of the transaction's last statement may commit it on its shard.
+  [[nodiscard]] bool can_commit_in_statement() const;
   // Ends the transaction, also when it throws.
   Task<> commit_transaction(bool is_chained = false);
   // Rolls back to the innermost savepoint or, without one, aborts. Either releases the locks at
@@ -51,6 +50,7 @@ class TransactionBlock {
 
  private:
   Task<std::string_view> run_savepoint_statement(const ast::TransactionStatement& statement);
+  [[nodiscard]] bool has_precommit_work() const;
   // Runs the deferred checks and then the ON COMMIT actions.
   Task<CommitActionKeys> run_precommit_work();
   void abort_transaction(bool keeps_modes);

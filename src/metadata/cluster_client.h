@@ -63,6 +63,8 @@ class UniqueIdAllocator {
   virtual ~UniqueIdAllocator() = default;
   // Never waits: throws SqlError 40001 if no id is available.
   virtual uint64_t allocate_unique_id() = 0;
+  // Whether this allocator owns `id` and has yet to return it.
+  [[nodiscard]] virtual bool is_future_id(uint64_t id) const = 0;
 };
 
 // A worker's or coordinator's link to the controller: it registers the process, sends heartbeats

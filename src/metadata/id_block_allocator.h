@@ -12,8 +12,8 @@ namespace tessera {
 // This shard's log allocates the blocks, so no loss of the metadata store can repeat one.
 inline constexpr ShardId kIdBlockShardId = 0;
 
-// Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id is thread-safe;
-// the other methods belong to one thread.
+// Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id and is_future_id
+// are thread-safe; the other methods belong to one thread.
 class IdBlockAllocator {
  public:
   explicit IdBlockAllocator(int block_bit_count = kIdBlockBitCount)
@@ -33,6 +33,16 @@ class IdBlockAllocator {
       block = blocks_[block_index % blocks_.size()].load();
     } while (!next_sequence_number_.compare_exchange_weak(sequence_number, sequence_number + 1));
     return (block << block_bit_count_) | (sequence_number & (get_block_size() - 1));
+  }
+
+  // Never true for an id that was allocated before the call.
+  [[nodiscard]] bool is_future_id(uint64_t id) const {
+    const uint64_t next_number = next_sequence_number_.load();
+    for (uint64_t index = next_number >> block_bit_count_; index < block_count_.load(); ++index) {
+      if (blocks_[index % blocks_.size()].load() != id >> block_bit_count_) continue;
+      return ((index << block_bit_count_) | (id & (get_block_size() - 1))) >= next_number;
+    }
+    return false;
   }
 
   // True if at most half a block is left.

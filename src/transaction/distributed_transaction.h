@@ -55,10 +55,12 @@ class DistributedTransaction : public ShardDispatcher {
   // Starts a statement, with a new snapshot under READ COMMITTED, and clears any cancellation.
   // Streams of earlier statements stay readable at their own snapshots until the transaction ends.
   virtual void begin_statement(const StatementOptions& options) = 0;
+  // Precedes a statement that the caller can run again. Returns a savepoint id for its undo.
+  virtual uint32_t begin_attempt() = 0;
   // For a statement that has failed with `cause`, and whose streams have been destroyed.
-  // `savepoint_id` is the result of get_savepoint_id before it began. Returns true once every shard
-  // has acknowledged the undo of its writes and locks, so that it can run again. Returns false if
-  // it cannot be undone or would fail again. Throws like finish_rollback.
+  // `savepoint_id` is the result of begin_attempt. Returns true once every shard has acknowledged
+  // the undo of its writes and locks, so that it can run again. Returns false if it cannot be
+  // undone or would fail again. Throws like finish_rollback.
   virtual Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) = 0;
   // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
   [[nodiscard]] virtual TransactionId get_committed_id() const = 0;

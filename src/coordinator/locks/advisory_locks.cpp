@@ -74,7 +74,14 @@ Task<bool> AdvisoryLocks::release_session_lock(LockId id) {
   SessionLock lock = std::move(session_locks_.extract(held).mapped());
   lock.watch.reset();
   // Unlike an abort, this waits for the shard, and fails if it has lost the lock.
-  co_await lock.holder->commit_transaction();
+  try {
+    co_await lock.holder->commit_transaction();
+  } catch (const SqlError& error) {
+    // The unknown outcome is not that of the client's transaction.
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not confirm the release of an advisory lock: its shard lost its primary");
+  }
   co_return true;
 }
 

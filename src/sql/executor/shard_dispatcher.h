@@ -44,6 +44,8 @@ struct ShardRequest {
   // This is the statement's only request, and the coordinator cannot fail while processing its
   // results. An autocommit statement on one shard then commits within the request.
   bool is_whole_statement = false;
+  // The inputs are rows, which the statement can also send in order: see requires_lock_order.
+  bool has_ordered_rows = false;
   // With `takes_locks`: how `relation` is locked on each shard.
   LockPolicy relation_lock{LockMode::kRowExclusive};
   // As in RelationChange.
@@ -79,6 +81,9 @@ class ShardDispatcher {
   // Sends `request`. Several streams can be open at once, and requests with takes_locks can be
   // pipelined: a shard starts them in order, but they interleave when one of them waits.
   virtual std::unique_ptr<ShardStream> start_request(ShardRequest request) = 0;
+  // True after a deadlock: the statement should lock rows in their input order, one shard at a
+  // time.
+  [[nodiscard]] virtual bool requires_lock_order() const { return false; }
   // Lets other sessions run if this one has used its time slice. Throws if the statement has been
   // canceled.
   virtual Task<> yield_if_needed() = 0;

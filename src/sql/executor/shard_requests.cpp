@@ -45,6 +45,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .joined_relations = list_joined_versions(fragment),
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
+       .has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation),
        .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
   if (!fragment.changes_global_indexes) return stream;
   return collect_global_entry_changes(std::move(stream), context);

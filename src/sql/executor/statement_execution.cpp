@@ -53,9 +53,12 @@ class PlanExecution final : public StatementExecution {
         co_await subqueries_->run_uncorrelated_subqueries();
       }
       root_ = create_operator(*plan_->root, context_);
-      // Foreign keys and global indexes are enforced before the client sees a row.
+      // Foreign keys and global indexes are enforced before the client sees a row, and another
+      // deadlock must still find the statement repeatable.
       if (has_pending_modifications_ ||
-          ((plan_->changes_references || writes_global_entries()) && plan_->returns_rows()) ||
+          ((plan_->changes_references || writes_global_entries() ||
+            context_.dispatcher->requires_lock_order()) &&
+           plan_->returns_rows()) ||
           (max_row_count != kNoRowLimit && !can_suspend_plan(*plan_) && plan_->returns_rows())) {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;

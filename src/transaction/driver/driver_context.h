@@ -12,6 +12,7 @@ inline constexpr Duration kUnavailableTimeout = 3s;
 // What the sessions of one coordinator event loop share.
 struct DriverContext {
   EventLoop& loop;
+  RpcNode& rpc_node;
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
   uint64_t last_execution_id = 0;

@@ -12,6 +12,10 @@ namespace {
 
 // DDL is a deadlock's victim only if the cycle has nothing else.
 constexpr uint64_t kOrdinaryVictimRank = uint64_t{1} << 63;
+// A statement that can repeat its writes in row order is preferred, because no client sees that.
+constexpr uint64_t kRetryableVictimRank = uint64_t{1} << 62;
+
+constexpr size_t kMaxWithheldByteCount = size_t{1} << 20;
 
 bool is_refusal(const SqlError& error) {
   return error.sqlstate == SqlState::kNotPrimary || error.sqlstate == SqlState::kShardDraining;
@@ -57,7 +61,17 @@ void RequestStream::choose_undo_mark() {
                  session_.statement.options.savepoint_id == 0;
   if (is_unmarked_) return policy.record_unmarked_request(command_id_);
   savepoint_id_ = command_id_;
-  if (shard_count_ > 1) policy.record_unordered_request(command_id_);
+  if (shard_count_ == 1) return;
+  policy.record_unordered_request(command_id_);
+  withholding_budget_ = kMaxWithheldByteCount;
+}
+
+uint64_t RequestStream::get_victim_rank() const {
+  const TransactionRecord& transaction = session_.transaction;
+  const bool is_retryable = request_.has_ordered_rows && shard_count_ > 1 &&
+                            transaction.retry_policy.has_ordered_retry(command_id_);
+  return transaction.start_time | (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank) |
+         (is_retryable ? kRetryableVictimRank : 0);
 }
 
 bool RequestStream::follows_unanswered_call() const {
@@ -169,8 +183,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_must_log_commit(transaction.is_id_disclosed);
   request.set_is_repeatable_read(options.isolation_level != IsolationLevel::kReadCommitted);
   request.set_lock_timeout_nanoseconds(options.lock_timeout.count());
-  request.set_victim_rank(transaction.start_time |
-                          (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank));
+  request.set_victim_rank(get_victim_rank());
   request.set_holds_other_locks(holds_other_locks);
   request.set_savepoint_id(savepoint_id_);
   request.set_rolls_back(is_rollback_);
@@ -241,7 +254,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     }
   }
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
-  while (!calls_.empty()) {
+  while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
     const CallPointer call = co_await wait_for_result();
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
     RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
@@ -268,12 +281,18 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       send_rpc(call, fetch);
       calls_.push_back(call);
     }
-    if (!response.batch().empty()) {
+    if (response.batch().empty()) continue;
+    if (withholding_budget_ == 0) {
       batch = std::move(*response.mutable_batch());
       co_return true;
     }
+    withholding_budget_ -= std::min(withholding_budget_, response.batch().size());
+    withheld_batches_.push_back(std::move(*response.mutable_batch()));
   }
-  co_return false;
+  if (withheld_batches_.empty()) co_return false;
+  batch = std::move(withheld_batches_.front());
+  withheld_batches_.pop_front();
+  co_return true;
 }
 
 void RequestStream::record_failed_reads(const Call& call) {

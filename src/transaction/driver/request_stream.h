@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <list>
 #include <memory>
 
 #include "transaction/driver/driver_session.h"
@@ -44,6 +45,7 @@ class RequestStream final : public ShardStream {
   using CallPointer = std::shared_ptr<Call>;
 
   void choose_undo_mark();
+  [[nodiscard]] uint64_t get_victim_rank() const;
   void send_calls(std::vector<ShardInput> shards);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   template <typename Request>
@@ -74,6 +76,10 @@ class RequestStream final : public ShardStream {
   // The request has effects that only an abort can undo.
   bool is_unmarked_ = false;
   bool reports_reads_;
+  // A statement that has returned rows cannot run again, so a locking request to several shards
+  // withholds this many more bytes of results until it has completed.
+  size_t withholding_budget_ = 0;
+  std::list<std::string> withheld_batches_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
   // The transaction's snapshot must be taken or checked before the request is sent.

@@ -13,6 +13,10 @@ namespace tessera {
 // A statement consists of the commands from its savepoint id on.
 class RetryPolicy {
  public:
+  // The command begins a statement that the session can run again.
+  void record_attempt(uint32_t command_id) { attempt_command_id_ = command_id; }
+  // The command repeats the victim of a deadlock.
+  void record_deadlock_retry(uint32_t command_id) { deadlock_retry_command_id_ = command_id; }
   // For a locking request whose shard keeps no undo mark.
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
@@ -36,15 +40,24 @@ class RetryPolicy {
     has_persistent_cycle_ = false;
   }
 
+  [[nodiscard]] bool follows_deadlock(uint32_t command_id) const {
+    return command_id == deadlock_retry_command_id_;
+  }
+  // Whether a deadlock would make the command run again, with its rows in order for the first time.
+  [[nodiscard]] bool has_ordered_retry(uint32_t command_id) const {
+    return command_id == attempt_command_id_ && !follows_deadlock(command_id);
+  }
   [[nodiscard]] bool allows_retry(uint32_t savepoint_id, SqlState cause) const {
     if (unmarked_command_id_ >= savepoint_id) return false;
-    return cause == SqlState::kStalePlan ||
-           (cause == SqlState::kDeadlockDetected && unordered_command_id_ >= savepoint_id &&
-            !has_persistent_cycle_);
+    if (cause != SqlState::kDeadlockDetected) return cause == SqlState::kStalePlan;
+    return !has_persistent_cycle_ &&
+           (unordered_command_id_ >= savepoint_id || follows_deadlock(savepoint_id));
   }
 
  private:
   // The latest such commands, or 0.
+  uint32_t attempt_command_id_ = 0;
+  uint32_t deadlock_retry_command_id_ = 0;
   uint32_t unmarked_command_id_ = 0;
   uint32_t previous_unmarked_command_id_ = 0;
   uint32_t unordered_command_id_ = 0;

@@ -3,6 +3,7 @@
 
 #include "runtime/task_group.h"
 #include "transaction/driver/commit_protocol.h"
+#include "transaction/driver/id_assignment.h"
 #include "transaction/driver/probe_forwarding.h"
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
@@ -48,13 +49,25 @@ class SessionTransaction final : public DistributedTransaction {
     time_slice_.restart_slice();
   }
 
+  uint32_t begin_attempt() override {
+    session_.transaction.retry_policy.record_attempt(get_savepoint_id());
+    return get_savepoint_id();
+  }
+
+  [[nodiscard]] bool requires_lock_order() const override {
+    return session_.transaction.retry_policy.follows_deadlock(session_.command_id);
+  }
+
   Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) override {
-    const TransactionRecord& transaction = session_.transaction;
+    TransactionRecord& transaction = session_.transaction;
     if (transaction.is_committed || !transaction.retry_policy.allows_retry(savepoint_id, cause)) {
       co_return false;
     }
     start_rollback(savepoint_id);
     co_await finish_rollback();
+    if (cause == SqlState::kDeadlockDetected) {
+      transaction.retry_policy.record_deadlock_retry(get_savepoint_id());
+    }
     co_return true;
   }
 
@@ -182,6 +195,9 @@ class SessionTransaction final : public DistributedTransaction {
     if (get_home_shard(id) >= get_shard_count() || get_id_block(id) == 0) {
       throw SqlError(SqlState::kInvalidParameterValue, "{} is not a transaction id of this cluster",
                      id);
+    }
+    if (co_await is_future_transaction_id(session_.context, id)) {
+      throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
     const proto::Verdict verdict = co_await fetch_verdict(session_.context, id, force_abort);
     switch (verdict.status()) {
@@ -335,8 +351,10 @@ class LoopTransactionDriver final : public TransactionDriver {
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
                         UniqueIdAllocator& id_allocator)
       : context_{.loop = rpc_node.get_loop(),
+                 .rpc_node = rpc_node,
                  .cluster_view = cluster_view,
                  .id_allocator = id_allocator} {
+    register_id_assignment_handler(rpc_node, id_allocator);
     rpc_node.register_handler<proto::DeadlockProbe>(
         [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) {
           const auto target = session_index_.find(probe.target_transaction_id());

@@ -19,6 +19,8 @@ namespace {
 // chunk while the workers insert the earlier ones.
 constexpr size_t kChunkByteCount = size_t{4} << 20;
 constexpr size_t kMaxChunksInFlight = 3;
+// Locking in input order costs up to one round trip for each row.
+constexpr int64_t kMaxOrderedRowCount = 4096;
 
 // Encodes rows into one input per shard.
 class ChunkBuilder {
@@ -39,6 +41,11 @@ class ChunkBuilder {
   }
 
   [[nodiscard]] bool is_full() const { return byte_count_ >= kChunkByteCount; }
+  // Whether a request with `row` added could acquire its locks out of input order.
+  [[nodiscard]] bool would_reorder_locks(std::span<const Value> row) const {
+    return !inputs_.empty() && row_count_ < kMaxOrderedRowCount &&
+           inputs_[0].shard_id != get_row_shard(relation_, row, shard_count_);
+  }
 
   // Starts the next chunk. A chunk without rows has one empty input.
   std::vector<ShardInput> take_inputs() {
@@ -77,6 +84,7 @@ class RoutedInsertOperator final : public Operator {
         insert_(std::get<RoutedInsertNode>(node.operation)),
         input_(std::move(input)),
         context_(context),
+        is_ordered_(context.dispatcher->requires_lock_order()),
         chunk_(*insert_.relation, context.shard_count) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
@@ -99,7 +107,9 @@ class RoutedInsertOperator final : public Operator {
  private:
   void add_rows(const RowBatch& batch, bool has_more) {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      if (chunk_.is_full()) send_chunk(/*is_last=*/false);
+      if (chunk_.is_full() || (is_ordered_ && chunk_.would_reorder_locks(batch.get_row(index)))) {
+        send_chunk(/*is_last=*/false);
+      }
       chunk_.add_row(batch.get_row(index));
     }
     if (has_more) return;
@@ -110,7 +120,7 @@ class RoutedInsertOperator final : public Operator {
 
   void send_chunk(bool is_last) {
     // The result of ON CONFLICT depends on the order of rows, and a worker interleaves requests.
-    if (insert_.on_conflict && !streams_.empty()) {
+    if ((insert_.on_conflict || is_ordered_) && !streams_.empty()) {
       queued_chunks_.push_back(chunk_.take_inputs());
       return;
     }
@@ -147,6 +157,7 @@ class RoutedInsertOperator final : public Operator {
   // Null once it has been read.
   OperatorPtr input_;
   ExecutionContext& context_;
+  const bool is_ordered_;
   ChunkBuilder chunk_;
   // The chunks in flight, oldest first.
   absl::InlinedVector<std::unique_ptr<ShardStream>, kMaxChunksInFlight + 1> streams_;

@@ -1,0 +1,46 @@
+#include "transaction/driver/id_assignment.h"
+
+#include "runtime/task_group.h"
+#include "transaction/id_block.pb.h"
+
+namespace tessera {
+namespace {
+
+// Clients look up a status mostly after a coordinator has failed, and then wait this long.
+constexpr Duration kRequestTimeout = 100ms;
+
+Task<> query_coordinator(RpcPeer& peer, const proto::IdAssignmentRequest& request,
+                         bool& is_future) {
+  const auto result =
+      co_await peer.call_method<proto::IdAssignmentResponse>(request, kRequestTimeout);
+  is_future |= result.response.is_future();
+}
+
+}  // namespace
+
+Task<bool> is_future_transaction_id(DriverContext& context, TransactionId id) {
+  proto::IdAssignmentRequest request;
+  request.set_unique_id(id >> kShardIdBitCount);
+  bool is_future = context.id_allocator.is_future_id(request.unique_id());
+  TaskGroup calls(context.loop);
+  for (const auto& [node_id, node] : context.cluster_view.get_map().nodes) {
+    if (node.role == NodeRole::kCoordinator && node.is_alive &&
+        node_id != context.cluster_view.get_local_node_id()) {
+      calls.start_task(
+          query_coordinator(context.rpc_node.get_peer(node.rpc_address, 0), request, is_future));
+    }
+  }
+  co_await calls.wait_for_tasks();
+  co_return is_future;
+}
+
+void register_id_assignment_handler(RpcNode& rpc_node, const UniqueIdAllocator& id_allocator) {
+  rpc_node.register_handler<proto::IdAssignmentRequest>(
+      [&](const proto::IdAssignmentRequest& request, RpcCaller caller) {
+        proto::IdAssignmentResponse response;
+        response.set_is_future(id_allocator.is_future_id(request.unique_id()));
+        rpc_node.send_response(caller, response);
+      });
+}
+
+}  // namespace tessera
