@@ -2,7 +2,7 @@ add_tessera_library(common common
   fmt::fmt spdlog::spdlog protobuf::libprotobuf xxhash Threads::Threads
   absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
   absl::inlined_vector absl::strings absl::time absl::int128 absl::cleanup)
-add_tessera_library(runtime runtime tessera_common)
+add_tessera_library(runtime runtime tessera_common OpenSSL::SSL)
 add_tessera_library(rpc rpc tessera_runtime)
 add_tessera_library(types types tessera_common mpfr gmpxx gmp utf8proc)
 add_tessera_library(catalog catalog tessera_types)

@@ -70,6 +70,7 @@ class LocalCluster:
 
     def __init__(self, directory: Path, **settings: int | None):
         self.directory = directory
+        self.tls_directory = directory / "tls/localhost"
         self.port = settings.pop("port", None) or reserve_ports()[0]
         self.settings: dict[str, int | None] = {**DEFAULT_SETTINGS, **settings, "port": self.port}
 
@@ -113,6 +114,9 @@ class LocalCluster:
         victims = set(names or self.get_pids())
         self.signal_nodes(signal.SIGKILL, *names)
         wait_until(lambda: victims.isdisjoint(self.get_pids()))
+
+    def read_cluster_name(self) -> str:
+        return str(json.loads((self.directory / "cluster.json").read_text())["cluster_name"])
 
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")

@@ -22,7 +22,7 @@ from psycopg import pq
 from psycopg.conninfo import make_conninfo
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from faults.relay import Relay  # noqa: E402
+from faults.relay import Relay, TlsRelay  # noqa: E402
 from local_cluster import (  # noqa: E402
     TESSERA_BINARY, LocalCluster, reserve_ports, run_tessera, wait_until,
 )
@@ -164,12 +164,13 @@ class FaultBenchmark:
         of equal length, so the traffic of all other nodes stays direct.
         """
         nodes = self.cluster.get_nodes("worker") + self.cluster.get_nodes("controller")
-        relays = {
-            node["name"]: stack.enter_context(
-                closing(Relay(("127.0.0.1", node["port"]), (RELAY_HOST, node["port"])))
-            )
-            for node in nodes
-        }
+        relays: dict[str, Relay] = {}
+        for node in nodes:
+            addresses = ("127.0.0.1", node["port"]), (RELAY_HOST, node["port"])
+            relays[node["name"]] = stack.enter_context(closing(
+                Relay(*addresses) if node["role"] == "worker"
+                else TlsRelay(*addresses, self.cluster.tls_directory)
+            ))
 
         def rewrite_addresses(data: bytes) -> bytes:
             for worker in self.workers:
@@ -187,7 +188,7 @@ class FaultBenchmark:
             [
                 TESSERA_BINARY, "coordinator", "--name=relayed", f"--cluster-name={cluster_name}",
                 f"--threads={self.arguments.threads}", f"--password-file={directory / 'password'}",
-                f"--data-dir={directory / 'relayed'}",
+                f"--data-dir={directory / 'relayed'}", f"--tls-dir={self.cluster.tls_directory}",
                 f"--sql-listen=127.0.0.1:{sql_port}", f"--listen=127.0.0.1:{rpc_port}",
                 f"--http-listen=127.0.0.1:{http_port}", "--log-level=error", "--controllers",
                 ",".join(f"{RELAY_HOST}:{relay.port}" for relay in controller_relays),

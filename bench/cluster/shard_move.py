@@ -237,6 +237,7 @@ def run_slow_worker(cluster: LocalCluster, mib_per_second: int) -> Iterator[None
     command = [
         str(TESSERA_BINARY), "worker", f"--name={SLOW_WORKER}", "--threads=2", "--cache-mib=1024",
         f"--cluster-name={cluster_name}", "--log-level=warning",
+        f"--tls-dir={cluster.tls_directory}",
         f"--data-dir={cluster.directory / SLOW_WORKER}", f"--listen=127.0.0.1:{rpc_port}",
         f"--advertise=127.0.0.1:{relay.port}", f"--http-listen=127.0.0.1:{http_port}",
         f"--copy-mib-per-second={mib_per_second}", f"--controllers={','.join(controllers)}",

@@ -14,6 +14,7 @@
 #include "cli/cluster/node_process.h"
 #include "cli/controller_probe.h"
 #include "cli/local_files.h"
+#include "cli/tls_options.h"
 #include "metadata/admin_client.h"
 #include "metadata/cluster_client.h"
 #include "runtime/process_runtime.h"
@@ -26,8 +27,8 @@ using proto::AdminResponse;
 
 struct AdminArguments {
   std::string data_directory;
-  std::vector<std::string> controller_addresses;
-  std::string cluster_name = NodeOptions().cluster_name;
+  std::string tls_directory;
+  ControllerEndpoints controllers{.cluster_name = NodeOptions().cluster_name};
   int64_t shard_id = 0;
   std::string node_name;
   bool is_dry_run = false;
@@ -93,11 +94,11 @@ AdminArguments resolve_controllers(AdminArguments arguments) {
   // Calls to a controller that is down are expected to fail.
   spdlog::set_level(spdlog::level::off);
   if (!arguments.data_directory.empty()) {
-    const ClusterLayout layout = load_layout(arguments.data_directory);
-    arguments.cluster_name = layout.cluster_name;
-    arguments.controller_addresses = list_controller_addresses(layout);
+    arguments.controllers = load_controller_endpoints(load_layout(arguments.data_directory));
+  } else {
+    arguments.controllers.tls_context = load_tls_context(arguments.tls_directory);
   }
-  if (arguments.controller_addresses.empty()) {
+  if (arguments.controllers.addresses.empty()) {
     throw std::runtime_error("--data-dir or --controllers is required");
   }
   return arguments;
@@ -112,13 +113,14 @@ AdminResponse send_request(const AdminArguments& arguments, AdminRequest::Kind k
   ProgressBar progress_bar;
   AdminResponse response;
   std::string error_text;
-  const auto runtime = create_process_runtime({.should_handle_signals = false});
-  const auto rpc_server = create_rpc_server(*runtime, "", arguments.cluster_name);
+  const auto runtime = create_process_runtime(
+      {.should_handle_signals = false, .tls_context = arguments.controllers.tls_context});
+  const auto rpc_server = create_rpc_server(*runtime, "", arguments.controllers.cluster_name);
   runtime->get_loop(0).spawn_task(call_controllers(
       *runtime,
       run_admin_request(
           rpc_server->get_node(0), request,
-          {.controller_addresses = arguments.controller_addresses,
+          {.controller_addresses = arguments.controllers.addresses,
            .report_progress = std::bind_front(&ProgressBar::show_progress, &progress_bar)}),
       response, error_text));
   runtime->run_loops();
@@ -186,8 +188,7 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
 
 void run_wait_command(const AdminArguments& arguments) {
   const std::string condition =
-      wait_for_replicas(arguments.controller_addresses, arguments.cluster_name,
-                        std::chrono::seconds(arguments.timeout_seconds));
+      wait_for_replicas(arguments.controllers, std::chrono::seconds(arguments.timeout_seconds));
   if (!condition.empty()) {
     throw std::runtime_error(fmt::format("after {} s, {}", arguments.timeout_seconds, condition));
   }
@@ -205,14 +206,17 @@ void add_admin_command(CLI::App& app) {
     CLI::Option* directory = command->add_option("--data-dir", arguments->data_directory,
                                                  "Directory of a cluster on this machine");
     command
-        ->add_option("--controllers", arguments->controller_addresses,
+        ->add_option("--controllers", arguments->controllers.addresses,
                      "Addresses of all controllers of any other cluster")
         ->type_name("HOST:PORT")
         ->delimiter(',')
         ->allow_extra_args(false)
         ->excludes(directory);
-    command->add_option("--cluster-name", arguments->cluster_name, "Goes with --controllers")
+    command
+        ->add_option("--cluster-name", arguments->controllers.cluster_name,
+                     "Goes with --controllers")
         ->excludes(directory);
+    add_tls_directory_flag(*command, arguments->tls_directory)->excludes(directory);
     return command;
   };
   const auto add_command = [&](const std::string& name, const std::string& help,

@@ -12,7 +12,9 @@ namespace {
 std::string format_scalar(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
-  throw std::runtime_error("expected a string, an integer or an array of strings");
+  if (const auto* flag = node.as_boolean()) return flag->get() ? "true" : "false";
+  throw std::runtime_error(
+      "expected a string, an integer or an array of strings, or true or false");
 }
 
 void apply_value(CLI::App& command, std::string_view key, const toml::node& value) {

@@ -31,12 +31,13 @@ Task<> query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
 }  // namespace
 
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
-    const std::vector<std::string>& controller_addresses, const std::string& cluster_name) {
+    const ControllerEndpoints& controllers) {
   std::optional<proto::ClusterStatusResponse> status;
-  const auto runtime = create_process_runtime({.should_handle_signals = false});
-  const auto rpc_server = create_rpc_server(*runtime, "", cluster_name);
+  const auto runtime = create_process_runtime(
+      {.should_handle_signals = false, .tls_context = controllers.tls_context});
+  const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
   runtime->get_loop(0).spawn_task(
-      query_controllers(*runtime, rpc_server->get_node(0), controller_addresses, status));
+      query_controllers(*runtime, rpc_server->get_node(0), controllers.addresses, status));
   runtime->run_loops();
   return status;
 }
@@ -49,11 +50,11 @@ std::string describe_unavailability(const std::optional<proto::ClusterStatusResp
                      status->shard_count());
 }
 
-std::string wait_for_replicas(const std::vector<std::string>& controller_addresses,
-                              const std::string& cluster_name, std::chrono::seconds timeout) {
+std::string wait_for_replicas(const ControllerEndpoints& controllers,
+                              std::chrono::seconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
-    const auto status = fetch_controller_status(controller_addresses, cluster_name);
+    const auto status = fetch_controller_status(controllers);
     std::string condition = describe_unavailability(status);
     if (condition.empty() && status && !status->lagging_nodes().empty()) {
       condition = fmt::format("these nodes are down or have not caught up: {}",

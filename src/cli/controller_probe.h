@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,16 +10,25 @@
 
 namespace tessera {
 
+class TlsContext;
+
+// What a command needs to call the controllers of a cluster.
+struct ControllerEndpoints {
+  std::vector<std::string> addresses;
+  std::string cluster_name;
+  // Null for a cluster without certificates.
+  std::shared_ptr<const TlsContext> tls_context;
+};
+
 // Returns the status from the leading controller, or nullopt if none answers. Blocks.
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
-    const std::vector<std::string>& controller_addresses, const std::string& cluster_name);
+    const ControllerEndpoints& controllers);
 
 // Returns why some shard accepts no writes, or an empty string.
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status);
 
 // Waits until every shard accepts writes and every replica has caught up, so that the cluster
 // tolerates the loss of a worker. Returns the unmet condition after `timeout`, or an empty string.
-std::string wait_for_replicas(const std::vector<std::string>& controller_addresses,
-                              const std::string& cluster_name, std::chrono::seconds timeout);
+std::string wait_for_replicas(const ControllerEndpoints& controllers, std::chrono::seconds timeout);
 
 }  // namespace tessera

@@ -109,13 +109,16 @@ void replace_file(const fs::path& path, std::string_view contents) {
   sync_file(OpenFile(directory, O_RDONLY | O_DIRECTORY), directory);
 }
 
+void require_private_file(const fs::path& path, std::string_view description) {
+  const fs::perms permissions = fs::status(path).permissions();
+  if ((permissions & (fs::perms::group_all | fs::perms::others_all)) == fs::perms::none) return;
+  throw std::runtime_error(fmt::format(
+      "{} \"{}\" is accessible to other users; set its mode to 0600", description, path.string()));
+}
+
 std::string read_password_file(const fs::path& path) {
   const std::string contents = read_file(path);
-  if ((fs::status(path).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
-      fs::perms::none) {
-    throw std::runtime_error(fmt::format(
-        "password file \"{}\" is accessible to other users; set its mode to 0600", path.string()));
-  }
+  require_private_file(path, "password file");
   std::string password = contents.substr(0, contents.find_first_of("\r\n"));
   if (password.empty()) {
     throw std::runtime_error(

@@ -51,6 +51,8 @@ OpenFile lock_data_directory(const std::filesystem::path& directory);
 std::string read_file(const std::filesystem::path& path);
 // Replaces `path` atomically and durably with a file that is private to its owner.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
+// Refuses a file that other users can access. The error calls it `description`.
+void require_private_file(const std::filesystem::path& path, std::string_view description);
 // Returns the first line of `path`. Refuses an empty password and a file that others can access.
 std::string read_password_file(const std::filesystem::path& path);
 

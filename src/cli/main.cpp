@@ -8,6 +8,7 @@
 #include "cli/cluster/cluster_command.h"
 #include "cli/huge_pages.h"
 #include "cli/node_commands.h"
+#include "cli/tls_options.h"
 
 int main(int argc, char** argv) try {
   std::signal(SIGPIPE, SIG_IGN);
@@ -18,6 +19,7 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   tessera::add_cluster_command(app);
   tessera::add_admin_command(app);
+  tessera::add_certificates_command(app);
   tessera::add_bench_command(app);
   tessera::add_node_commands(app);
   try {

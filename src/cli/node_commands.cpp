@@ -16,6 +16,7 @@
 #include "cli/huge_pages.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
+#include "cli/tls_options.h"
 #include "cli/worker_repair.h"
 #include "common/corruption_error.h"
 #include "controller/controller.h"
@@ -38,6 +39,9 @@ struct NodeArguments {
   NodeOptions node{.controller_addresses = {kDefaultControllerAddress}};
   std::string http_address;
   std::string data_directory;
+  std::string tls_directory;
+  std::shared_ptr<const TlsContext> tls_context;
+  bool is_insecure = false;
   std::string log_level = "info";
   uint32_t thread_count = 1;
   uint32_t busy_poll_microseconds = 400;
@@ -106,6 +110,23 @@ void check_advertised_address(const NodeOptions& node) {
                   node.advertised_address));
 }
 
+void configure_tls(NodeArguments& arguments) {
+  arguments.tls_context = load_tls_context(arguments.tls_directory);
+  if (arguments.tls_context != nullptr) return;
+  if (!arguments.is_insecure) {
+    require_loopback_address("--listen", arguments.node.listen_address);
+    require_loopback_address("--sql-listen", arguments.coordinator.sql_listen_address);
+    for (const std::string& address : arguments.node.controller_addresses) {
+      require_loopback_address("--controllers", address);
+    }
+    for (const std::string& address : arguments.etcd_addresses) {
+      require_loopback_address("--etcd", address);
+    }
+  }
+  spdlog::warn("without --tls-dir, any process that can connect to {} has full access",
+               arguments.node.listen_address);
+}
+
 // Runs the role that has been constructed on `runtime` until a signal stops it.
 void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments) {
   const HealthServer health_server(arguments.http_address);
@@ -115,8 +136,10 @@ void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments) {
 }
 
 void run_controller(const NodeArguments& arguments) {
-  const auto runtime = create_process_runtime({.thread_name = "controller"});
-  const auto store = create_etcd_store(runtime->get_loop(0), arguments.etcd_addresses);
+  const auto runtime =
+      create_process_runtime({.thread_name = "controller", .tls_context = arguments.tls_context});
+  const auto store =
+      create_etcd_store(runtime->get_loop(0), arguments.etcd_addresses, arguments.tls_context);
   const Controller controller(*runtime, *store,
                               {.name = arguments.node.name,
                                .cluster_name = arguments.node.cluster_name,
@@ -133,6 +156,8 @@ void run_coordinator(const NodeArguments& arguments) {
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.password = read_password_file(arguments.password_path);
+  options.tls_context = arguments.tls_context;
+  options.is_tls_required = !arguments.is_insecure;
   std::optional<TemporaryDirectory> temporary_directory;
   std::optional<OpenFile> directory_lock;
   std::string data_directory = arguments.data_directory;
@@ -146,19 +171,23 @@ void run_coordinator(const NodeArguments& arguments) {
       create_process_runtime({.loop_count = arguments.thread_count,
                               .thread_name = "coordinator",
                               .data_directory = data_directory,
-                              .busy_poll_duration = arguments.busy_poll_microseconds * 1us});
+                              .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
+                              .tls_context = arguments.tls_context});
   const Coordinator coordinator(*runtime, options);
   serve_requests(*runtime, arguments);
 }
 
 void serve_shards(const NodeArguments& arguments) {
-  discard_corrupt_data(arguments.data_directory, arguments.node);
+  discard_corrupt_data(
+      arguments.data_directory,
+      {arguments.node.controller_addresses, arguments.node.cluster_name, arguments.tls_context});
   const auto runtime = create_process_runtime(
       {.loop_count = arguments.thread_count,
        .thread_name = "worker",
        .data_directory = arguments.data_directory,
        .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
-       .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory)});
+       .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory),
+       .tls_context = arguments.tls_context});
   RocksDbOptions store_options{
       .writer_count = static_cast<int>(arguments.thread_count),
       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
@@ -218,6 +247,12 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
                      "Directory of the node's files (required for workers)");
   add_address_flag(command, "--listen", node.listen_address, "Address for other nodes");
   add_address_flag(command, "--http-listen", arguments->http_address, "Address for /health");
+  add_tls_directory_flag(command, arguments->tls_directory);
+  command
+      .add_flag(
+          "--insecure", arguments->is_insecure,
+          "Allow addresses other than loopback without --tls-dir, and SQL clients without TLS")
+      ->envname("TESSERA_INSECURE");
   command.add_option("--log-level", arguments->log_level, "Lowest level that is logged")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
 
@@ -232,6 +267,7 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
       arguments->node.advertised_address = arguments->node.listen_address;
     }
     configure_logging(*arguments);
+    configure_tls(*arguments);
     run_role(*arguments);
     spdlog::info("stopped");
   });

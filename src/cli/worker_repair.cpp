@@ -8,22 +8,21 @@
 #include <system_error>
 #include <thread>
 
-#include "cli/controller_probe.h"
 #include "cli/local_files.h"
 
 namespace tessera {
 namespace {
 
 constexpr const char* kMarkerName = "corruption";
-constexpr auto kPollInterval = 250ms;
+constexpr auto kPollInterval = std::chrono::milliseconds(250);
 // 4 s: longer than a primary keeps serving on a lease that this worker's last process granted.
 constexpr int kRequiredPollCount = 16;
 constexpr int kPollsPerWarning = 40;
 
-void wait_until_served_elsewhere(const NodeOptions& node) {
+void wait_until_served_elsewhere(const ControllerEndpoints& controllers) {
   for (int poll_count = 1, success_count = 0; success_count < kRequiredPollCount; ++poll_count) {
     std::this_thread::sleep_for(kPollInterval);
-    const auto status = fetch_controller_status(node.controller_addresses, node.cluster_name);
+    const auto status = fetch_controller_status(controllers);
     const bool is_served = status && status->shard_count() > 0 &&
                            status->serving_shard_count() == status->shard_count();
     success_count = is_served ? success_count + 1 : 0;
@@ -45,11 +44,12 @@ void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_
   }
 }
 
-void discard_corrupt_data(const std::filesystem::path& data_directory, const NodeOptions& node) {
+void discard_corrupt_data(const std::filesystem::path& data_directory,
+                          const ControllerEndpoints& controllers) {
   const std::filesystem::path marker_path = data_directory / kMarkerName;
   if (!std::filesystem::exists(marker_path)) return;
   spdlog::error("the data is corrupt: {}", read_file(marker_path));
-  wait_until_served_elsewhere(node);
+  wait_until_served_elsewhere(controllers);
   for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
   // The marker must outlast every remainder of the data.
   if (syncfs(OpenFile(data_directory, O_RDONLY).get_descriptor()) != 0) {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "metadata/cluster_client.h"
+#include "cli/controller_probe.h"
 
 namespace tessera {
 
@@ -13,6 +13,7 @@ void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_
 // If the data is marked as corrupt, deletes it, so that the worker copies its shards from the other
 // replicas. That is safe only while those serve every shard without this worker, so it first waits
 // for that, however long it takes. Call it before the worker registers.
-void discard_corrupt_data(const std::filesystem::path& data_directory, const NodeOptions& node);
+void discard_corrupt_data(const std::filesystem::path& data_directory,
+                          const ControllerEndpoints& controllers);
 
 }  // namespace tessera

@@ -47,7 +47,9 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   components_->pgwire_server = create_pgwire_server(runtime,
                                                     {.listen_address = options.sql_listen_address,
                                                      .user = options.user,
-                                                     .password = options.password},
+                                                     .password = options.password,
+                                                     .tls_context = options.tls_context,
+                                                     .is_tls_required = options.is_tls_required},
                                                     *this);
 }
 

@@ -8,14 +8,19 @@
 
 namespace tessera {
 
+class TlsContext;
+
 struct CoordinatorOptions {
   NodeOptions node;
   // The "host:port" for PostgreSQL clients. Empty: sessions only come from create_session.
   std::string sql_listen_address;
-  // The only role and the first database.
+  // The bootstrap superuser and the first database.
   std::string user = "tessera";
   std::string password;
   std::string database = "tessera";
+  // See PgwireOptions.
+  std::shared_ptr<const TlsContext> tls_context;
+  bool is_tls_required = false;
 };
 
 // The coordinator role: client sessions, planning, and the driving side of transactions. Runtime

@@ -77,9 +77,11 @@ Json encode_transaction(const MetadataTransaction& transaction) {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(EventLoop& loop, const std::vector<std::string>& addresses) : loop_(loop) {
+  EtcdStore(EventLoop& loop, const std::vector<std::string>& addresses,
+            const std::shared_ptr<const TlsContext>& tls_context)
+      : loop_(loop), tls_context_(tls_context) {
     TESSERA_CHECK(!addresses.empty(), "no etcd address");
-    for (const std::string& address : addresses) members_.emplace_back(address);
+    for (const std::string& address : addresses) members_.emplace_back(address, tls_context);
   }
 
   Task<std::optional<MetadataRecords>> read_records(std::string prefix) override {
@@ -106,8 +108,8 @@ class EtcdStore final : public MetadataStore {
 
  private:
   struct Member {
-    explicit Member(const std::string& address)
-        : address(address), client(address, kRequestTimeout) {}
+    Member(const std::string& address, const std::shared_ptr<const TlsContext>& tls_context)
+        : address(address), client(address, kRequestTimeout, tls_context) {}
     std::string address;
     HttpClient client;
     // Repetitions of an error are not logged.
@@ -170,7 +172,7 @@ class EtcdStore final : public MetadataStore {
     const int64_t revision = get_revision(call_gateway("/v3/maintenance/status", Json::object()));
     for (const Member& member : members_) {
       try {
-        HttpClient client(member.address, kMaintenanceTimeout);
+        HttpClient client(member.address, kMaintenanceTimeout, tls_context_);
         post_request(client, kCompactionPath,
                      {{"revision", std::to_string(revision)}, {"physical", true}});
         post_request(client, "/v3/maintenance/defragment", Json::object());
@@ -187,6 +189,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   EventLoop& loop_;
+  const std::shared_ptr<const TlsContext> tls_context_;
   std::deque<Member> members_;
   size_t member_index_ = 0;
   // The next compaction keeps the revisions from this one on.
@@ -196,9 +199,10 @@ class EtcdStore final : public MetadataStore {
 
 }  // namespace
 
-std::unique_ptr<MetadataStore> create_etcd_store(EventLoop& loop,
-                                                 const std::vector<std::string>& addresses) {
-  return std::make_unique<EtcdStore>(loop, addresses);
+std::unique_ptr<MetadataStore> create_etcd_store(
+    EventLoop& loop, const std::vector<std::string>& addresses,
+    const std::shared_ptr<const TlsContext>& tls_context) {
+  return std::make_unique<EtcdStore>(loop, addresses, tls_context);
 }
 
 }  // namespace tessera

@@ -6,6 +6,8 @@
 
 namespace tessera {
 
+class TlsContext;
+
 struct HttpResponse {
   unsigned status_code = 0;
   std::string body;
@@ -15,7 +17,9 @@ struct HttpResponse {
 class HttpClient {
  public:
   // `address` is "host:port". `timeout` limits each request, including the connection attempt.
-  HttpClient(const std::string& address, std::chrono::milliseconds timeout);
+  // A `tls_context` selects HTTPS with mutual authentication.
+  HttpClient(const std::string& address, std::chrono::milliseconds timeout,
+             const std::shared_ptr<const TlsContext>& tls_context = nullptr);
   ~HttpClient();
 
   // Both throw std::runtime_error if no complete response arrives.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "pgwire/message_reader.h"
+#include "runtime/tls_stream.h"
 
 namespace tessera {
 namespace {
@@ -23,6 +24,19 @@ SqlError make_disconnect_error() {
 ClientChannel::ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream)
     : group_(group), stream_(std::move(stream)) {
   stream_->attach_to_loop(group.loop, *this);
+}
+
+void ClientChannel::start_tls(const TlsContext& context) {
+  if (!input_.is_empty() || !read_ahead_.is_empty()) {
+    output_ = {};
+    throw SqlError(SqlState::kProtocolViolation, "received unencrypted data after SSL request");
+  }
+  write_output();
+  if (is_broken_ || is_write_blocked_) throw make_disconnect_error();
+  stream_->detach_from_loop();
+  stream_ = create_tls_stream(std::move(stream_), context.create_sql_session());
+  stream_->attach_to_loop(group_.loop, *this);
+  is_encrypted_ = true;
 }
 
 std::optional<std::string_view> ClientChannel::take_startup_packet() {

@@ -25,6 +25,7 @@ struct FrontendMessage {
 };
 
 struct ChannelGroup;
+class TlsContext;
 
 // The buffered stream of one client. It splits the input into messages, whose views stay valid
 // until the next wait_for_input. Meanwhile it reads ahead, to notice a disconnect.
@@ -32,6 +33,14 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
                       private StreamObserver {
  public:
   ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream);
+
+  // Writes the output, and continues as the server of a TLS session. Throws SqlError 08P01 if input
+  // is waiting, which a third party could have inserted.
+  void start_tls(const TlsContext& context);
+  // Whether the connection is encrypted or does not leave the machine.
+  [[nodiscard]] bool is_confidential() const {
+    return is_encrypted_ || !stream_->get_loopback_id().empty();
+  }
 
   // These two return nothing if the message is incomplete. They throw SqlError, without consuming
   // input, if its length is invalid. A startup packet has no type byte.
@@ -85,6 +94,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   bool has_input_ended_ = false;
   bool is_write_blocked_ = false;
   bool is_broken_ = false;
+  bool is_encrypted_ = false;
 };
 
 // What the channels of one event loop share.

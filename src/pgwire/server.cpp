@@ -82,7 +82,7 @@ class StreamPgwireServer : public PgwireServer {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       loop_states_.emplace_back(runtime.get_loop(index), index);
     }
-    listener_ = runtime.get_loop(0).get_network().create_listener(
+    listener_ = runtime.get_loop(0).get_network().create_client_listener(
         options_.listen_address, [this](std::unique_ptr<Stream> stream) {
           LoopState& state = loop_states_[accepted_count_++ % loop_states_.size()];
           state.loop.post_callback([this, &state, stream = std::move(stream)]() mutable {
@@ -119,11 +119,16 @@ class StreamPgwireServer : public PgwireServer {
         [&channel] { channel.stop_input(); });
     const absl::Cleanup cancel_timeout = [&] { state.loop.cancel_timer(timer_id); };
 
-    auto request = co_await read_startup_request(channel);
+    auto request = co_await read_startup_request(channel, options_.tls_context.get());
     if (const CancelKey* key = std::get_if<CancelKey>(&request)) {
       const size_t loop_index = static_cast<uint32_t>(key->process_id) % loop_states_.size();
       co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
       co_return std::nullopt;
+    }
+    if (options_.is_tls_required && !channel.is_confidential()) {
+      throw SqlError(SqlState::kInvalidAuthorizationSpecification,
+                     "connections from other machines must use TLS")
+          .with_hint("Connect with sslmode=verify-full or sslmode=require.");
     }
     auto& startup = std::get<SessionStartup>(request);
     const std::string_view user = find_startup_parameter(startup, "user");

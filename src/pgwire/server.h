@@ -11,12 +11,18 @@
 
 namespace tessera {
 
+class TlsContext;
+
 struct PgwireOptions {
   // "host:port".
   std::string listen_address;
   // The only role that can log in, with SCRAM-SHA-256. `password` must be non-empty ASCII.
   std::string user;
   std::string password;
+  // If it is null, SSLRequest is declined.
+  std::shared_ptr<const TlsContext> tls_context;
+  // Whether a login that does not come over loopback gets 28000 unless it uses TLS.
+  bool is_tls_required = false;
   // Further logins get 53300.
   size_t max_connection_count = 20000;
   // A connection that has not logged in by then is closed.

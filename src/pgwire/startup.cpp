@@ -64,9 +64,10 @@ Task<std::string_view> read_sasl_response(ClientChannel& channel) {
 
 }  // namespace
 
-Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel& channel) {
-  bool has_declined_ssl = false;
-  bool has_declined_gss = false;
+Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel& channel,
+                                                                   const TlsContext* tls_context) {
+  bool has_requested_ssl = false;
+  bool has_requested_gss = false;
   while (true) {
     const std::optional<std::string_view> packet = channel.take_startup_packet();
     if (!packet) {
@@ -80,8 +81,13 @@ Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel
       reader.require_end();
       co_return key;
     }
-    if ((code == kSslRequestCode && !std::exchange(has_declined_ssl, true)) ||
-        (code == kGssEncryptionRequestCode && !std::exchange(has_declined_gss, true))) {
+    if ((code == kSslRequestCode && !std::exchange(has_requested_ssl, true)) ||
+        (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true))) {
+      if (code == kSslRequestCode && tls_context != nullptr) {
+        channel.get_output().append_bytes("S");
+        channel.start_tls(*tls_context);
+        continue;
+      }
       channel.get_output().append_bytes("N");
       channel.request_flush();
       continue;

@@ -57,6 +57,10 @@ class AsioLoop : public EventLoop {
   void drop_queued_work();
   using EventLoop::destroy_spawned_tasks;
 
+  // Replaces the network with a layer around it. Call it before the network is used.
+  void wrap_network(absl::AnyInvocable<std::unique_ptr<Network>(std::unique_ptr<Network>)> wrap) {
+    network_ = wrap(std::move(network_));
+  }
   boost::asio::io_context& get_context() { return context_; }
   DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
 

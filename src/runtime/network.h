@@ -40,7 +40,11 @@ class Stream {
   virtual void detach_from_loop() = 0;
   // Call it until it returns no bytes: that last call needs no system call.
   virtual IoResult read_bytes(std::span<char> buffer) = 0;
+  // The bytes that it does not accept must be the start of the next call's `data`.
   virtual IoResult write_bytes(std::string_view data) = 0;
+  // Returns a text that both ends of a loopback connection compute alike, and that no other open
+  // connection has. It is empty if the stream is not a plain loopback connection.
+  [[nodiscard]] virtual std::string get_loopback_id() const { return ""; }
 };
 
 // Accepts connections until it is destroyed.
@@ -61,6 +65,11 @@ class Network {
   // must not destroy the listener.
   virtual std::unique_ptr<Listener> create_listener(const std::string& address,
                                                     AcceptCallback callback) = 0;
+  // Like create_listener, for peers that are not nodes: the network does not authenticate them.
+  virtual std::unique_ptr<Listener> create_client_listener(const std::string& address,
+                                                           AcceptCallback callback) {
+    return create_listener(address, std::move(callback));
+  }
   // Calls `callback` once, later, unless the loop stops first.
   virtual void connect_stream(const std::string& address, Duration timeout,
                               ConnectCallback callback) = 0;

@@ -15,6 +15,7 @@
 #include "common/check.h"
 #include "runtime/asio_loop.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/tls_network.h"
 
 namespace tessera {
 namespace {
@@ -35,6 +36,7 @@ class AsioRuntime : public ProcessRuntime {
         pools_{{{"pool-log", options.log_thread_count, ThreadPriority::kLowLatency},
                 {"pool-read", options.read_thread_count},
                 {"pool-background", options.background_thread_count, ThreadPriority::kBackground}}},
+        handshake_pool_("pool-tls", options.loop_count),
         signals_(main_context_) {
     TESSERA_CHECK(options.loop_count > 0, "loop_count is 0");
     raise_descriptor_limit();
@@ -43,6 +45,11 @@ class AsioRuntime : public ProcessRuntime {
     }
     while (loops_.size() < options.loop_count) {
       loops_.push_back(std::make_unique<AsioLoop>(pools_, options.busy_poll_duration));
+      if (options.tls_context == nullptr) continue;
+      loops_.back()->wrap_network([&](std::unique_ptr<Network> transport) {
+        return create_tls_network(*loops_.back(), std::move(transport), options.tls_context,
+                                  handshake_pool_);
+      });
     }
     if (options.should_handle_signals) {
       signals_.add(SIGTERM);
@@ -83,6 +90,7 @@ class AsioRuntime : public ProcessRuntime {
     for (auto& loop : loops_) loop->request_stop();
     for (std::thread& thread : threads) thread.join();
     for (BlockingThreadPool& pool : pools_) pool.stop_threads();
+    handshake_pool_.stop_threads();
     shutdown_task_.reset();
     drop_queued_work();
     for (auto& loop : loops_) loop->destroy_spawned_tasks();
@@ -115,6 +123,7 @@ class AsioRuntime : public ProcessRuntime {
   const std::function<void(std::string_view)> corruption_handler_;
   std::unique_ptr<FileSystem> file_system_;
   BlockingThreadPools pools_;
+  BlockingThreadPool handshake_pool_;
   std::vector<std::unique_ptr<AsioLoop>> loops_;
   // Runs on the thread that calls run_loops, and only waits for signals.
   boost::asio::io_context main_context_;

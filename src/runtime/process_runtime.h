@@ -9,6 +9,8 @@
 
 namespace tessera {
 
+class TlsContext;
+
 struct ProcessRuntimeOptions {
   size_t loop_count = 1;
   // Loop threads are named "<thread_name>-<loop index>".
@@ -27,6 +29,8 @@ struct ProcessRuntimeOptions {
   bool should_handle_signals = true;
   // Called with the reason of terminate_on_corruption, on any thread, before the process exits.
   std::function<void(std::string_view)> corruption_handler;
+  // If it is not null, connections between nodes use mutual TLS.
+  std::shared_ptr<const TlsContext> tls_context;
 };
 
 // The Runtime of a real process: threads, TCP sockets and files. Construct the role, call

@@ -1,7 +1,7 @@
 #include "runtime/tcp_network.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -14,6 +14,7 @@
 #include <cerrno>
 #include <cstring>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -84,6 +85,18 @@ class TcpStream : public Stream, private DescriptorWatcher {
     const size_t byte_count = std::max<ssize_t>(result, 0);
     if (byte_count < data.size()) watch_writable_once();
     return {byte_count, false};
+  }
+
+  [[nodiscard]] std::string get_loopback_id() const override {
+    std::set<std::string> endpoints;
+    for (const auto read_address : {::getsockname, ::getpeername}) {
+      tcp::endpoint endpoint;
+      socklen_t size = endpoint.capacity();
+      if (read_address(descriptor_, endpoint.data(), &size) != 0) return "";
+      if (!endpoint.address().is_loopback()) return "";
+      endpoints.insert(fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port()));
+    }
+    return fmt::to_string(fmt::join(endpoints, " "));
   }
 
  private:

@@ -97,6 +97,7 @@ def test_coordinator_without_a_data_directory_spills_to_a_private_one(cluster, t
         f"--password-file={cluster.directory / 'password'}", f"--controllers={controllers}",
         f"--sql-listen=127.0.0.1:{sql_port}", f"--listen=127.0.0.1:{rpc_port}",
         f"--http-listen=127.0.0.1:{http_port}", "--threads=1",
+        f"--tls-dir={cluster.tls_directory}",
     ]
     query = "SELECT md5(i::text) FROM generate_series(1, 100000) i ORDER BY 1 OFFSET 99999"
     results = []

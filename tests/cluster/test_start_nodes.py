@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psycopg
 
+from certificates import create_certificates
 from local_cluster import REPOSITORY_ROOT, TESSERA_BINARY, run_tessera
 
 
@@ -28,16 +29,20 @@ def test_hosts_file_yields_a_cluster_across_zones(tmp_path: Path) -> None:
     (tmp_path / "hosts").write_text("\r\n".join(lines))
     (tmp_path / "password").touch(mode=0o600)
     (tmp_path / "password").write_text("secret\n")
+    create_certificates(tmp_path / "tls", [f"{network}.{index}" for index in range(1, 5)])
+    tls_directory = tmp_path / f"tls/{network}.1"
     try:
         for index in range(1, 5):
             assert f"Started worker-{network}.{index}" in start_nodes(
                 tmp_path, f"{network}.{index}").stdout
-        run_tessera("admin", "wait", "--timeout=60", f"--controllers={network}.1:7400")
+        run_tessera("admin", "wait", "--timeout=60", f"--controllers={network}.1:7400",
+                    f"--tls-dir={tls_directory}")
         repetition = start_nodes(tmp_path, f"{network}.1")
         assert (repetition.returncode, repetition.stdout) == (0, "")
         assert "lists no node" in start_nodes(tmp_path, f"{network}.9").stderr
         with psycopg.connect(host=f"{network}.1", port=5433, user="tessera", password="secret",
-                             dbname="tessera") as connection:
+                             dbname="tessera", sslmode="verify-full",
+                             sslrootcert=tls_directory / "ca.crt") as connection:
             placements = connection.execute("SELECT replica_workers::text FROM tessera_shards")
             assert [f"{network}.3" in text and f"{network}.4" in text
                     for (text,) in placements] == [True] * 8
@@ -53,6 +58,8 @@ def test_hosts_file_accepts_ipv6_addresses_and_cr_line_ends(tmp_path: Path) -> N
         (tmp_path / program).chmod(0o700)
     (tmp_path / "hosts").write_text(
         "etcd fd00::1 # first\retcd [fd00::2]\retcd fd00::3\rcontroller fd00::1\r")
+    assert "create it with `tessera certificates`" in start_nodes(tmp_path, "fd00::1").stderr
+    create_certificates(tmp_path / "tls", ["fd00::1"])
     result = start_nodes(tmp_path, "fd00::1")
     assert result.stdout.split("\n") == ["Started etcd-fd00--1", "Started controller-fd00--1", ""]
     assert "--etcd=[fd00::1]:2379,[fd00::2]:2379,[fd00::3]:2379 " in (

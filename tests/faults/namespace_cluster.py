@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from certificates import build_etcd_tls_flags, create_certificates
 from faults.history import RECOVERY_TIMEOUT_SECONDS
 from local_cluster import TESSERA_BINARY, LocalCluster, Node
 
@@ -93,6 +94,7 @@ class NamespaceCluster(LocalCluster):
         )
         self.namespaces = {name: NetworkNamespace(self.router) for name in self.roles}
         self.addresses = {name: f"10.201.{index}.2" for index, name in enumerate(self.roles)}
+        create_certificates(directory / "tls", self.addresses.values())
         for index, (name, namespace) in enumerate(self.namespaces.items()):
             self.router.run_ip_commands([
                 f"link add name veth{index} type veth peer name eth0 netns {namespace.holder.pid}",
@@ -132,13 +134,14 @@ class NamespaceCluster(LocalCluster):
     def build_node_command(self, name: str) -> list[str]:
         role, address = self.roles[name], self.addresses[name]
         flags: dict[str, object] = {"name": name, "data-dir": self.directory / name}
+        tls_directory = self.directory / "tls" / address
         if role == "etcd":
             for flag in ("listen-client-urls", "advertise-client-urls"):
-                flags[flag] = f"http://{address}:{ETCD_CLIENT_PORT}"
+                flags[flag] = f"https://{address}:{ETCD_CLIENT_PORT}"
             for flag in ("listen-peer-urls", "initial-advertise-peer-urls"):
-                flags[flag] = f"http://{address}:{ETCD_PEER_PORT}"
+                flags[flag] = f"https://{address}:{ETCD_PEER_PORT}"
             flags["initial-cluster"] = self.join_addresses(
-                "etcd", f"{{name}}=http://{{address}}:{ETCD_PEER_PORT}"
+                "etcd", f"{{name}}=https://{{address}}:{ETCD_PEER_PORT}"
             )
         elif role == "controller":
             flags["etcd"] = self.join_addresses("etcd", f"{{address}}:{ETCD_CLIENT_PORT}")
@@ -148,6 +151,7 @@ class NamespaceCluster(LocalCluster):
             flags["threads"] = self.settings["threads"]
         if role != "etcd":
             flags["listen"] = f"{address}:{RPC_PORT}"
+            flags["tls-dir"] = tls_directory
         if role in ("worker", "coordinator"):
             flags["batch-interval-us"] = self.settings.get("batch_interval_us")
         if role == "worker":
@@ -157,7 +161,7 @@ class NamespaceCluster(LocalCluster):
             flags.update({"sql-listen": f"{address}:{SQL_PORT}",
                           "password-file": self.password_path})
         offset_ms = self.random.randint(-self.clock_skew_ms, self.clock_skew_ms)
-        program = ["etcd"] if role == "etcd" else [
+        program = ["etcd", *build_etcd_tls_flags(tls_directory)] if role == "etcd" else [
             "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}",
             str(TESSERA_BINARY), role,
         ]
@@ -187,6 +191,7 @@ class NamespaceCluster(LocalCluster):
         subprocess.run(
             [*self.router.command_prefix, TESSERA_BINARY, "admin", "wait",
              f"--timeout={RECOVERY_TIMEOUT_SECONDS:.0f}",
+             f"--tls-dir={self.directory / 'tls' / self.addresses['controller-1']}",
              "--controllers=" + self.join_addresses("controller", f"{{address}}:{RPC_PORT}")],
             stdout=subprocess.DEVNULL, check=True,
         )

@@ -1,9 +1,11 @@
 """A TCP relay that can hold back either direction, which makes its connections half-open."""
 
 import socket
+import ssl
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 Address = tuple[str, int]
 BUFFER_SIZE = 1 << 20
@@ -38,12 +40,16 @@ class Relay:
         self.sockets: list[socket.socket] = []
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
+    def connect_client(self, client: socket.socket) -> tuple[socket.socket, socket.socket]:
+        """Returns the two sockets between which data is forwarded."""
+        return client, socket.create_connection(self.target_address)
+
     def accept_connections(self) -> None:
         with suppress(OSError):
             while True:
                 client, _ = self.listener.accept()
                 try:
-                    server = socket.create_connection(self.target_address)
+                    client, server = self.connect_client(client)
                 except OSError:
                     client.close()
                     continue
@@ -64,3 +70,19 @@ class Relay:
             open_socket.close()
         self.requests.is_open.set()
         self.replies.is_open.set()
+
+
+class TlsRelay(Relay):
+    """A relay with a certificate of the cluster, whose filters see the nodes' plaintext."""
+
+    def __init__(self, target_address: Address, listen_address: Address, tls_directory: Path):
+        self.server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.client_context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+        for context in (self.server_context, self.client_context):
+            context.load_cert_chain(tls_directory / "node.crt", tls_directory / "node.key")
+        super().__init__(target_address, listen_address)
+
+    def connect_client(self, client: socket.socket) -> tuple[socket.socket, socket.socket]:
+        client, server = super().connect_client(client)
+        return (self.server_context.wrap_socket(client, server_side=True),
+                self.client_context.wrap_socket(server, server_hostname="localhost"))

@@ -45,7 +45,7 @@ std::string quote_for_shell(const std::string& text) {
 // Returns the port that a user of `node` connects to.
 uint16_t get_client_port(const LocalNode& node) {
   if (node.role == kCoordinatorRole) return node.sql_port;
-  return node.role == kEtcdRole ? node.http_port : node.internal_port;
+  return node.role == kEtcdRole ? node.etcd_client_port : node.internal_port;
 }
 
 void start_cluster(const ClusterArguments& arguments) {
@@ -95,8 +95,7 @@ void print_table_status(const ClusterLayout& layout) {
     fmt::print(kRowFormat, node.name, node.role, pid.has_value() ? "running" : "stopped",
                pid.has_value() ? std::to_string(*pid) : "-", get_client_port(node), node.http_port);
   }
-  if (const auto status =
-          fetch_controller_status(list_controller_addresses(layout), layout.cluster_name)) {
+  if (const auto status = fetch_controller_status(load_controller_endpoints(layout))) {
     fmt::print("\n{} of {} shards accept writes.\n", status->serving_shard_count(),
                layout.shard_count);
   } else {
@@ -112,9 +111,10 @@ void print_status(const ClusterArguments& arguments) {
 void print_environment(const ClusterArguments& arguments) {
   const ClusterLayout layout = load_layout(arguments.data_directory);
   const CoordinatorOptions defaults;
+  // By default libpq would encrypt, which costs CPU time although no other user can read loopback.
   fmt::print(
       "export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGPASSWORD={}\n"
-      "export PGDATABASE={}\n",
+      "export PGDATABASE={}\nexport PGSSLMODE=disable\n",
       kLoopbackHost, layout.port, defaults.user,
       quote_for_shell(read_password_file(layout.get_password_path())), defaults.database);
 }

@@ -33,7 +33,7 @@ constexpr size_t kLogExcerptLineCount = 5;
 
 void check_ports(const LocalNode& node) {
   const auto deadline = steady_clock::now() + kPortReleaseTimeout;
-  for (const uint16_t port : {node.sql_port, node.internal_port, node.http_port}) {
+  for (const uint16_t port : node.list_ports()) {
     if (port == 0) continue;
     while (const std::error_code error = probe_port(port)) {
       if (steady_clock::now() > deadline) {
@@ -85,6 +85,13 @@ class ClusterLauncher {
       }
       std::this_thread::sleep_for(kPollInterval);
     }
+  }
+
+  // The next run_until_ready starts the nodes again.
+  void stop_role(std::string_view role) {
+    const std::vector<LocalNode> nodes = layout_.find_nodes(role);
+    stop_nodes(layout_, nodes);
+    for (const LocalNode& node : nodes) children_.erase(node.name);
   }
 
   [[nodiscard]] std::vector<LocalNode> get_started_nodes() const {
@@ -143,7 +150,7 @@ class ClusterLauncher {
       if (!is_node_healthy(node)) return node.name + " does not pass its health check";
     }
     const std::optional<proto::ClusterStatusResponse> status =
-        fetch_controller_status(list_controller_addresses(layout_), layout_.cluster_name);
+        fetch_controller_status(load_controller_endpoints(layout_));
     if (!status || status->shard_count() == 0) return describe_unavailability(status);
     for (const LocalNode& node : layout_.nodes) {
       if ((node.role == kWorkerRole || node.role == kCoordinatorRole) &&
@@ -167,18 +174,25 @@ size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout) {
     check_ports(node);
     build_node_command(layout, node);
   }
+  // Nodes that run without the new certificates could not communicate with the others.
+  if (!layout.has_certificates()) stop_nodes(layout, layout.nodes);
   save_layout(layout);
 
   ClusterLauncher launcher(layout);
   try {
     launcher.run_until_ready(timeout);
+    if (migrate_etcd_peer_urls(layout)) {
+      launcher.stop_role(kEtcdRole);
+      save_layout(layout);
+      launcher.run_until_ready(timeout);
+    }
     if (!std::exchange(layout.is_initialized, true)) save_layout(layout);
   } catch (const std::exception&) {
     stop_nodes(layout, launcher.get_started_nodes());
     throw;
   }
   const std::string condition =
-      wait_for_replicas(list_controller_addresses(layout), layout.cluster_name, kCatchUpTimeout);
+      wait_for_replicas(load_controller_endpoints(layout), kCatchUpTimeout);
   if (!condition.empty()) {
     fmt::print(stderr, "Run `tessera admin wait` before you stop a worker: {}\n", condition);
   }

@@ -9,17 +9,21 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <system_error>
+#include <utility>
 
+#include "cli/certificates.h"
 #include "cli/cluster/port_allocator.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
 #include "cli/node_commands.h"
 #include "controller/controller.h"
+#include "runtime/tls_context.h"
 #include "worker/worker.h"
 
 namespace tessera {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, internal_port, http_port, sql_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, internal_port, http_port,
+                                                sql_port, etcd_client_port, plaintext_peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, initial_worker_count,
                                    shard_count, replica_count, worker_thread_count,
                                    coordinator_thread_count, memory_size_mib, cache_size_mib,
@@ -31,7 +35,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLayoutFileName = "cluster.json";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+// In this version, etcd has no ports for TLS.
+constexpr int kPlaintextFormatVersion = 1;
 constexpr uint32_t kEtcdMemberCount = 3;
 constexpr uint32_t kControllerCount = 2;
 constexpr uint32_t kDefaultCoordinatorCount = 2;
@@ -45,13 +51,27 @@ std::string generate_random_hex(size_t byte_count) {
   return absl::BytesToHexString(bytes);
 }
 
-// Adds nodes of `role` until there are `node_count`.
-void add_nodes(ClusterLayout& layout, std::string_view role, size_t node_count) {
+PortAllocator create_port_allocator(const ClusterLayout& layout) {
   std::set<uint16_t> reserved_ports = {layout.port};
   for (const LocalNode& node : layout.nodes) {
-    reserved_ports.insert({node.internal_port, node.http_port, node.sql_port});
+    for (const uint16_t port : node.list_ports()) reserved_ports.insert(port);
   }
-  PortAllocator ports(layout.port, std::move(reserved_ports));
+  return {layout.port, std::move(reserved_ports)};
+}
+
+// Gives the etcd members of kPlaintextFormatVersion their ports for TLS.
+void add_etcd_tls_ports(ClusterLayout& layout) {
+  PortAllocator ports = create_port_allocator(layout);
+  for (LocalNode& node : layout.nodes) {
+    if (node.role != kEtcdRole || node.etcd_client_port != 0) continue;
+    node.etcd_client_port = ports.allocate_port();
+    node.plaintext_peer_port = std::exchange(node.internal_port, ports.allocate_port());
+  }
+}
+
+// Adds nodes of `role` until there are `node_count`.
+void add_nodes(ClusterLayout& layout, std::string_view role, size_t node_count) {
+  PortAllocator ports = create_port_allocator(layout);
   for (size_t index = 0; layout.find_nodes(role).size() < node_count; ++index) {
     const std::string name = fmt::format("{}-{}", role, index + 1);
     if (std::ranges::count(layout.nodes, name, &LocalNode::name) > 0) continue;
@@ -60,6 +80,7 @@ void add_nodes(ClusterLayout& layout, std::string_view role, size_t node_count) 
                    .internal_port = ports.allocate_port(),
                    .http_port = ports.allocate_port()};
     if (role == kCoordinatorRole) node.sql_port = index == 0 ? layout.port : ports.allocate_port();
+    if (role == kEtcdRole) node.etcd_client_port = ports.allocate_port();
     layout.nodes.push_back(std::move(node));
   }
 }
@@ -130,6 +151,10 @@ std::vector<LocalNode> ClusterLayout::find_nodes(std::string_view role) const {
   return matches;
 }
 
+bool ClusterLayout::has_certificates() const {
+  return fs::exists(get_tls_directory() / kNodeCertificateFileName);
+}
+
 ClusterLayout load_layout(const fs::path& directory) {
   const fs::path path = directory / kLayoutFileName;
   if (!fs::exists(path)) {
@@ -139,7 +164,8 @@ ClusterLayout load_layout(const fs::path& directory) {
   }
   try {
     const auto json = nlohmann::json::parse(read_file(path));
-    if (json.at("format_version") != kFormatVersion) {
+    if (json.at("format_version") != kFormatVersion &&
+        json["format_version"] != kPlaintextFormatVersion) {
       throw std::runtime_error(fmt::format("\"{}\" has format version {}; expected {}",
                                            path.string(), json["format_version"].dump(),
                                            kFormatVersion));
@@ -168,6 +194,7 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
                 layout.replacement_delay_seconds);
   check_setting(layout, "--decision-retention", settings.decision_retention_seconds,
                 layout.decision_retention_seconds);
+  add_etcd_tls_ports(layout);
   extend_role(layout, kCoordinatorRole, settings.coordinator_count);
   extend_role(layout, kWorkerRole, settings.worker_count);
   return layout;
@@ -176,6 +203,10 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
 void save_layout(const ClusterLayout& layout) {
   if (!fs::exists(layout.get_password_path())) {
     replace_file(layout.get_password_path(), generate_random_hex(16) + "\n");
+  }
+  if (!layout.has_certificates()) {
+    const fs::path tls_directory = layout.get_tls_directory();
+    issue_node_certificate(tls_directory.parent_path(), tls_directory.filename());
   }
   nlohmann::json json = layout;
   json["format_version"] = kFormatVersion;

@@ -20,10 +20,19 @@ struct LocalNode {
   std::string role;
   // The RPC port, or etcd's peer port.
   uint16_t internal_port = 0;
-  // Serves /health. For etcd it is the client port.
+  // Serves /health.
   uint16_t http_port = 0;
   // Coordinators only.
   uint16_t sql_port = 0;
+  // etcd only.
+  uint16_t etcd_client_port = 0;
+  // The peer port without TLS of a member that release 0.1 created, until it has been migrated.
+  uint16_t plaintext_peer_port = 0;
+
+  // Unused ports are 0.
+  [[nodiscard]] std::vector<uint16_t> list_ports() const {
+    return {sql_port, internal_port, http_port, etcd_client_port, plaintext_peer_port};
+  }
 };
 
 // The flags of `cluster start`. An unset value means the recorded one, or else the default.
@@ -71,6 +80,11 @@ struct ClusterLayout {
     return directory / "run" / (node.name + ".pid");
   }
   [[nodiscard]] std::filesystem::path get_password_path() const { return directory / "password"; }
+  [[nodiscard]] std::filesystem::path get_tls_directory() const {
+    return directory / "tls" / "localhost";
+  }
+  // False until a release after 0.1 has started the cluster.
+  [[nodiscard]] bool has_certificates() const;
 };
 
 // These throw std::runtime_error that names the cause.
@@ -80,7 +94,7 @@ ClusterLayout load_layout(const std::filesystem::path& directory);
 // Returns the layout that `cluster start` has to run: a new one, or the recorded one with any added
 // nodes. Refuses settings that conflict with the recorded ones. Writes nothing.
 ClusterLayout plan_layout(const std::filesystem::path& directory, const ClusterSettings& settings);
-// Records `layout`, and generates the password if there is none.
+// Records `layout`, and generates the password and the certificates if there are none.
 void save_layout(const ClusterLayout& layout);
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "cli/cluster/port_allocator.h"
+#include "cli/tls_options.h"
 #include "metadata/http_client.h"
 
 namespace tessera {
@@ -21,12 +22,13 @@ bool is_node_healthy(const LocalNode& node) {
   }
 }
 
-std::vector<std::string> list_controller_addresses(const ClusterLayout& layout) {
+ControllerEndpoints load_controller_endpoints(const ClusterLayout& layout) {
   std::vector<std::string> addresses;
   for (const LocalNode& controller : layout.find_nodes(kControllerRole)) {
     addresses.push_back(format_loopback_address(controller.internal_port));
   }
-  return addresses;
+  return {std::move(addresses), layout.cluster_name,
+          layout.has_certificates() ? load_tls_context(layout.get_tls_directory()) : nullptr};
 }
 
 }  // namespace tessera

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "cli/cluster/port_allocator.h"
+#include "cli/tls_options.h"
 #include "metadata/http_client.h"
 
 namespace tessera {
@@ -16,6 +17,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::milliseconds kRequestTimeout{2000};
+constexpr int kMaxUpdateAttemptCount = 5;
 
 bool has_etcd_data(const ClusterLayout& layout, const LocalNode& member) {
   return std::filesystem::exists(layout.get_data_directory(member) / "member" / "wal");
@@ -36,10 +38,48 @@ Json call_member_api(HttpClient& client, const std::string& method, const Json& 
   return Json::parse(response.body);
 }
 
+HttpClient create_client(const ClusterLayout& layout, const LocalNode& member) {
+  return {format_loopback_address(member.etcd_client_port), kRequestTimeout,
+          load_tls_context(layout.get_tls_directory())};
+}
+
+std::optional<Json> find_member_id(HttpClient& client, const LocalNode& member) {
+  const Json listing = call_member_api(client, "list", Json::object());
+  for (const Json& entry : listing.at("members")) {
+    if (entry.at("peerURLs") == Json::array({format_peer_url(member)}))
+      return std::make_optional(entry.at("ID"));
+  }
+  return std::nullopt;
+}
+
+std::string format_tls_peer_url(const LocalNode& member) {
+  return "https://" + format_loopback_address(member.internal_port);
+}
+
+void update_peer_url(HttpClient& client, const LocalNode& member) {
+  // The leader drops a membership change that arrives before it has applied the previous one.
+  for (int attempt_count = 1; const std::optional<Json> id = find_member_id(client, member);
+       ++attempt_count) {
+    try {
+      call_member_api(client, "update",
+                      {{"ID", *id}, {"peerURLs", Json::array({format_tls_peer_url(member)})}});
+      return;
+    } catch (const std::runtime_error&) {
+      if (attempt_count == kMaxUpdateAttemptCount) throw;
+    }
+  }
+}
+
 }  // namespace
 
 std::string format_peer_url(const LocalNode& member) {
-  return "http://" + format_loopback_address(member.internal_port);
+  if (member.plaintext_peer_port == 0) return format_tls_peer_url(member);
+  return "http://" + format_loopback_address(member.plaintext_peer_port);
+}
+
+std::string format_peer_listen_urls(const LocalNode& member) {
+  if (member.plaintext_peer_port == 0) return format_tls_peer_url(member);
+  return format_tls_peer_url(member) + "," + format_peer_url(member);
 }
 
 bool needs_etcd_rejoin(const ClusterLayout& layout, const LocalNode& node) {
@@ -50,15 +90,23 @@ bool needs_etcd_rejoin(const ClusterLayout& layout, const LocalNode& node) {
 void replace_etcd_member(const ClusterLayout& layout, const LocalNode& member) {
   const std::optional<LocalNode> peer = find_member_with_data(layout);
   if (!peer.has_value()) throw std::runtime_error("no etcd member has data");
-  HttpClient client(format_loopback_address(peer->http_port), kRequestTimeout);
-  const Json peer_urls = Json::array({format_peer_url(member)});
-  const Json listing = call_member_api(client, "list", Json::object());
-  for (const Json& entry : listing.at("members")) {
-    if (entry.at("peerURLs") == peer_urls) {
-      call_member_api(client, "remove", {{"ID", entry.at("ID")}});
-    }
+  HttpClient client = create_client(layout, *peer);
+  if (const std::optional<Json> id = find_member_id(client, member)) {
+    call_member_api(client, "remove", {{"ID", *id}});
   }
-  call_member_api(client, "add", {{"peerURLs", peer_urls}});
+  call_member_api(client, "add", {{"peerURLs", Json::array({format_peer_url(member)})}});
+}
+
+bool migrate_etcd_peer_urls(ClusterLayout& layout) {
+  bool has_migrated = false;
+  for (LocalNode& member : layout.nodes) {
+    if (member.plaintext_peer_port == 0) continue;
+    HttpClient client = create_client(layout, member);
+    update_peer_url(client, member);
+    member.plaintext_peer_port = 0;
+    has_migrated = true;
+  }
+  return has_migrated;
 }
 
 }  // namespace tessera

@@ -12,6 +12,7 @@
 #include "cli/cluster/port_allocator.h"
 
 #include "cli/machine_resources.h"
+#include "runtime/tls_context.h"
 
 namespace tessera {
 namespace {
@@ -42,19 +43,32 @@ std::vector<std::string> build_etcd_command(const ClusterLayout& layout, const L
   for (const LocalNode& member : layout.find_nodes(kEtcdRole)) {
     members.push_back(member.name + "=" + format_peer_url(member));
   }
-  const std::string client_url = "http://" + format_loopback_address(node.http_port);
-  return {find_etcd_program(), "--name=" + node.name,
-          "--data-dir=" + layout.get_data_directory(node).string(),
-          "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-          "--listen-peer-urls=" + format_peer_url(node),
-          "--initial-advertise-peer-urls=" + format_peer_url(node),
-          "--initial-cluster=" + absl::StrJoin(members, ","),
-          "--initial-cluster-token=" + layout.cluster_name,
-          fmt::format("--initial-cluster-state={}",
-                      needs_etcd_rejoin(layout, node) ? "existing" : "new"),
-          "--pre-vote",
-          // etcd keeps this many log entries in memory.
-          "--snapshot-count=10000", "--logger=zap"};
+  const std::string client_url = "https://" + format_loopback_address(node.etcd_client_port);
+  std::vector<std::string> command = {
+      find_etcd_program(), "--name=" + node.name,
+      "--data-dir=" + layout.get_data_directory(node).string(),
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      "--listen-metrics-urls=http://" + format_loopback_address(node.http_port),
+      "--listen-peer-urls=" + format_peer_listen_urls(node),
+      "--initial-advertise-peer-urls=" + format_peer_url(node),
+      "--initial-cluster=" + absl::StrJoin(members, ","),
+      "--initial-cluster-token=" + layout.cluster_name,
+      fmt::format("--initial-cluster-state={}",
+                  needs_etcd_rejoin(layout, node) ? "existing" : "new"),
+      "--pre-vote",
+      // etcd keeps this many log entries in memory.
+      "--snapshot-count=10000", "--logger=zap"};
+  const std::string tls_directory = layout.get_tls_directory();
+  for (const std::string_view prefix : {"--", "--peer-"}) {
+    command.insert(
+        command.end(),
+        {fmt::format("{}client-cert-auth", prefix),
+         fmt::format("{}trusted-ca-file={}/{}", prefix, tls_directory,
+                     kAuthorityCertificateFileName),
+         fmt::format("{}cert-file={}/{}", prefix, tls_directory, kNodeCertificateFileName),
+         fmt::format("{}key-file={}/{}", prefix, tls_directory, kNodeKeyFileName)});
+  }
+  return command;
 }
 
 }  // namespace
@@ -68,10 +82,11 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
   add_flag("--name", node.name);
   add_flag("--cluster-name", layout.cluster_name);
   add_flag("--data-dir", layout.get_data_directory(node).string());
+  add_flag("--tls-dir", layout.get_tls_directory().string());
   add_flag("--listen", format_loopback_address(node.internal_port));
   add_flag("--http-listen", format_loopback_address(node.http_port));
   if (node.role == kControllerRole) {
-    add_flag("--etcd", join_addresses(layout, kEtcdRole, &LocalNode::http_port));
+    add_flag("--etcd", join_addresses(layout, kEtcdRole, &LocalNode::etcd_client_port));
     add_flag("--workers", layout.initial_worker_count);
     add_flag("--shards", layout.shard_count);
     add_flag("--replicas", layout.replica_count);

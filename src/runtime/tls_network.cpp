@@ -1,0 +1,208 @@
+#include "runtime/tls_network.h"
+
+#include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <utility>
+
+#include "runtime/byte_queue.h"
+#include "runtime/tls_stream.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kAcceptTimeout = 5s;
+// A refused node retries many times per second.
+constexpr Duration kFailureLogInterval = 5s;
+constexpr size_t kReadSize = 4096;
+
+class TlsNetwork : public Network {
+ public:
+  TlsNetwork(EventLoop& loop, std::unique_ptr<Network> transport,
+             std::shared_ptr<const TlsContext> context, BlockingThreadPool& pool)
+      : loop_(loop), transport_(std::move(transport)), context_(std::move(context)), pool_(pool) {}
+
+  std::unique_ptr<Listener> create_listener(const std::string& address,
+                                            AcceptCallback callback) override;
+  std::unique_ptr<Listener> create_client_listener(const std::string& address,
+                                                   AcceptCallback callback) override {
+    return transport_->create_listener(address, std::move(callback));
+  }
+  void connect_stream(const std::string& address, Duration timeout,
+                      ConnectCallback callback) override;
+
+ private:
+  class Handshake;
+
+  void log_failure(std::string_view peer, std::string_view error) {
+    if (loop_.get_time() < next_log_time_) return;
+    next_log_time_ = loop_.get_time() + kFailureLogInterval;
+    spdlog::warn("TLS handshake with {} failed: {}", peer, error);
+  }
+
+  EventLoop& loop_;
+  const std::unique_ptr<Network> transport_;
+  const std::shared_ptr<const TlsContext> context_;
+  BlockingThreadPool& pool_;
+  TimePoint next_log_time_;
+};
+
+// One side of a handshake, owned by its timer and its running step. It ends with one encrypted byte
+// from the server, which tells the client that its certificate was accepted.
+class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
+                              private StreamObserver {
+ public:
+  // `server_address` is empty on the server's side.
+  Handshake(TlsNetwork& network, std::unique_ptr<Stream> stream, std::string server_address,
+            ConnectCallback callback)
+      : network_(network),
+        server_address_(std::move(server_address)),
+        stream_(std::move(stream)),
+        loopback_id_(stream_->get_loopback_id()),
+        session_(network.context_->create_node_session(is_server(), loopback_id_)),
+        callback_(std::move(callback)) {
+    SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  }
+
+  void start_handshake(Duration timeout) {
+    EventLoop& loop = network_.loop_;
+    timer_id_ = loop.start_timer(
+        add_saturating(loop.get_time(), timeout),
+        [self = shared_from_this()] { self->finish_handshake("TLS handshake timed out"); });
+    stream_->attach_to_loop(loop, *this);
+    if (!is_server()) start_step();
+  }
+
+ private:
+  [[nodiscard]] bool is_server() const { return server_address_.empty(); }
+
+  void handle_readable() override { transfer_records(); }
+  void handle_writable() override { transfer_records(); }
+
+  void transfer_records() {
+    if (is_step_running_ || !callback_) return;
+    const bool is_open = output_.write_to_stream(*stream_);
+    if (!error_.empty()) {
+      network_.log_failure(is_server() ? "a connecting process" : server_address_, error_);
+      return finish_handshake("TLS handshake failed: " + error_);
+    }
+    if (is_open && !output_.is_empty()) return;
+    if (is_open && is_complete_) return finish_handshake("");
+    std::array<char, kReadSize> buffer;
+    const IoResult result = stream_->read_bytes(buffer);
+    if (!is_open || result.is_closed) {
+      return finish_handshake("connection closed during the TLS handshake");
+    }
+    if (result.byte_count == 0) return;
+    BIO_write(SSL_get_rbio(session_.get()), buffer.data(), static_cast<int>(result.byte_count));
+    start_step();
+  }
+
+  void start_step() {
+    is_step_running_ = true;
+    network_.pool_.submit_callback([self = shared_from_this(), &loop = network_.loop_]() mutable {
+      self->run_step();
+      loop.post_callback([self = std::move(self)] {
+        self->is_step_running_ = false;
+        self->transfer_records();
+      });
+    });
+  }
+
+  // Runs on the pool.
+  void run_step() {
+    SSL* session = session_.get();
+    char confirmation = 0;
+    const int result =
+        is_server() ? SSL_write(session, &confirmation, 1) : SSL_read(session, &confirmation, 1);
+    is_complete_ = result == 1;
+    if (!is_complete_ && SSL_get_error(session, result) != SSL_ERROR_WANT_READ) {
+      error_ = take_openssl_error();
+      if (const auto code = SSL_get_verify_result(session); code != X509_V_OK) {
+        error_ = fmt::format("its certificate is not valid in this cluster ({})",
+                             X509_verify_cert_error_string(code));
+      }
+    }
+    BIO* records = SSL_get_wbio(session);
+    if (const size_t size = BIO_ctrl_pending(records)) {
+      BIO_read(records, output_.append_uninitialized(size), static_cast<int>(size));
+    }
+  }
+
+  void finish_handshake(std::string error) {
+    const std::shared_ptr<Handshake> self = shared_from_this();
+    network_.loop_.cancel_timer(timer_id_);
+    ConnectCallback callback = std::exchange(callback_, nullptr);
+    if (!error.empty()) {
+      stream_.reset();
+      return callback(nullptr, std::move(error));
+    }
+    stream_->detach_from_loop();
+    const uint8_t* common_loopback_id = nullptr;
+    unsigned size = 0;
+    SSL_get0_alpn_selected(session_.get(), &common_loopback_id, &size);
+    if (size == 0) stream_ = create_tls_stream(std::move(stream_), std::move(session_));
+    callback(std::move(stream_), "");
+  }
+
+  TlsNetwork& network_;
+  const std::string server_address_;
+  std::unique_ptr<Stream> stream_;
+  std::string loopback_id_;
+  // These four belong to the pool while a step is running.
+  TlsSession session_;
+  ByteQueue output_;
+  std::string error_;
+  bool is_complete_ = false;
+
+  bool is_step_running_ = false;
+  ConnectCallback callback_;
+  TimerId timer_id_ = 0;
+};
+
+// Handshakes can outlive the listener, so they refer to its callback weakly.
+struct TlsListener : Listener {
+  std::shared_ptr<Network::AcceptCallback> callback;
+  std::unique_ptr<Listener> transport_listener;
+};
+
+std::unique_ptr<Listener> TlsNetwork::create_listener(const std::string& address,
+                                                      AcceptCallback callback) {
+  auto listener = std::make_unique<TlsListener>();
+  listener->callback = std::make_shared<AcceptCallback>(std::move(callback));
+  const auto deliver_stream = [weak_callback = std::weak_ptr(listener->callback)](
+                                  std::unique_ptr<Stream> stream, const std::string& /*error*/) {
+    const std::shared_ptr<AcceptCallback> accept_stream = weak_callback.lock();
+    if (stream && accept_stream) (*accept_stream)(std::move(stream));
+  };
+  listener->transport_listener =
+      transport_->create_listener(address, [this, deliver_stream](std::unique_ptr<Stream> stream) {
+        std::make_shared<Handshake>(*this, std::move(stream), "", deliver_stream)
+            ->start_handshake(kAcceptTimeout);
+      });
+  return listener;
+}
+
+void TlsNetwork::connect_stream(const std::string& address, Duration timeout,
+                                ConnectCallback callback) {
+  transport_->connect_stream(address, timeout,
+                             [this, address, timeout, callback = std::move(callback)](
+                                 std::unique_ptr<Stream> stream, std::string error) mutable {
+                               if (!stream) return callback(nullptr, std::move(error));
+                               std::make_shared<Handshake>(*this, std::move(stream), address,
+                                                           std::move(callback))
+                                   ->start_handshake(timeout);
+                             });
+}
+
+}  // namespace
+
+std::unique_ptr<Network> create_tls_network(EventLoop& loop, std::unique_ptr<Network> transport,
+                                            std::shared_ptr<const TlsContext> context,
+                                            BlockingThreadPool& handshake_pool) {
+  return std::make_unique<TlsNetwork>(loop, std::move(transport), std::move(context),
+                                      handshake_pool);
+}
+
+}  // namespace tessera
