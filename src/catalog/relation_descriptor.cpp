@@ -66,6 +66,7 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
     stored_key.set_is_descending(key.is_descending);
     stored_key.set_has_nulls_first(key.has_nulls_first);
     stored_key.set_operator_class(key.operator_class);
+    stored_key.set_collation(key.collation);
   }
   stored.set_predicate(index.predicate);
   stored.set_is_unique(index.is_unique);
@@ -98,7 +99,8 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
     index.keys.push_back({.expression = key.expression(),
                           .is_descending = key.is_descending(),
                           .has_nulls_first = key.has_nulls_first(),
-                          .operator_class = key.operator_class()});
+                          .operator_class = key.operator_class(),
+                          .collation = key.collation()});
     if (key.has_column()) index.keys.back().column = check_column_index(key.column(), table);
   }
   return index;

@@ -65,8 +65,9 @@ struct IndexKey {
   std::string expression;
   bool is_descending = false;
   bool has_nulls_first = false;
-  // As written, or empty. It has no effect, because strings compare by their bytes.
+  // As written, or empty. They have no effect, because strings compare by their bytes.
   std::string operator_class;
+  std::string collation{};
 
   bool operator==(const IndexKey&) const = default;
 };

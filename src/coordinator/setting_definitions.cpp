@@ -435,6 +435,7 @@ constexpr SettingDefinition kDefinitions[] = {
      "The isolation level of this transaction.", kTransactionMode},
     {"transaction_read_only", "off", parse_mode_flag<&TransactionModes::is_read_only>,
      "Whether this transaction is read-only.", kTransactionMode},
+    {"transaction_timeout", "0", parse_default_word, "Always disabled. pg_dump 17 sets it."},
     {"work_mem", "256MB", parse_work_memory,
      "The memory of one statement before it uses the disk."},
     {"xmloption", "content", parse_default_word, "No effect: there is no xml type."},

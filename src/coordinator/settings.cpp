@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include <re2/re2.h>
 #include "coordinator/unsupported_settings.h"
 #include "types/utf8.h"
 
@@ -116,6 +117,10 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr) {
     if (name.find('.') == std::string_view::npos) throw make_unknown_setting_error(name);
+    static const RE2 kCustomName(
+        R"([A-Za-z_[:^ascii:]][\w$[:^ascii:]]*(\.[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*)+)");
+    if (!RE2::FullMatch({name.data(), name.size()}, kCustomName))
+      throw SqlError(SqlState::kInvalidName, R"(invalid configuration parameter name "{}")", name);
   } else if (definition->parse_value == nullptr) {
     if (!value && definition->name == "session_authorization") return;
     throw SqlError(SqlState::kCannotChangeRuntimeParameter, R"(parameter "{}" cannot be changed)",

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/sql_error.h"
 #include "types/defined_types.h"
+#include "types/io_types.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -102,6 +103,8 @@ constexpr TypeInfo kBaseTypes[] = {
     make_pseudo_type(kAnyEnum, "anyenum", 4),
     make_pseudo_type(kAnyCompatible, "anycompatible", 4),
     make_pseudo_type(kAnyCompatibleArray, "anycompatiblearray", -1),
+    make_pseudo_type(kCstringType, "cstring", -2),
+    make_pseudo_type(kInternalType, "internal", 8),
 };
 
 struct BuiltinTypes {
@@ -142,8 +145,10 @@ constexpr std::string_view kUnsupportedTypeNames =
     " bit box cid circle daterange int4range int8range line lseg "
     "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
     "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
-    "txid_snapshot "
-    "varbit xml ";
+    "txid_snapshot varbit xml anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
+    "anymultirange anyrange datemultirange gtsvector int4multirange int8multirange nummultirange "
+    "refcursor tsmultirange tstzmultirange trigger event_trigger language_handler fdw_handler "
+    "index_am_handler table_am_handler tsm_handler ";
 
 constexpr int kMaxCharacterLength = 10'485'760;
 constexpr int kMaxNumericPrecision = 1000;
@@ -300,7 +305,8 @@ DataType resolve_type_name(std::string_view name, std::span<const int32_t> modif
     return {*id, make_typmod(get_type_info(is_array_type(*id) ? get_element_type(*id) : *id),
                              modifiers)};
   }
-  if (std::ranges::count(get_all_types(), name, &TypeInfo::name) != 0 ||
+  if (std::ranges::count(get_all_types(), name, &TypeInfo::name) != 0 || name.starts_with("pg_") ||
+      name.starts_with("information_schema.") ||
       kUnsupportedTypeNames.find(fmt::format(" {} ", name.substr(name.starts_with('_')))) !=
           std::string_view::npos) {
     throw SqlError(SqlState::kFeatureNotSupported, "type \"{}\" is not supported", name);

@@ -18,6 +18,9 @@ constexpr std::string_view kIgnoredWords[] = {
     "tues",  "tuesday",  "wed", "weds",   "wednesday", "thu",     "thur",
     "thurs", "thursday", "fri", "friday", "sat",       "saturday"};
 
+// PostgreSQL reads these as the labels of fields, so they do not start a POSIX time zone.
+constexpr std::string_view kUnitWords[] = {"y", "m", "d", "h", "mm", "s"};
+
 std::optional<int> find_month(std::string_view word) {
   for (int index = 0; index < 12; ++index) {
     const std::string_view name = kMonthNames[index];
@@ -169,6 +172,8 @@ class DatetimeParser {
     while (parts.size() < 3 && consume_character(input_, separator)) {
       parts.push_back(starts_with_digit(input_) ? consume_digits(input_) : consume_letters(input_));
     }
+    if (parts.size() == 3 && starts_with_digit(parts[0]) && !starts_with_digit(parts[2]))
+      throw_syntax_error();
     for (const std::string_view part : parts) {
       if (starts_with_digit(part)) continue;
       const std::optional<int> month = find_month(part);
@@ -269,6 +274,7 @@ class DatetimeParser {
   void parse_time_zone_name(size_t letter_count) {
     const std::string_view name = consume_while(input_, std::not_fn(is_field_separator));
     const bool is_word = name.size() == letter_count;
+    if (std::ranges::count(kUnitWords, name.substr(0, letter_count)) > 0) throw_syntax_error();
     if (!is_word && !(month_ && day_) && !is_time()) throw_syntax_error();
     if (const std::optional<int> offset = find_time_zone_abbreviation(name)) {
       return set_once(time_zone_, absl::FixedTimeZone(*offset));

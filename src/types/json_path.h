@@ -58,6 +58,9 @@ struct JsonPath {
 
 // Throws 42601, or 54001 if the path is nested too deeply. Implemented in json_path_parser.cpp.
 JsonPath parse_json_path(std::string_view text);
+// The library that compiles regular expressions installs this check of like_regex before main.
+using PatternValidator = void (*)(const Value& pattern);
+void set_json_path_pattern_validator(PatternValidator validator);
 std::string format_json_path(const JsonPath& path);
 
 }  // namespace tessera

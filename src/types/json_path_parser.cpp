@@ -3,6 +3,10 @@
 #include "types/numeric.h"
 #include "types/text_scanning.h"
 
+#include <utf8proc.h>
+#include <array>
+#include <charconv>
+
 namespace tessera {
 namespace {
 
@@ -11,6 +15,8 @@ using Kind = PathNode::Kind;
 constexpr int kMaxPathHeight = 200;
 constexpr size_t kMaxPathSize = size_t{1} << 20;
 constexpr std::string_view kMethodNames[] = {"abs", "ceiling", "double", "floor", "size", "type"};
+
+PatternValidator pattern_validator = nullptr;
 
 bool is_word_character(char character) {
   return !absl::ascii_isspace(character) &&
@@ -97,22 +103,76 @@ class PathParser {
     return false;
   }
 
-  Value parse_string_literal() {
-    require_syntax(is_next("\""));
-    size_t end = 1;
-    while (end < input_.size() && input_[end] != '"') end += input_[end] == '\\' ? 2 : 1;
-    require_syntax(end < input_.size());
-    const std::string_view text = input_.substr(0, end + 1);
-    input_.remove_prefix(text.size());
-    try {
-      return parse_jsonb_text(text);
-    } catch (const SqlError&) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "a string in a jsonpath is supported only with the escapes of JSON");
-    }
+  char32_t parse_hex_digits(size_t digit_count) {
+    uint32_t code = 0;
+    require_syntax(digit_count >= 1 && digit_count <= std::min<size_t>(6, input_.size()));
+    const char* end = input_.data() + digit_count;
+    require_syntax(std::from_chars(input_.data(), end, code, 16).ptr == end);
+    input_.remove_prefix(digit_count);
+    return code;
   }
 
-  std::string parse_string() { return std::string(JsonbView(parse_string_literal()).get_string()); }
+  char32_t parse_code_unit() {
+    if (!consume_character(input_, '{')) return parse_hex_digits(4);
+    const char32_t code = parse_hex_digits(input_.find('}'));
+    input_.remove_prefix(1);
+    return code;
+  }
+
+  // Parses what follows \u, and the second half of a surrogate pair.
+  char32_t parse_code_point() {
+    const char32_t code = parse_code_unit();
+    require_syntax(code <= 0x10FFFF);
+    if (code < 0xD800 || code > 0xDFFF) return code;
+    const bool has_pair =
+        code < 0xDC00 && consume_character(input_, '\\') && consume_character(input_, 'u');
+    const char32_t low_code = has_pair ? parse_code_unit() : 0;
+    if (low_code < 0xDC00 || low_code > 0xDFFF)
+      throw SqlError(SqlState::kInvalidTextRepresentation,
+                     "invalid Unicode surrogate pair in jsonpath");
+    return 0x10000 + ((code & 0x3FF) << 10) + (low_code & 0x3FF);
+  }
+
+  // Appends the character that the text after a backslash stands for.
+  void parse_escape(std::string& output) {
+    require_syntax(!input_.empty());
+    const char letter = input_[0];
+    input_.remove_prefix(1);
+    if (letter != 'u' && letter != 'x') {
+      const size_t index = std::string_view("bfnrtv").find(letter);
+      output += index == std::string_view::npos ? letter : "\b\f\n\r\t\v"[index];
+      return;
+    }
+    const char32_t code = letter == 'x' ? parse_hex_digits(2) : parse_code_point();
+    if (code == 0)
+      throw SqlError(SqlState::kUntranslatableCharacter, "unsupported Unicode escape sequence");
+    std::array<uint8_t, 4> bytes{};
+    output.append(bytes.begin(),
+                  bytes.begin() + utf8proc_encode_char(static_cast<int32_t>(code), bytes.data()));
+  }
+
+  std::string parse_escaped_text(bool (*is_plain)(char)) {
+    std::string text(consume_while(input_, is_plain));
+    while (consume_character(input_, '\\')) {
+      parse_escape(text);
+      text += consume_while(input_, is_plain);
+    }
+    return text;
+  }
+
+  std::string parse_string() {
+    require_syntax(consume_symbol("\""));
+    std::string text =
+        parse_escaped_text([](char character) { return character != '"' && character != '\\'; });
+    require_syntax(consume_character(input_, '"'));
+    return text;
+  }
+
+  Value parse_string_literal() {
+    JsonbBuilder builder;
+    builder.add_string(parse_string());
+    return builder.build_document();
+  }
 
   PathNode parse_connective(Kind kind, std::string_view symbol,
                             PathNode (PathParser::*parse_operand)()) {
@@ -183,6 +243,7 @@ class PathParser {
     if (node.text.ends_with('x'))
       throw SqlError(SqlState::kFeatureNotSupported,
                      "the flag \"x\" of like_regex is not implemented");
+    if (pattern_validator != nullptr && !node.text.ends_with('q')) pattern_validator(node.literal);
     return node;
   }
 
@@ -297,8 +358,9 @@ class PathParser {
     }
     if (consume_symbol("*")) return make_node(Kind::kAllMembers, "", std::move(operand));
     if (is_next("\"")) return make_node(Kind::kMember, parse_string(), std::move(operand));
-    const std::string_view name = consume_word();
-    require_syntax(!name.empty() && !starts_with_digit(name));
+    require_syntax(!starts_with_digit(input_));
+    const std::string name = parse_escaped_text(is_word_character);
+    require_syntax(!name.empty());
     if (!consume_symbol("(")) return make_node(Kind::kMember, name, std::move(operand));
     const std::string method = convert_to_ascii_lowercase(name);
     if (method == "keyvalue" || method == "datetime") {
@@ -316,6 +378,8 @@ class PathParser {
 };
 
 }  // namespace
+
+void set_json_path_pattern_validator(PatternValidator validator) { pattern_validator = validator; }
 
 JsonPath parse_json_path(std::string_view text) {
   if (trim_whitespace(text).empty()) throw_invalid_syntax("jsonpath", text);

@@ -5,6 +5,7 @@
 #include "common/sql_error.h"
 #include "types/large_numeric.h"
 #include "types/typmod.h"
+#include "types/unbounded_numeric.h"
 
 namespace tessera {
 namespace {
@@ -66,6 +67,22 @@ Value divide_at_scale(const Value& left, const Value& right, int scale, Rounding
       scale);
 }
 
+// Whether the sum and the product are certainly within the limits of the type.
+bool has_bounded_result(const Value& left, const Value& right) {
+  return !is_finite_numeric(left) || !is_finite_numeric(right) ||
+         (is_compact(left) && is_compact(right) &&
+          left.get_numeric_scale() + right.get_numeric_scale() <= kMaxNumericScale);
+}
+
+Value make_unbounded_numeric(const mpz_class& coefficient, int scale) {
+  if (coefficient.fits_slong_p()) return Value::from_numeric(coefficient.get_si(), scale);
+  std::string magnitude(mpz_sizeinbase(coefficient.get_mpz_t(), 256), '\0');
+  mpz_export(magnitude.data(), nullptr, 1, 1, 0, 0, coefficient.get_mpz_t());
+  return Value::from_numeric_form(
+      coefficient < 0 ? NumericForm::kLargeNegative : NumericForm::kLargePositive, scale,
+      magnitude);
+}
+
 }  // namespace
 
 void throw_division_by_zero() { throw SqlError(SqlState::kDivisionByZero, "division by zero"); }
@@ -96,18 +113,26 @@ mpz_class get_scaled_coefficient(const Value& value, int scale) {
 Value make_large_numeric(const mpz_class& coefficient, int scale) {
   if (scale < 0) return make_large_numeric(coefficient * get_large_power_of_ten(-scale), 0);
   if (scale > kMaxNumericScale) throw_numeric_overflow();
-  if (coefficient.fits_slong_p()) return Value::from_numeric(coefficient.get_si(), scale);
   // mpz_sizeinbase can overestimate by one digit.
   const int max_digit_count = kMaxNumericIntegerDigits + scale;
   if (mpz_sizeinbase(coefficient.get_mpz_t(), 10) > static_cast<size_t>(max_digit_count) &&
       abs(coefficient) >= get_large_power_of_ten(max_digit_count)) {
     throw_numeric_overflow();
   }
-  std::string magnitude(mpz_sizeinbase(coefficient.get_mpz_t(), 256), '\0');
-  mpz_export(magnitude.data(), nullptr, 1, 1, 0, 0, coefficient.get_mpz_t());
-  return Value::from_numeric_form(
-      coefficient < 0 ? NumericForm::kLargeNegative : NumericForm::kLargePositive, scale,
-      magnitude);
+  return make_unbounded_numeric(coefficient, scale);
+}
+
+Value add_unbounded_numerics(const Value& left, const Value& right) {
+  if (has_bounded_result(left, right)) return add_numerics(left, right);
+  const int scale = get_common_scale(left, right);
+  return make_unbounded_numeric(
+      get_scaled_coefficient(left, scale) + get_scaled_coefficient(right, scale), scale);
+}
+
+Value multiply_unbounded_numerics(const Value& left, const Value& right) {
+  if (has_bounded_result(left, right)) return multiply_numerics(left, right);
+  return make_unbounded_numeric(get_large_coefficient(left) * get_large_coefficient(right),
+                                left.get_numeric_scale() + right.get_numeric_scale());
 }
 
 mpz_class divide_large_integers(const mpz_class& dividend, const mpz_class& divisor,

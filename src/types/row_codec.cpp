@@ -121,7 +121,8 @@ Object decode_object(std::string_view bytes) {
 Value decode_numeric(std::string_view payload) {
   const auto form = static_cast<NumericForm>(read_byte(payload));
   const int scale = decode_object<uint16_t>(read_bytes(payload, 2));
-  if (scale > kMaxNumericScale) throw_corruption("numeric scale is out of range");
+  // The state of a variance has squares.
+  if (scale > 2 * kMaxNumericScale) throw_corruption("numeric scale is out of range");
   switch (form) {
     case NumericForm::kCompact:
       if (payload.empty() || payload.size() > 8) break;

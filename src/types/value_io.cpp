@@ -60,6 +60,18 @@ int64_t parse_integer(std::string_view text, TypeId type_id, int64_t minimum, in
   return number;
 }
 
+// The number is decimal, hexadecimal after 0x, or octal after 0.
+int64_t parse_transaction_id(std::string_view text, TypeId type_id) {
+  const std::string digits(trim_whitespace(text));
+  char* end = nullptr;
+  const uint64_t number = std::strtoull(digits.c_str(), &end, 0);
+  if (digits.empty() || *end != '\0') throw_invalid_syntax(get_type_info(type_id).name, text);
+  if (type_id == kXid) return static_cast<uint32_t>(number);
+  if (number > INT64_MAX)
+    throw SqlError(SqlState::kFeatureNotSupported, "an xid8 above {} is not supported", INT64_MAX);
+  return static_cast<int64_t>(number);
+}
+
 Value make_name(std::string_view text) {
   size_t size = std::min(text.size(), kMaxNameSize);
   while (size < text.size() && is_continuation_byte(text[size])) --size;
@@ -128,12 +140,12 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return Value::from_integer(parse_integer(text, kInt8, INT64_MIN, INT64_MAX));
     case kChar:
       return parse_character(text);
-    case kXid:
     case kOid:
       return Value::from_integer(
           static_cast<uint32_t>(parse_integer(text, kOid, INT32_MIN, UINT32_MAX)));
+    case kXid:
     case kXid8:
-      return Value::from_integer(parse_integer(text, kXid8, 0, INT64_MAX));
+      return Value::from_integer(parse_transaction_id(text, type.id));
     case kFloat4:
     case kFloat8:
       return Value::from_float(parse_float_text(text, type.id));

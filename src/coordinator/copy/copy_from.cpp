@@ -84,20 +84,31 @@ class ClientRowSource final : public RowSource {
 
  private:
   bool parse_row(RowBatch& batch, size_t& byte_count) {
-    std::optional<size_t> field_index;
     try {
       if (!parser_.parse_row()) return false;
-      line_numbers_.add_row(parser_.get_line_number());
-      const std::span<Value> row = batch.append_row();
-      for (size_t index = 0; index < row.size(); ++index) {
-        field_index = index;
-        row[index] = decode_wire_value(parser_.get_fields()[index], format_, get_column(index).type,
-                                       format_context_);
-        byte_count += row[index].get_memory_size();
-      }
-      return true;
     } catch (SqlError& error) {
-      error.context = describe_input_position(field_index);
+      // As in PostgreSQL, an invalid field is reported before a later one that is missing.
+      for (size_t index = 0; parser_.has_incomplete_row() && index < parser_.get_fields().size();
+           ++index)
+        std::ignore = decode_field(index);
+      error.context = describe_input_position(std::nullopt);
+      throw;
+    }
+    line_numbers_.add_row(parser_.get_line_number());
+    const std::span<Value> row = batch.append_row();
+    for (size_t index = 0; index < row.size(); ++index) {
+      row[index] = decode_field(index);
+      byte_count += row[index].get_memory_size();
+    }
+    return true;
+  }
+
+  [[nodiscard]] Value decode_field(size_t index) const {
+    try {
+      return decode_wire_value(parser_.get_fields()[index], format_, get_column(index).type,
+                               format_context_);
+    } catch (SqlError& error) {
+      error.context = describe_input_position(index);
       throw;
     }
   }
@@ -140,6 +151,11 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     column_names.push_back(copy.relation->columns[index].name);
   }
   const CopyOptions options = resolve_copy_options(statement.options, true, column_names);
+  if (options.requests_freeze && !session.catalog.has_created_relation(copy.relation->id)) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "cannot perform COPY FREEZE because the table was not created or truncated in "
+                   "the current transaction");
+  }
 
   LineNumberIndex line_numbers;
   session.copy_source = std::make_unique<ClientRowSource>(session, copy, options, line_numbers);

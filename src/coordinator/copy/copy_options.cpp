@@ -147,10 +147,10 @@ CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_f
   resolved.null_text = find_string_option(indexed, "null").value_or(is_csv ? "" : "\\N");
   check_special_characters(resolved);
 
-  // FREEZE only saves a later vacuum, which rows here never need.
   if (const auto freeze = indexed.find("freeze"); freeze != indexed.end()) {
-    require_condition(parse_boolean_word(freeze->second->value.value_or("true")).has_value(),
-                      "freeze requires a Boolean value", SqlState::kSyntaxError);
+    const std::optional<bool> value = parse_boolean_word(freeze->second->value.value_or("true"));
+    require_condition(value.has_value(), "freeze requires a Boolean value", SqlState::kSyntaxError);
+    resolved.requests_freeze = value == true;
   }
   if (const std::optional<std::string> encoding = find_string_option(indexed, "encoding")) {
     const SettingDefinition& definition = *find_setting_definition("client_encoding");

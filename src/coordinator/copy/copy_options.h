@@ -27,6 +27,8 @@ struct CopyColumn {
 struct CopyOptions {
   CopyFormat format = CopyFormat::kText;
   CopyHeader header = CopyHeader::kNone;
+  // FREEZE only saves a later vacuum, which rows here never need.
+  bool requests_freeze = false;
   char delimiter = '\t';
   char quote = '"';
   char escape = '"';

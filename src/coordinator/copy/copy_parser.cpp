@@ -298,11 +298,12 @@ void CopyParser::check_header() const {
   }
 }
 
-void CopyParser::check_field_count() const {
+void CopyParser::check_field_count() {
   if (fields_.size() > options_.columns.size()) {
     throw_format_error("extra data after last expected column");
   }
   if (fields_.size() < options_.columns.size()) {
+    has_incomplete_row_ = true;
     throw_format_error(
         fmt::format(R"(missing data for column "{}")", options_.columns[fields_.size()].name));
   }

@@ -30,6 +30,8 @@ class CopyParser {
 
   // One field for each column, valid until the next parse_row or append_input.
   [[nodiscard]] std::span<const WireValue> get_fields() const { return fields_; }
+  // Whether parse_row has failed only because fields are missing after those of get_fields.
+  [[nodiscard]] bool has_incomplete_row() const { return has_incomplete_row_; }
   // The one-based line, or binary row, of the last row or error.
   [[nodiscard]] uint64_t get_line_number() const { return line_number_; }
   // The text of that line if it is complete and valid UTF-8.
@@ -50,7 +52,7 @@ class CopyParser {
   std::string_view unescape_field(std::string_view line, std::string_view prefix, size_t& index);
   std::string_view unquote_field(std::string_view line, std::string_view prefix, size_t& index);
   void check_header() const;
-  void check_field_count() const;
+  void check_field_count();
   bool parse_binary_header();
   bool parse_binary_row();
 
@@ -62,6 +64,7 @@ class CopyParser {
   bool is_in_quotes_ = false;
   bool is_row_started_ = false;
   bool is_input_finished_ = false;
+  bool has_incomplete_row_ = false;
   bool has_read_header_ = false;
   bool has_read_end_marker_ = false;
   LineEnd line_end_ = LineEnd::kUnknown;

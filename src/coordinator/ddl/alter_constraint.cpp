@@ -28,10 +28,10 @@ Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constra
   ast::TableConstraints primary_key;
   ast::PrimaryKeyConstraint& key = primary_key.primary_key.emplace();
   key.name = constraint.name.empty() ? index->name : constraint.name;
-  for (const auto& [column, expression, is_descending, has_nulls_first, operator_class] :
+  for (const auto& [column, expression, is_descending, has_nulls_first, operator_class, collation] :
        index->keys) {
     if (!index->is_unique || !index->predicate.empty() || !column || is_descending ||
-        has_nulls_first) {
+        has_nulls_first || !collation.empty() || operator_class.ends_with("_pattern_ops")) {
       throw SqlError(SqlState::kWrongObjectType, R"(index "{}" cannot implement a constraint)",
                      index->name)
           .with_detail(

@@ -164,8 +164,10 @@ Task<> rename_constraint(SessionContext& session, DescriptorPtr table, std::stri
 }  // namespace
 
 Task<> rename_object(SessionContext& session, const ast::RenameStatement& statement) {
-  const DescriptorPtr entry =
-      co_await lock_object(session, statement.object, /*requires_kind=*/false);
+  // Like ALTER TABLE, ALTER INDEX renames any relation.
+  ast::ObjectName object = statement.object;
+  if (object.kind == ast::ObjectKind::kIndex) object.kind = ast::ObjectKind::kTable;
+  const DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/false);
   if (!entry) co_return;
   const std::string& name = statement.new_name;
   if (statement.part == Part::kSchema) {

@@ -84,6 +84,10 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
       co_await session.catalog.check_schema(clause.table);
       throw make_undefined_table_error(clause.table);
     }
+    if (const DescriptorPtr entry = co_await session.catalog.find_relation(clause.table);
+        entry && entry->sequence)
+      throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
+                     entry->name);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;
       ast::ColumnDefinition copy = co_await copy_column(session, source, column);

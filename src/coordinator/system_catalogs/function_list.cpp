@@ -4,12 +4,21 @@
 
 #include "coordinator/session_functions.h"
 #include "sql/functions/registry.h"
+#include "types/io_types.h"
 
 namespace tessera {
 namespace {
 
 // pg_dump takes an OID from 16384 on for a user's object.
 constexpr uint32_t kFirstFunctionOid = 7000;
+
+// An input function takes the data, and for some types also a type OID and a type modifier.
+size_t count_input_arguments(TypeId type) {
+  using enum TypeId;
+  constexpr TypeId kTypesWithModifier[] = {kAnyArray, kRecord, kBpchar,    kVarchar,     kNumeric,
+                                           kTime,     kTimetz, kTimestamp, kTimestamptz, kInterval};
+  return std::ranges::count(kTypesWithModifier, type) > 0 ? 3 : type == kAnyEnum ? 2 : 1;
+}
 
 class FunctionList {
  public:
@@ -44,12 +53,17 @@ class FunctionList {
       std::string name = get_io_function_name(type, suffix);
       if (overloads.contains(name)) continue;
       const TypeId value_type = name.starts_with("array_") ? TypeId::kAnyArray : type.id;
-      const bool is_text = suffix == "in" || suffix == "out";
-      std::pair types(is_text ? TypeId::kText : TypeId::kBytea, value_type);
-      if (suffix == "out" || suffix == "send") std::swap(types.first, types.second);
-      add_function({.signature = {.name = std::move(name),
-                                  .argument_types = {types.first},
-                                  .result_type = types.second}});
+      FunctionSignature signature{.name = std::move(name)};
+      if (suffix == "out" || suffix == "send") {
+        signature.argument_types = {value_type};
+        signature.result_type = suffix == "out" ? kCstringType : TypeId::kBytea;
+      } else {
+        signature.argument_types = {suffix == "in" ? kCstringType : kInternalType, TypeId::kOid,
+                                    TypeId::kInt4};
+        signature.argument_types.resize(count_input_arguments(value_type));
+        signature.result_type = value_type;
+      }
+      add_function({.signature = std::move(signature)});
     }
   }
 };

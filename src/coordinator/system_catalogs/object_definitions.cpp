@@ -52,7 +52,8 @@ std::string format_included_columns(const RelationObject& index) {
 }
 
 std::string format_key_options(const IndexKey& key) {
-  std::string text = key.operator_class.empty() ? "" : ' ' + quote_identifier(key.operator_class);
+  std::string text = key.collation.empty() ? "" : " COLLATE " + quote_identifier(key.collation);
+  if (!key.operator_class.empty()) text += ' ' + quote_identifier(key.operator_class);
   if (key.is_descending) text += " DESC";
   if (key.has_nulls_first != key.is_descending) {
     text += key.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "coordinator/catalog/session_catalog.h"
+#include "coordinator/setting_definitions.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
@@ -13,9 +14,18 @@ namespace {
 
 using enum TypeId;
 
-// Parses a name with an optional schema, which must exist.
+// Parses a name with an optional database and an optional schema, which must exist.
 ast::TableName parse_qualified_name(const CatalogReader& catalog, std::string_view text) {
-  ast::TableName name = parse_table_name(text);
+  const auto parts = split_identifiers(text, '.');
+  if (parts && parts->size() > 3)
+    throw SqlError(SqlState::kSyntaxError, "improper qualified name (too many dotted names): {}",
+                   text);
+  const bool has_database = parts && parts->size() == 3;
+  if (has_database && parts->front() != catalog.get_database_name())
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "cross-database references are not implemented: {}", text);
+  ast::TableName name = has_database ? ast::TableName{.schema = (*parts)[1], .name = (*parts)[2]}
+                                     : parse_table_name(text);
   if (!name.schema.empty() && catalog.get_objects().find_schema(name.schema) == nullptr) {
     throw make_undefined_schema_error(name.schema);
   }
@@ -40,7 +50,13 @@ std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view t
     const auto* prepare = std::get_if<ast::PrepareStatement>(&statements[0].node);
     if (prepare == nullptr || statements.size() > 1) return {};
     for (const ast::TypeName& name : prepare->parameter_types) {
-      types.push_back(bind_type(name, catalog.create_binding_context()).id);
+      // The binder refuses pseudo-types, which have no values.
+      const auto builtin = std::ranges::find(get_all_types(), name.name, &TypeInfo::name);
+      const bool is_pseudo_type = builtin != get_all_types().end() &&
+                                  builtin->category == TypeCategory::kPseudo &&
+                                  name.schema.empty() && !name.is_array;
+      types.push_back(is_pseudo_type ? builtin->id
+                                     : bind_type(name, catalog.create_binding_context()).id);
     }
   } catch (SqlError& error) {
     // It is an offset in the text above.

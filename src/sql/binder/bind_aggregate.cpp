@@ -58,7 +58,8 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
     require_comparable_type(keys[index]->type.id);
     const auto match = absl::c_find_if(fields, [&](const ExpressionPtr& field) {
       // An argument can have been cast to the parameter's type.
-      const bool is_relabeled = field->kind == ExpressionKind::kCast && field->cast.is_identity();
+      const bool is_relabeled = field->kind == ExpressionKind::kCast && field->cast.is_identity() &&
+                                field->cast.context != CastContext::kExplicit;
       return are_expressions_equal(*field, *keys[index]) ||
              (is_relabeled && are_expressions_equal(*field->children[0], *keys[index]));
     });
@@ -80,11 +81,25 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
   return make_constant(sort_keys.build_array(), TypeId::kInt4Array);
 }
 
+// A call whose `operands` use only the columns of an enclosing query belongs to that query.
+void reject_outer_aggregate(const ExpressionList& operands) {
+  bool has_variable = false;
+  for (const ExpressionPtr& operand : operands) {
+    if (operand->contains_kind(ExpressionKind::kColumn)) return;
+    has_variable |= operand->contains_kind(ExpressionKind::kVariable);
+  }
+  if (!has_variable) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "an aggregate of only an enclosing query's columns is not supported");
+}
+
 }  // namespace
 
 // Until apply_grouping, the call is an aggregate without a function.
 ExpressionPtr ExpressionBinder::bind_grouping_call(const ast::Expression& call) {
   constexpr size_t kMaxKeyCount = 31;
+  AggregateCall grouping{.arguments = bind_expressions(call.arguments)};
+  reject_outer_aggregate(grouping.arguments);
   if (rules_.aggregates == nullptr) {
     throw SqlError(SqlState::kGroupingError, "grouping operations are not allowed in {}",
                    rules_.name);
@@ -92,13 +107,14 @@ ExpressionPtr ExpressionBinder::bind_grouping_call(const ast::Expression& call) 
   if (call.arguments.size() > kMaxKeyCount) {
     throw SqlError(SqlState::kTooManyArguments, "GROUPING must have fewer than 32 arguments");
   }
-  AggregateCall grouping{.arguments = bind_expressions(call.arguments)};
   return make_expression(ExpressionKind::kAggregate, TypeId::kInt4, {},
                          add_aggregate(std::move(grouping), *rules_.aggregates));
 }
 
 ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
   if (rules_.aggregates == nullptr) {
+    if (scope_.is_in_subquery_expression())
+      reject_outer_aggregate(bind_expressions(call.arguments));
     throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in {}",
                    rules_.name);
   }
@@ -116,10 +132,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
       throw SqlError(SqlState::kGroupingError,
                      "aggregate function calls cannot contain window function calls");
     }
-    if (has_kind(ExpressionKind::kVariable) && !has_kind(ExpressionKind::kColumn)) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "an aggregate of only an enclosing query's columns is not supported");
-    }
+    reject_outer_aggregate(operands);
     return make_expression(ExpressionKind::kAggregate, type, {},
                            add_aggregate(std::move(aggregate), *rules_.aggregates));
   });

@@ -84,6 +84,11 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     reject_aggregate_clauses(call);
     return bind_series(call);
   }
+  if (call.call != nullptr && call.call->is_within_group &&
+      (call.text.ends_with("rank") || call.text == "cume_dist") &&
+      find_window_function(call.text)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "{}() WITHIN GROUP is not supported", call.text);
+  }
   const bool has_window = call.call != nullptr && call.call->window != nullptr;
   if (find_window_function(call.text) || (has_window && is_aggregate_name(call.text))) {
     return bind_window_call(call);
@@ -96,7 +101,8 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
   ExpressionList arguments = bind_builtin_arguments(call);
   // A type name can be used as a function, as in date(created_at).
   if (const auto type = find_type_by_name(call.text);
-      type && is_column_type(*type) && arguments.size() == 1 && call.call == nullptr) {
+      type && is_column_type(*type) && arguments.size() == 1 && call.call == nullptr &&
+      !is_record_type(arguments[0]->type.id)) {
     if (auto cast = builder_.try_coerce(arguments[0], *type, CastContext::kExplicit)) return cast;
   }
   ResolvedFunction function = resolve_function(call.text, list_types(arguments));

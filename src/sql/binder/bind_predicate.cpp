@@ -31,7 +31,7 @@ ExpressionBinder::Operand ExpressionBinder::bind_operand(const ast::Expression& 
   if (expression.arguments.empty()) {
     throw SqlError(SqlState::kFeatureNotSupported, "a row of zero length is not supported");
   }
-  return {.fields = bind_row_fields(expression), .is_row = true};
+  return {.fields = bind_row_fields(expression.arguments), .is_row = true};
 }
 
 ExpressionBinder::Operand ExpressionBinder::convert_to_scalar(const Operand& operand) {
@@ -192,6 +192,8 @@ ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,
 
 ResolvedFunction ExpressionBinder::resolve_equality(DataType left, DataType right) {
   ResolvedFunction equality = resolve_operator("=", left.id, right.id);
+  if (std::ranges::count(equality.argument_types, TypeId::kFloat8) == 1)
+    return resolve_operator("=", TypeId::kFloat8, TypeId::kFloat8);
   if (equality.scalar->comparison != ComparisonKind::kEqual) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "comparing {} with {} is not supported in this context", format_type_name(left),

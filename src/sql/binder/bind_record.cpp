@@ -11,9 +11,9 @@ using Syntax = ast::ExpressionKind;
 
 }  // namespace
 
-ExpressionList ExpressionBinder::bind_row_fields(const ast::Expression& row) {
+ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression> expressions) {
   ExpressionList fields;
-  for (const ast::Expression& field : row.arguments) {
+  for (const ast::Expression& field : expressions) {
     if (field.kind == Syntax::kStar) {
       for (const Scope::Column& column : scope_.expand_star(field))
         fields.push_back(column.make_value());
@@ -34,7 +34,7 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   std::vector<std::string_view> names;
   for (const Scope::Column& column : row.columns) {
     values.push_back(column.make_value());
-    names.push_back(column.name);
+    names.push_back(column.declared_name.empty() ? column.name : column.declared_name);
   }
   ExpressionPtr record = builder_.build_record(std::move(values), names);
   if (row.presence_marker == nullptr) return record;
@@ -46,6 +46,13 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
 }
 
 ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
+  // In SET (a, b) = ROW(alias.*), the row is followed by the index of the field and the field
+  // count.
+  if (const auto& arguments = selection.arguments; arguments.size() > 1) {
+    const ExpressionList fields = bind_row_fields(arguments[0].arguments);
+    if (std::ssize(fields) == arguments[2].integer) return fields[arguments[1].integer];
+    throw SqlError(SqlState::kSyntaxError, "number of columns does not match number of values");
+  }
   if (is_field_expansion(selection)) {
     throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }

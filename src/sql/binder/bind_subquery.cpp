@@ -1,6 +1,8 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
 
@@ -19,13 +21,26 @@ class SubqueryBuilder {
         is_array_(expression.kind == Syntax::kArraySubquery),
         volatile_call_count_(state.volatile_call_count),
         cte_reference_count_(state.cte_references.size()),
+        side_effect_count_(state.side_effects.size()),
+        locking_clause_count_(state.locking_clause_count),
         correlation_{.variable_count = state.variable_count, .is_expression = true},
         scope_(&outer_scope, &correlation_) {}
 
   Correlation& get_correlation() { return correlation_; }
   [[nodiscard]] bool is_volatile() const {
-    return state_.volatile_call_count != volatile_call_count_;
+    return is_deferred_ || state_.volatile_call_count != volatile_call_count_;
   }
+  [[nodiscard]] bool takes_locks() const {
+    return state_.locking_clause_count != locking_clause_count_;
+  }
+  // A WITH query that it reads can contain any earlier call.
+  [[nodiscard]] bool can_have_side_effects() const {
+    return state_.side_effects.size() >
+           (state_.cte_references.size() == cte_reference_count_ ? side_effect_count_ : 0);
+  }
+
+  // Makes an uncorrelated subquery run at its first use instead of before the statement.
+  void defer_execution() { is_deferred_ = !std::exchange(correlation_.is_correlated, true); }
   BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
 
   // Returns a reference of `type` to the result.
@@ -51,8 +66,8 @@ class SubqueryBuilder {
     std::vector<uint32_t> variables;
     variables.reserve(correlation_.bindings.size());
     for (const auto& binding : correlation_.bindings) variables.push_back(binding.variable_index);
-    state_.subqueries.push_back(
-        {kind, std::move(select), correlation_.is_correlated, std::move(variables), is_volatile()});
+    state_.subqueries.push_back({kind, std::move(select), correlation_.is_correlated,
+                                 std::move(variables), is_volatile(), is_deferred_});
     return new_index;
   }
 
@@ -75,9 +90,16 @@ class SubqueryBuilder {
   bool is_array_;
   size_t volatile_call_count_;
   size_t cte_reference_count_;
+  size_t side_effect_count_;
+  size_t locking_clause_count_;
+  bool is_deferred_ = false;
   Correlation correlation_;
   Scope scope_;
 };
+
+bool is_output_clause(std::string_view name) {
+  return name == "SELECT" || name == "UPDATE" || name == "RETURNING" || name == "ORDER BY";
+}
 
 void validate_column_count(size_t column_count, size_t expected_count) {
   if (column_count == expected_count) return;
@@ -99,11 +121,52 @@ BoundSource materialize_select(StatementState& state, BoundSelect select) {
 // Returns SELECT array_agg(column) FROM `select`.
 BoundSelect aggregate_into_array(BoundSelect select) {
   ExpressionList arguments = {make_column(0, select.columns[0].type)};
-  const ResolvedFunction function = resolve_function("array_agg", list_types(arguments));
+  ResolvedFunction function = resolve_function("array_agg", list_types(arguments));
+  if (const TypeId type = arguments[0]->type.id; is_vector_type(type)) {
+    function.aggregate = find_aggregate_by_signature("array_agg(anynonarray)");
+    function.result_type = get_array_type(type);
+  }
   BoundSelect result = project_source(std::make_unique<BoundSelect>(std::move(select)),
                                       {make_column(0, function.result_type)});
   result.grouping = {
       .aggregates = {{.function = function.aggregate, .arguments = std::move(arguments)}}};
+  return result;
+}
+
+// Whether ANY and ALL of `test` depend only on the extremes and the NULLs of its right operand.
+bool depends_only_on_extremes(const Expression& test) {
+  if (test.kind != ExpressionKind::kCall || !test.function->comparison) return false;
+  return std::ranges::count(get_aggregate_overloads("min"), test.children[1]->type.id,
+                            &AggregateFunction::result_type) > 0;
+}
+
+// Returns a query for an array with the minimum and the maximum of `value` over `select`, and a
+// NULL if `value` has one.
+BoundSelect aggregate_extremes(ExpressionBuilder& builder, BoundSelect select,
+                               const ExpressionPtr& value) {
+  AggregateNode grouping;
+  const auto add_aggregate = [&](std::string_view name, ExpressionList arguments) {
+    const ResolvedFunction function = resolve_function(name, list_types(arguments));
+    grouping.aggregates.push_back(
+        {.function = function.aggregate, .arguments = std::move(arguments)});
+    return make_column(grouping.aggregates.size() - 1, function.result_type);
+  };
+  const auto append_element = [&](const ExpressionList& arguments) {
+    return builder.build_call(resolve_function("array_append", list_types(arguments)), arguments);
+  };
+  const ExpressionPtr empty_array = make_constant(make_array({}), get_array_type(value->type.id));
+  ExpressionPtr extremes = empty_array;
+  for (const std::string_view name : {"min", "max"})
+    extremes = append_element({extremes, add_aggregate(name, {value})});
+  // It is NULL without rows.
+  const ExpressionPtr has_null =
+      add_aggregate("bool_or", {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value})});
+  BoundSelect result = project_source(
+      std::make_unique<BoundSelect>(std::move(select)),
+      {make_expression(ExpressionKind::kCase, empty_array->type,
+                       {has_null, append_element({extremes, make_constant({}, value->type)}),
+                        negate_if(true, has_null), extremes, empty_array})});
+  result.grouping = std::move(grouping);
   return result;
 }
 
@@ -114,13 +177,21 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use subquery in {}", rules_.name);
   }
   SubqueryBuilder subquery(state_, scope_, expression);
-  if (expression.kind == Syntax::kExistsSubquery) {
-    // The select list is never evaluated.
-    const ExpressionBuilder::ConditionalRegion region(builder_);
-    return subquery.add_reference(Subquery::Kind::kExists, subquery.bind_query(), TypeId::kBool);
-  }
-
+  const bool is_conditional = is_in_disjunction_ || builder_.get_conditional_depth() > 0;
+  // The select list of EXISTS is never evaluated.
+  std::optional<ExpressionBuilder::ConditionalRegion> region;
+  if (expression.kind == Syntax::kExistsSubquery) region.emplace(builder_);
   BoundSelect select = subquery.bind_query();
+  region.reset();
+  // An unconditional subquery in WHERE runs first, because its result selects shards and keys.
+  const bool is_deferred =
+      (is_conditional && subquery.takes_locks()) ||
+      (subquery.can_have_side_effects() && (is_conditional || is_output_clause(rules_.name)));
+  const bool is_comparison =
+      expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
+  if (is_deferred && !is_comparison) subquery.defer_execution();
+  if (expression.kind == Syntax::kExistsSubquery)
+    return subquery.add_reference(Subquery::Kind::kExists, std::move(select), TypeId::kBool);
   // In SET (a, b) = (SELECT ...), the arguments are the index of the column and the column count.
   // The assignments share one subquery, which returns a record.
   if (expression.kind == Syntax::kScalarSubquery && !expression.arguments.empty()) {
@@ -160,11 +231,29 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
 
   Correlation& correlation = subquery.get_correlation();
   const bool is_correlated = correlation.is_correlated;
-  if (is_correlated || expression.kind == Syntax::kQuantifiedSubquery ||
+  if (is_correlated || is_deferred || expression.kind == Syntax::kQuantifiedSubquery ||
       expression.arguments[0].kind == Syntax::kRow) {
     // x > ALL (...) is NOT (NOT x > ANY (...)).
     const bool is_all = expression.integer != 0;
-    ExpressionPtr test = negate_if(is_all, compare_with_subquery(expression, select, correlation));
+    ExpressionPtr test = compare_with_subquery(expression, select, correlation);
+    if (!is_correlated && !is_deferred && expression.kind == Syntax::kQuantifiedSubquery &&
+        depends_only_on_extremes(*test)) {
+      const std::vector<VariableBinding> bindings = std::exchange(correlation.bindings, {});
+      correlation.is_correlated = false;
+      ExpressionPtr operand = rewrite_expression(test->children[0], [&](const ExpressionPtr& node) {
+        return node->kind == ExpressionKind::kVariable ? bindings[0].value : nullptr;
+      });
+      select = aggregate_extremes(builder_, std::move(select), test->children[1]);
+      const DataType type = select.columns[0].type;
+      return make_expression(
+          {.kind = ExpressionKind::kArrayComparison,
+           .type = TypeId::kBool,
+           .index = is_all,
+           .children = {std::move(operand),
+                        subquery.add_reference(Subquery::Kind::kScalar, std::move(select), type)},
+           .function = test->function});
+    }
+    test = negate_if(is_all, std::move(test));
     BoundSource source = is_correlated ? std::make_unique<BoundSelect>(std::move(select))
                                        : materialize_select(state_, std::move(select));
     correlation.is_correlated = true;

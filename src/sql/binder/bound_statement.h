@@ -81,6 +81,8 @@ struct BoundSelect {
   std::vector<BoundSortKey> order_by;
   // DISTINCT ON: indexes in `outputs`.
   std::vector<uint32_t> distinct_on;
+  // False if DISTINCT ON has added all keys of `order_by`.
+  bool has_order_by_clause = false;
   std::optional<LockPolicy> lock_policy;
   // If `source` is a join: the first column of each table to lock.
   std::vector<uint32_t> locked_tables;
@@ -151,6 +153,8 @@ struct BoundSubquery {
   bool is_correlated = false;
   std::vector<uint32_t> variables;
   bool is_volatile = false;
+  // It has `is_correlated` only so that it runs at its first use, and runs at most once.
+  bool is_deferred = false;
 };
 
 struct BoundCte {

@@ -6,6 +6,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
+#include "sql/binder/side_effects.h"
 
 namespace tessera {
 namespace {
@@ -66,6 +67,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
       if (expression.text == "grouping" && !expression.call) return bind_grouping_call(expression);
       ExpressionPtr call = bind_function(expression);
       if (call->volatility == Volatility::kVolatile) ++state_.volatile_call_count;
+      if (has_side_effect(*call)) state_.side_effects.push_back(call);
       return call;
     }
     case Syntax::kValueFunction:
@@ -115,7 +117,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "named arguments are not supported for this function");
     case Syntax::kRow:
-      return builder_.build_record(bind_row_fields(expression));
+      return builder_.build_record(bind_row_fields(expression.arguments));
     case Syntax::kField:
       return bind_field(expression);
     case Syntax::kArray:
@@ -146,9 +148,16 @@ ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
   if (is_record_type(target.id) && cast.arguments[0].kind != Syntax::kNull) {
     throw SqlError(SqlState::kFeatureNotSupported, "only NULL can be cast to a table's row type");
   }
-  if (cast.arguments[0].kind == Syntax::kArray && is_array_type(target.id) &&
-      !is_vector_type(target.id)) {
-    return bind_array(cast.arguments[0], target);
+  if (cast.arguments[0].kind == Syntax::kArray && is_array_type(target.id)) {
+    if (!is_vector_type(target.id)) return bind_array(cast.arguments[0], target);
+    // The input function of the vector sets its lower bound, and rejects NULL.
+    const ExpressionList arguments = {
+        bind_array(cast.arguments[0], get_array_type(get_element_type(target.id))),
+        make_constant(Value::from_string(" "), TypeId::kText),
+        make_constant(Value::from_string("NULL"), TypeId::kText)};
+    return builder_.coerce(
+        builder_.build_call(resolve_function("array_to_string", list_types(arguments)), arguments),
+        target, CastContext::kExplicit);
   }
   return builder_.coerce(bind_expression(cast.arguments[0]), target, CastContext::kExplicit);
 }
@@ -159,10 +168,13 @@ ExpressionPtr ExpressionBinder::bind_connective(const ast::Expression& expressio
   std::optional<ExpressionBuilder::ConditionalRegion> region;
   ExpressionList operands;
   operands.reserve(expression.arguments.size());
+  const bool was_in_disjunction = is_in_disjunction_;
+  is_in_disjunction_ |= kind == ExpressionKind::kOr;
   for (const ast::Expression& argument : expression.arguments) {
     operands.push_back(bind_condition(argument, kind == ExpressionKind::kAnd ? "AND" : "OR"));
     if (!region && operands.back()->is_row_independent()) region.emplace(builder_);
   }
+  is_in_disjunction_ = was_in_disjunction;
   return make_connective(kind, std::move(operands));
 }
 
@@ -209,7 +221,8 @@ ExpressionPtr ExpressionBinder::bind_unified_list(const ast::Expression& express
 
 ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   ExpressionList operands = bind_expressions(expression.arguments);
-  const ResolvedFunction equality = resolve_equality(operands[0]->type, operands[1]->type);
+  const ResolvedFunction equality =
+      resolve_operator("=", operands[0]->type.id, operands[1]->type.id);
   builder_.coerce_arguments(operands, equality.argument_types);
   const DataType type = operands[0]->type;
   const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);

@@ -43,6 +43,8 @@ class ExpressionBinder {
   // The type of the result is kUnknown for a string literal, NULL or an untyped parameter.
   ExpressionPtr bind_expression(const ast::Expression& expression);
   ExpressionList bind_expressions(std::span<const ast::Expression> expressions);
+  // The same, but `alias.*` and `(record).*` stand for their columns.
+  ExpressionList bind_row_fields(std::span<const ast::Expression> expressions);
   // Binds the boolean argument of `construct`.
   ExpressionPtr bind_condition(const ast::Expression& expression, std::string_view construct);
   // Returns `container` after the kSubscriptAssignment `assignment`.
@@ -115,7 +117,6 @@ class ExpressionBinder {
   ExpressionPtr bind_array_comparison(const ast::Expression& comparison);
 
   // bind_record.cpp
-  ExpressionList bind_row_fields(const ast::Expression& row);
   ExpressionPtr bind_whole_row(std::string_view relation_name);
   ExpressionPtr bind_field(const ast::Expression& selection);
 
@@ -125,6 +126,8 @@ class ExpressionBinder {
   ClauseRules rules_;
   // Not 0 in a subquery of a CASE branch, for example.
   int clause_conditional_depth_;
+  // The current expression is within an operand of OR.
+  bool is_in_disjunction_ = false;
 };
 
 // Whether `expression` is (record).*

@@ -230,6 +230,12 @@ ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, Express
 
 ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {
   if (expression->volatility != Volatility::kImmutable) return expression;
+  // The text of a float depends on extra_float_digits, and sessions share plans.
+  if (expression->kind == ExpressionKind::kCast &&
+      get_value_kind(expression->cast.source.id) == ValueKind::kFloat &&
+      get_type_info(expression->type.id).category != TypeCategory::kNumeric) {
+    return expression;
+  }
   for (const ExpressionPtr& child : expression->children) {
     if (child->kind != ExpressionKind::kConstant) return expression;
   }

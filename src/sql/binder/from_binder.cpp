@@ -16,6 +16,10 @@ namespace {
 constexpr size_t kMaxRelationCount = 128;
 constexpr uint32_t kMaxJoinColumnCount = 32767;
 
+[[noreturn]] void throw_values_size_mismatch(int position) {
+  throw_at_position(position, SqlState::kSyntaxError, "VALUES lists must all be the same length");
+}
+
 std::vector<std::string_view> list_common_names(const std::vector<Scope::Column>& left,
                                                 const std::vector<Scope::Column>& right) {
   std::vector<std::string_view> names;
@@ -219,15 +223,18 @@ void FromClause::reject_lateral_uses(uint32_t first_column, uint32_t end_column,
 }
 
 BoundSource FromClause::bind_values(std::span<const std::vector<ast::Expression>> rows) {
-  validate_values_sizes(rows);
-  validate_output_count(rows[0].size());
   ExpressionBinder binder(state_, scope_, {.name = "VALUES"});
   ValuesNode values;
   values.rows.reserve(rows.size());
-  for (const auto& row : rows) values.rows.push_back(binder.bind_expressions(row));
+  for (const auto& row : rows) {
+    values.rows.push_back(binder.bind_row_fields(row));
+    validate_output_count(values.rows.back().size());
+    if (values.rows.back().size() != values.rows[0].size())
+      throw_values_size_mismatch(row[0].position);
+  }
   std::vector<ResultColumn> columns;
   ExpressionList column(rows.size());
-  for (size_t index = 0; index < rows[0].size(); ++index) {
+  for (size_t index = 0; index < values.rows[0].size(); ++index) {
     const auto swap_column = [&] {
       for (size_t row = 0; row < rows.size(); ++row) column[row].swap(values.rows[row][index]);
     };
@@ -263,9 +270,7 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
 
 void validate_values_sizes(std::span<const std::vector<ast::Expression>> rows) {
   for (const auto& row : rows) {
-    if (row.size() == rows[0].size()) continue;
-    throw_at_position(row[0].position, SqlState::kSyntaxError,
-                      "VALUES lists must all be the same length");
+    if (row.size() != rows[0].size()) throw_values_size_mismatch(row[0].position);
   }
 }
 

@@ -40,6 +40,9 @@ void validate_key_type(DataType type, const std::string& operator_class) {
     throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
                    format_type_name(type.id));
   }
+  if (!is_column_type(type.id))
+    throw SqlError(SqlState::kInvalidTableDefinition, "an index key cannot have pseudo-type {}",
+                   format_type_name(type.id));
   if (operator_class.empty()) return;
   std::string_view type_name = operator_class;
   const bool is_pattern_class = type_name.ends_with("_pattern_ops");
@@ -65,7 +68,8 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
                       const ast::IndexDefinition& definition, const RelationDescriptor& table) {
   IndexKey key{.is_descending = element.is_descending,
                .has_nulls_first = element.has_nulls_first,
-               .operator_class = element.operator_class};
+               .operator_class = element.operator_class,
+               .collation = element.collation};
   if (!element.expression) {
     key.column = resolve_index_column(definition, table, element.column_name);
     validate_key_type(table.columns[*key.column].type, key.operator_class);

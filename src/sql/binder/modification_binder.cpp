@@ -8,6 +8,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
+#include "sql/binder/side_effects.h"
 #include "sql/binder/stored_expressions.h"
 
 namespace tessera {
@@ -296,9 +297,10 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
     on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict);
   }
   SelectList returning = bind_returning(state, scope, insert.returning);
-  return {.node = BoundInsert{relation, std::move(rows), stored->checks,
-                              std::move(returning.outputs), std::move(on_conflict)},
-          .result_columns = std::move(returning.columns)};
+  BoundInsert bound{relation, std::move(rows), stored->checks, std::move(returning.outputs),
+                    std::move(on_conflict)};
+  resolve_returned_sequence_values(state, bound);
+  return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
@@ -310,10 +312,12 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
   const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, update.where));
   SelectList returning = bind_returning(state, scope, update.returning);
-  return {.node = BoundUpdate{relation, std::move(from), std::move(where),
-                              bind_assignments(state, scope, target, *stored, update.assignments),
-                              stored->checks, std::move(returning.outputs)},
-          .result_columns = std::move(returning.columns)};
+  BoundUpdate bound{
+      relation,         std::move(from),
+      std::move(where), bind_assignments(state, scope, target, *stored, update.assignments),
+      stored->checks,   std::move(returning.outputs)};
+  resolve_returned_sequence_values(state, bound);
+  return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
 
 BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {

@@ -42,6 +42,7 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
                         /*needs_qualifier=*/false, column_count_++, nullptr,
                         /*is_hidden=*/relation.version == 0 && column.name == "tableoid"});
     columns_.back().schema = entry.schema;
+    columns_.back().declared_name = column.name;
     if (access.uses != nullptr) columns_.back().is_used = &(*access.uses)[index];
     if (column.is_dropped || index >= access.visible_count) columns_.pop_back();
   }
@@ -96,7 +97,10 @@ void Scope::add_join_alias(Mark start, std::string_view alias,
   for (Relation& relation : std::span(relations_).subspan(start.relation_offset)) {
     relation.name = {};
   }
-  for (Column& column : columns) columns_.emplace_back(std::move(column)).relation_name = alias;
+  for (Column& column : columns) {
+    column.declared_name = {};
+    columns_.emplace_back(std::move(column)).relation_name = alias;
+  }
   finish_relation({alias}, start.column_offset, column_aliases);
 }
 

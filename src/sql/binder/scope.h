@@ -86,6 +86,8 @@ class Scope {
     bool* is_used = nullptr;
     // That of Relation.
     std::string_view schema{};
+    // The name in the row type of a table or view, which a column alias does not change.
+    std::string_view declared_name{};
 
     [[nodiscard]] ExpressionPtr make_value() const {
       if (is_used != nullptr) *is_used = true;
@@ -161,6 +163,10 @@ class Scope {
   void add_common_table(CommonTableName& name) { common_tables_.push_back(&name); }
 
   [[nodiscard]] const Scope* get_parent() const { return parent_; }
+  [[nodiscard]] bool is_in_subquery_expression() const {
+    return (correlation_ != nullptr && correlation_->is_expression) ||
+           (parent_ != nullptr && parent_->is_in_subquery_expression());
+  }
   [[nodiscard]] Mark get_mark() const { return {columns_.size(), relations_.size()}; }
   [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
   [[nodiscard]] std::span<const Relation> get_relations() const { return relations_; }

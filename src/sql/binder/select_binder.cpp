@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <map>
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
@@ -55,6 +56,7 @@ class SelectBinder {
     for (const ast::SortItem& item : syntax_.order_by) {
       run_at_position(item.expression.position, [&] { bind_sort_key(item); });
     }
+    select_.has_order_by_clause = !syntax_.order_by.empty();
     bind_group_by();
     select_.is_distinct = syntax_.is_distinct;
     if (select_.is_distinct) {
@@ -216,7 +218,19 @@ class SelectBinder {
       throw SqlError(SqlState::kWindowingError, "window functions are not allowed in GROUP BY");
     }
     prepare_key(bound_key);
-    indexes.push_back(add_distinct_expression(bound_key, group_keys_));
+    indexes.push_back(add_group_key(bound_key, index));
+  }
+
+  // With grouping sets, each output is a key of its own, even if it is constant or equals another.
+  uint32_t add_group_key(const ExpressionPtr& key, std::optional<uint32_t> output_index) {
+    if (syntax_.grouping_sets.empty()) return add_distinct_expression(key, group_keys_);
+    for (uint32_t index = 0; !output_index && index < select_.outputs.size(); ++index) {
+      if (are_expressions_equal(*select_.outputs[index], *key)) output_index = index;
+    }
+    if (!output_index) return add_distinct_expression(key, group_keys_);
+    const auto [entry, is_new] = output_keys_.try_emplace(*output_index, group_keys_.size());
+    if (is_new) group_keys_.push_back(key);
+    return entry->second;
   }
 
   ExpressionPtr bind_row_count(const std::optional<ast::Expression>& count,
@@ -237,7 +251,11 @@ class SelectBinder {
     if (aggregates_.empty() && group_keys_.empty() && !select_.having) return;
     select_.grouping = {AggregateMode::kComplete, std::move(group_keys_), std::move(aggregates_),
                         std::move(omitted_keys_)};
-    separate_grouped_calls(select_, [&] { apply_grouping(get_scope(), select_); });
+    separate_grouped_calls(select_, [&] {
+      apply_grouping(get_scope(), select_);
+      for (const auto [output_index, key_index] : output_keys_)
+        select_.outputs[output_index] = make_column(key_index, select_.outputs[output_index]->type);
+    });
     if (!syntax_.grouping_sets.empty()) {
       select_.grouping->group_keys[0] = make_constant(Value::from_integer(0), TypeId::kInt4);
     }
@@ -299,6 +317,8 @@ class SelectBinder {
   FromClause from_;
   BoundSelect select_;
   ExpressionList group_keys_;
+  // For the index of each output that a grouping set names, its index in `group_keys_`.
+  std::map<uint32_t, uint32_t> output_keys_;
   std::vector<std::vector<uint32_t>> omitted_keys_;
   std::vector<AggregateCall> aggregates_;
   WindowBinder windows_;

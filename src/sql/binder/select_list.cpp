@@ -47,6 +47,14 @@ std::string_view find_inherited_name(const StatementState& state,
   }
 }
 
+// COPY TO sets `integer` in the references to its columns.
+bool is_generated_copy_column(const Scope& scope, const ast::Expression& reference,
+                              const Scope::Column& column) {
+  const RelationDescriptor* table =
+      reference.integer != 0 ? scope.get_relations()[0].table : nullptr;
+  return table != nullptr && table->columns[column.index].is_generated;
+}
+
 ResultColumn describe_column(const Scope::Column& column, std::string_view name) {
   return {std::string(name), column.type, column.relation_oid, column.column_number};
 }
@@ -76,10 +84,8 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
           run_at_position(expression.position, [&] { return scope.expand_star(expression); });
       if (state.view_recorder != nullptr)
         state.view_recorder->record_star(scope, expression, columns);
-      const RelationDescriptor* copied_table =
-          expression.integer != 0 ? scope.get_relations()[0].table : nullptr;
       for (const Scope::Column& column : columns) {
-        if (copied_table != nullptr && copied_table->columns[column.index].is_generated) continue;
+        if (is_generated_copy_column(scope, expression, column)) continue;
         list.outputs.push_back(column.make_value());
         list.columns.push_back(describe_column(column, column.name));
       }
@@ -93,6 +99,11 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
       const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;
       const Scope::Column* column =
           expression.kind == Syntax::kColumn ? scope.find_column(expression) : nullptr;
+      if (column != nullptr && is_generated_copy_column(scope, expression, *column)) {
+        throw SqlError(SqlState::kInvalidColumnReference, R"(column "{}" is a generated column)",
+                       name)
+            .with_detail("Generated columns cannot be used in COPY.");
+      }
       list.columns.push_back(column != nullptr ? describe_column(*column, name)
                                                : ResultColumn{name, output->type});
     }

@@ -33,6 +33,8 @@ struct StatementState {
   // repetition shares it, so that an expression with a subquery can match a GROUP BY key.
   absl::flat_hash_map<std::tuple<Subquery::Kind, TypeId, std::string>, uint32_t> subquery_indexes;
   size_t volatile_call_count = 0;
+  // The calls so far for which has_side_effect holds.
+  ExpressionList side_effects;
   // The column name of each scalar subquery, which the select item around it inherits.
   absl::flat_hash_map<const ast::SelectStatement*, std::string> subquery_column_names;
   std::vector<BoundCte> ctes;

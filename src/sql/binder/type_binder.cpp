@@ -41,6 +41,14 @@ const RelationDescriptor* find_entry(const BindingContext& context,
   return nullptr;
 }
 
+void reject_row_type(const BindingContext& context, const ast::TypeName& type_name) {
+  for (const RelationKind kind : {RelationKind::kTable, RelationKind::kView}) {
+    if (find_entry(context, context.search_path, type_name, kind) == nullptr) continue;
+    throw SqlError(SqlState::kFeatureNotSupported, "the row type of \"{}\" is not supported here",
+                   type_name.name);
+  }
+}
+
 TypeId get_row_type(const RelationDescriptor& table) {
   std::vector<RecordField> fields;
   for (const ColumnDescriptor& column : table.columns) {
@@ -84,7 +92,9 @@ DataType bind_type(const ast::TypeName& type_name) {
 DataType bind_type(const ast::TypeName& type_name, const BindingContext& context) {
   return bind_type_name(type_name, [&] {
     const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-    return entry != nullptr ? entry->enum_type : TypeId::kNone;
+    if (entry != nullptr) return entry->enum_type;
+    reject_row_type(context, type_name);
+    return TypeId::kNone;
   });
 }
 
@@ -103,6 +113,7 @@ DataType bind_query_type(StatementState& state, const ast::TypeName& type_name) 
       throw SqlError(SqlState::kFeatureNotSupported,
                      "a table's row type is not supported in a view");
     }
+    if (table == nullptr) reject_row_type(context, type_name);
     return table != nullptr ? get_row_type(*table) : TypeId::kNone;
   });
   if (const TypeId enum_type = find_base_enum(type.id);

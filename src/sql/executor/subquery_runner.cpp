@@ -78,7 +78,7 @@ Task<Value> SubqueryRunner::run_subplan(uint32_t index, std::span<const Value> a
   Task<Value> reading = subquery.kind == Subquery::Kind::kAny ? read_disjunction(*subquery.root)
                                                               : read_single_value(subquery);
   Value result = co_await reading;
-  if (subquery.is_cacheable && cache_byte_count_ < kMaxCacheByteCount) {
+  if (subquery.is_cacheable && (arguments.empty() || cache_byte_count_ < kMaxCacheByteCount)) {
     std::string key = encode_cache_key(index, arguments);
     const size_t byte_count = sizeof(std::string) + key.size() + result.get_memory_size();
     cache_byte_count_ += byte_count;

@@ -3,6 +3,7 @@
 #include "types/comparison.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/unbounded_numeric.h"
 
 namespace tessera {
 namespace {
@@ -91,12 +92,13 @@ struct ExactMoments {
     const Value number = input[0].get_kind() == ValueKind::kInteger
                              ? Value::from_numeric(input[0].get_integer())
                              : input[0];
-    const Value moments[] = {Value::from_numeric(1), number, multiply_numerics(number, number)};
+    const Value moments[] = {Value::from_numeric(1), number,
+                             multiply_unbounded_numerics(number, number)};
     combine(state, moments);
   }
   static void combine(State state, Values other) {
     for (size_t index = 0; index < 3; ++index)
-      state[index] = add_numerics(state[index], other[index]);
+      state[index] = add_unbounded_numerics(state[index], other[index]);
   }
 
   template <bool kIsSample, bool kIsDeviation>
@@ -104,8 +106,10 @@ struct ExactMoments {
     const Value& count = state[0];
     if (count.get_integer() <= kIsSample) return {};
     if (!is_finite_numeric(state[2])) return make_nan_numeric();
-    const Value numerator = subtract_numerics(multiply_numerics(count, state[2]),
-                                              multiply_numerics(state[1], state[1]));
+    const Value numerator = add_unbounded_numerics(
+        multiply_unbounded_numerics(count, state[2]),
+        multiply_unbounded_numerics(multiply_unbounded_numerics(state[1], Value::from_numeric(-1)),
+                                    state[1]));
     if (get_numeric_sign(numerator) <= 0) return Value::from_numeric(0);
     const Value variance = divide_numerics(
         numerator, multiply_numerics(count, Value::from_numeric(count.get_integer() - kIsSample)));

@@ -65,9 +65,12 @@ int64_t bin_timestamp(Interval stride, int64_t timestamp, int64_t origin) {
                    "timestamps cannot be binned into intervals containing months or years");
   }
   const Int128 length = get_interval_span(stride);
+  if (length > INT64_MAX) throw_out_of_range("interval");
   if (length <= 0)
     throw SqlError(SqlState::kDatetimeFieldOverflow, "stride must be greater than zero");
-  return check_timestamp_range(origin + divide_floor(Int128{timestamp} - origin, length) * length);
+  const Int128 distance = Int128{timestamp} - origin;
+  if (distance > INT64_MAX || distance < INT64_MIN) throw_out_of_range("interval");
+  return check_timestamp_range(origin + divide_floor(distance, length) * length);
 }
 
 Interval justify_hours(Interval interval) {

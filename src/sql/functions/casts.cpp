@@ -152,8 +152,7 @@ Value convert_address(const Value& value, const Cast& cast, const FormatContext&
 Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
   return {context, convert_through_text,
           source == kDate || source == kTimestamp || source == kTimestamptz ||
-              source == kInterval || is_float_type(source) ||
-              get_type_info(target).category == TypeCategory::kDatetime ||
+              source == kInterval || get_type_info(target).category == TypeCategory::kDatetime ||
               is_defined_type(source) || is_defined_type(target) || is_array_type(source) ||
               is_array_type(target)};
 }
@@ -216,6 +215,10 @@ Value convert_character(const Value& value, const Cast& cast, const FormatContex
       std::string(value.get_integer() != 0, static_cast<char>(value.get_integer())));
 }
 
+Value truncate_transaction_id(const Value& value, const Cast&, const FormatContext&) {
+  return Value::from_integer(static_cast<uint32_t>(value.get_integer()));
+}
+
 std::optional<Conversion> find_conversion(TypeId source, TypeId target);
 
 std::optional<Conversion> find_container_conversion(TypeId source, TypeId target) {
@@ -247,12 +250,16 @@ std::optional<Conversion> find_container_conversion(TypeId source, TypeId target
 std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) {
   if (is_oid_alias_type(target)) {
     if (source == kOid || is_integer_type(source)) return Conversion{kImplicit, convert_oid_alias};
+    const auto types = std::minmax({source, target});
+    if (types == std::pair(kRegproc, kRegprocedure) || types == std::pair(kRegoper, kRegoperator))
+      return Conversion{kImplicit};
     if (target == kRegclass && is_plain_string_type(source))
       return make_text_conversion(source, target, kImplicit);
   }
   if (is_oid_alias_type(source) && (target == kOid || target == kInt4 || target == kInt8)) {
     return Conversion{target == kOid ? kImplicit : kAssignment, convert_oid_alias};
   }
+  if (source == kXid8 && target == kXid) return Conversion{kExplicit, truncate_transaction_id};
   if ((source == kChar || source == kPgNodeTree) && target == kText)
     return make_text_conversion(source, target, kImplicit);
   if (target == kChar && is_string_type(source))

@@ -23,6 +23,8 @@ void add_comparisons(RegistryBuilder& builder, std::string_view symbol, Comparis
   constexpr auto kTest = kFunction<test_order<Predicate>>;
   for (const TypeInfo& left : get_all_types()) {
     if (!has_own_comparisons(left.id)) continue;
+    if (left.id == kXid && kind != ComparisonKind::kEqual && kind != ComparisonKind::kNotEqual)
+      continue;
     for (const TypeInfo& right : get_all_types()) {
       if (left.id == right.id || (is_integer_type(left.id) && is_integer_type(right.id))) {
         builder.add_function(symbol, {left.id, right.id}, kBool, kTest).comparison = kind;

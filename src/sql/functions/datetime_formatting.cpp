@@ -27,6 +27,10 @@ class DatetimeFormatter {
           divide_floor(timestamp, kMicrosecondsPerSecond) - kUnixEpochDate * kSecondsPerDay));
       offset_ = info.offset;
       zone_abbreviation_ = info.zone_abbr;
+      // Abseil writes a fixed offset without colons.
+      for (size_t index = 3;
+           index < zone_abbreviation_.size() && time_zone->name().starts_with("Fixed/"); index += 3)
+        zone_abbreviation_.insert(index, 1, ':');
     }
     timestamp += offset_ * kMicrosecondsPerSecond;
     date_ = get_timestamp_date(timestamp);
@@ -185,7 +189,7 @@ class DatetimeFormatter {
   int64_t day_ = 0;
   int64_t day_of_year_ = 0;
   int offset_ = 0;
-  std::string_view zone_abbreviation_;
+  std::string zone_abbreviation_;
 };
 
 template <bool kHasTimeZone>

@@ -144,6 +144,14 @@ class PathEvaluator {
                    : evaluate_node(node.children[0], apply);
   }
 
+  // For a caller that needs only whether there is an item.
+  bool evaluate_tested_node(const PathNode& node, ItemConsumer consume) {
+    if (is_strict_ || node.kind != Kind::kSign) return evaluate_node(node, consume);
+    return std::ranges::all_of(collect_items(node.children[0]), [&](const Value& operand) {
+      return JsonbView(operand).get_type() != JsonType::kNumber || consume(JsonbView(operand));
+    });
+  }
+
  private:
   [[nodiscard]] auto count_step() -> decltype(assign_temporarily(std::declval<int&>(), 0)) {
     if (++step_count_ > kMaxStepCount || depth_ > kMaxRecursionDepth) {
@@ -327,7 +335,7 @@ class PathEvaluator {
     try {
       if (node.kind != Kind::kExists) return test_pairs(node);
       bool exists = false;
-      evaluate_node(node.children[0], [&](JsonbView) {
+      evaluate_tested_node(node.children[0], [&](JsonbView) {
         exists = true;
         return is_strict_;
       });
@@ -383,8 +391,10 @@ class PathEvaluator {
 }  // namespace
 
 void evaluate_json_path(const JsonPath& path, JsonbView document, JsonbView variables,
-                        FunctionContext& context, ItemConsumer consume) {
-  PathEvaluator(path.is_strict, document, variables, context).evaluate_node(path.root, consume);
+                        FunctionContext& context, bool is_existence_test, ItemConsumer consume) {
+  PathEvaluator evaluator(path.is_strict, document, variables, context);
+  is_existence_test ? evaluator.evaluate_tested_node(path.root, consume)
+                    : evaluator.evaluate_node(path.root, consume);
 }
 
 }  // namespace tessera

@@ -19,6 +19,6 @@ using ItemConsumer = absl::FunctionRef<bool(JsonbView)>;
 
 // `variables` is an object. Throws JsonPathError and SqlError.
 void evaluate_json_path(const JsonPath& path, JsonbView document, JsonbView variables,
-                        FunctionContext& context, ItemConsumer consume);
+                        FunctionContext& context, bool is_existence_test, ItemConsumer consume);
 
 }  // namespace tessera

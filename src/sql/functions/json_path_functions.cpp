@@ -1,6 +1,7 @@
 #include "sql/functions/json_access.h"
 #include "sql/functions/json_path_evaluator.h"
 #include "sql/functions/registry_builder.h"
+#include "sql/functions/regular_expression.h"
 #include "types/array.h"
 #include "types/json_text.h"
 
@@ -17,6 +18,20 @@ const Value& get_empty_object() {
   return object;
 }
 
+// A valid pattern that is not supported fails only when it is used.
+void validate_pattern(const Value& pattern) {
+  try {
+    FunctionContext context;
+    compile_pattern(pattern, 0, "", context);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kFeatureNotSupported) throw;
+  }
+}
+
+[[gnu::constructor]] void install_pattern_validator() {
+  set_json_path_pattern_validator(validate_pattern);
+}
+
 bool is_silent(Values arguments) { return arguments.size() == 2 || arguments[3].get_bool(); }
 
 // Returns false if an error was suppressed. Without `needs_all_items`, lax mode stops at the first.
@@ -31,10 +46,11 @@ bool run_path(Values arguments, FunctionContext& context, bool needs_all_items,
     cached_text = arguments[1];
   }
   try {
-    evaluate_json_path(*path, JsonbView(arguments[0]), variables, context, [&](JsonbView item) {
-      add_item(item);
-      return needs_all_items || path->is_strict;
-    });
+    evaluate_json_path(*path, JsonbView(arguments[0]), variables, context, !needs_all_items,
+                       [&](JsonbView item) {
+                         add_item(item);
+                         return needs_all_items || path->is_strict;
+                       });
     return true;
   } catch (const JsonPathError& error) {
     if (!is_silent(arguments)) throw SqlError(error);

@@ -137,7 +137,7 @@ class NumberFormatter {
     cells_.assign(std::min(padding_size, format_.first_zero_index), ' ').resize(padding_size, '0');
     if (!omits_zero) cells_ += integer_digits_;
     if ((format_.fraction_digit_count > 0 || integer_digits_.starts_with('#')) &&
-        format_.has_point && text != "NaN")
+        format_.has_point && (starts_with_digit(text) || point > format_.integer_digit_count))
       cells_ += '.' + fraction;
   }
 
@@ -178,14 +178,16 @@ std::string format_numeric(const Value& number, std::string_view text) {
 // Digits beyond the type's precision are not shown after the point.
 template <size_t kPrecision>
 std::string format_float(double number, std::string_view text) {
-  if (!std::isfinite(number))
-    return format_numeric(
-        std::isnan(number) ? make_nan_numeric() : make_infinite_numeric(number < 0 ? -1 : 1), text);
   NumberTemplate format(text);
-  const size_t integer_size = fmt::formatted_size("{:.0f}", std::abs(number));
+  const bool is_finite = std::isfinite(number);
+  const size_t integer_size =
+      is_finite ? fmt::formatted_size("{:.0f}", std::abs(number))
+                : format_value(Value::from_float(std::abs(number)), kFloat8).size();
   format.fraction_digit_count =
       std::min(format.fraction_digit_count, kPrecision - std::min(kPrecision, integer_size));
-  return NumberFormatter(format, fmt::format("{:.{}f}", number, format.fraction_digit_count))
+  return NumberFormatter(format, is_finite
+                                     ? fmt::format("{:.{}f}", number, format.fraction_digit_count)
+                                     : format_value(Value::from_float(number), kFloat8))
       .format_parts();
 }
 

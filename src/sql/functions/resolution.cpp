@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <array>
 #include "common/sql_error.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/polymorphism.h"
@@ -116,6 +117,18 @@ std::vector<TypeId> assume_known_type(std::span<const TypeId> arguments) {
     call += get_type_info(arguments[position]).display_name;
   }
   const std::string_view kind = is_operator ? "operator" : "function";
+  std::vector<Candidate> unsupported;
+  for (const std::vector<TypeId>& types : get_unsupported_overloads(name)) {
+    if (types.size() == arguments.size()) unsupported.push_back({0, types});
+  }
+  keep_callable_candidates(unsupported, arguments, is_operator);
+  if (is_unsupported_function(name) ||
+      std::ranges::any_of(unsupported, [&](const Candidate& candidate) {
+        return !is_ambiguous || std::ranges::equal(candidate.types, arguments);
+      })) {
+    throw SqlError(SqlState::kFeatureNotSupported, "{} {} is not supported", kind,
+                   is_operator ? call : fmt::format("{}({})", name, call));
+  }
   const std::string_view problem = is_ambiguous ? "is not unique" : "does not exist";
   const std::string message = is_operator ? fmt::format("operator {}: {}", problem, call)
                                           : fmt::format("function {}({}) {}", name, call, problem);
@@ -215,7 +228,6 @@ const Function& select_function(std::string_view name, std::span<const Function>
 }  // namespace
 
 ResolvedFunction resolve_function(std::string_view name, std::span<const TypeId> argument_types) {
-  reject_unsupported_function(name, argument_types);
   if (name.find(' ') != std::string_view::npos)
     throw_resolution_error(name, argument_types, false, false);
   ResolvedFunction result;
@@ -229,7 +241,14 @@ ResolvedFunction resolve_function(std::string_view name, std::span<const TypeId>
 }
 
 ResolvedFunction resolve_operator(std::string_view symbol, std::span<const TypeId> operand_types) {
-  reject_unsupported_operator(symbol);
+  // PostgreSQL has operators for name with text, so the other string is not truncated to a name.
+  std::array<TypeId, 2> widened_types{};
+  if (operand_types.size() == 2 && std::ranges::count(operand_types, kName) == 1) {
+    std::ranges::replace_copy_if(
+        operand_types, widened_types.begin(),
+        [](TypeId type) { return type == kVarchar || type == kBpchar; }, kText);
+    operand_types = widened_types;
+  }
   ResolvedFunction result;
   result.scalar =
       &select_function(symbol, get_function_overloads(symbol), operand_types, true, result);
@@ -269,6 +288,9 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
   if (common == kUnknown) return kText;
   for (const DataType& type : types) {
     if (!can_cast_implicitly(type.id, common)) {
+      if (is_record_type(common))
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "{} of records with different field types is not supported", construct);
       throw SqlError(SqlState::kCannotCoerce, "{} could not convert type {} to {}", construct,
                      format_type_name(type.id), format_type_name(common));
     }

@@ -1,5 +1,8 @@
 #include "sql/functions/registry_builder.h"
-#include "types/byte_order.h"
+
+#include <openssl/rand.h>
+#include <array>
+#include "common/sql_error.h"
 #include "types/oid_alias.h"
 
 namespace tessera {
@@ -18,12 +21,15 @@ double generate_random_fraction(FunctionContext& context) {
   return static_cast<double>(context.generate_random_bits() >> 11) * 0x1p-53;
 }
 
-// Returns a UUID of version 4 and variant 1.
-std::string generate_random_uuid(FunctionContext& context) {
-  std::string bytes;
-  append_big_endian((context.generate_random_bits() & ~uint64_t{0xF000}) | 0x4000, 8, bytes);
-  append_big_endian(context.generate_random_bits() >> 2 | uint64_t{1} << 63, 8, bytes);
-  return bytes;
+// Returns a UUID of version 4 and variant 1. Applications use these as secrets, so the bits do not
+// come from the statement's seed, which random() reveals.
+std::string generate_random_uuid() {
+  std::array<unsigned char, 16> bytes{};
+  if (RAND_bytes(bytes.data(), bytes.size()) != 1)
+    throw SqlError(SqlState::kInternalError, "could not generate random values");
+  bytes[6] = (bytes[6] & 0x0F) | 0x40;
+  bytes[8] = (bytes[8] & 0x3F) | 0x80;
+  return {bytes.begin(), bytes.end()};
 }
 
 }  // namespace

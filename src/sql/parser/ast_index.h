@@ -10,6 +10,8 @@ struct IndexElement {
   std::string column_name;
   std::optional<Expression> expression;
   std::string operator_class;
+  // Empty for the default collation.
+  std::string collation{};
   bool is_descending = false;
   bool has_nulls_first = false;
 };

@@ -152,6 +152,13 @@ ast::Expression Converter::convert_expression(const void* node) {
     }
     case T_TypeCast: {
       const auto& cast = cast_node<TypeCast>(node);
+      // libpg_query extends the grammar with a parameter in place of the string of `type 'string'`.
+      if (const auto* parameter = get_if_tagged<ParamRef>(cast.arg, T_ParamRef);
+          parameter != nullptr && cast.location < 0) {
+        throw_at(
+            SqlError(SqlState::kSyntaxError, R"(syntax error at or near "${}")", parameter->number),
+            parameter->location);
+      }
       auto result = convert_unary(Kind::kCast, cast.arg, cast.location);
       result.type = std::make_shared<ast::TypeName>(convert_type_name(*cast.typeName));
       return result;

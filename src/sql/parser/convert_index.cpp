@@ -48,15 +48,16 @@ void validate_access_method(std::string_view name) {
 }  // namespace
 
 ast::IndexElement Converter::convert_index_element(const IndexElem& node) {
-  if (node.collation != nullptr) {
-    const std::string name = get_builtin_name(node.collation, -1);
-    if (name != "C" && name != "POSIX" && name != "default") throw_unsupported("COLLATE " + name);
-  }
+  std::string collation = node.collation == nullptr ? "" : get_builtin_name(node.collation, -1);
+  if (collation == "default") collation.clear();
+  if (!collation.empty() && collation != "C" && collation != "POSIX")
+    throw_unsupported("COLLATE " + collation);
   if (node.opclassopts != nullptr) throw_unsupported("an operator class option");
   const bool is_descending = node.ordering == SORTBY_DESC;
   return {.column_name = copy_optional_string(node.name),
           .expression = convert_optional_expression(node.expr),
           .operator_class = node.opclass == nullptr ? "" : get_builtin_name(node.opclass, -1),
+          .collation = std::move(collation),
           .is_descending = is_descending,
           .has_nulls_first = node.nulls_ordering == SORTBY_NULLS_DEFAULT
                                  ? is_descending

@@ -57,6 +57,15 @@ ast::FrameBound::Kind convert_bound_kind(int options, int preceding, int current
   return (options & current_row) != 0 ? Kind::kCurrentRow : Kind::kUnbounded;
 }
 
+bool is_star_expansion(const ListCell& cell) {
+  const auto* column = get_if_tagged<ColumnRef>(cell.ptr_value, T_ColumnRef);
+  const auto* selection = get_if_tagged<A_Indirection>(cell.ptr_value, T_A_Indirection);
+  if (column == nullptr && selection == nullptr) return false;
+  return IsA(
+      get_cells(column != nullptr ? column->fields : selection->indirection).back().ptr_value,
+      A_Star);
+}
+
 }  // namespace
 
 Converter::WithScope::WithScope(Converter& converter, const WithClause* node,
@@ -306,13 +315,19 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
   const void* value = target.val;
   if (const auto* multiple = get_if_tagged<MultiAssignRef>(value, T_MultiAssignRef)) {
     const auto* link = get_if_tagged<SubLink>(multiple->source, T_SubLink);
-    if (link != nullptr && link->subLinkType == EXPR_SUBLINK && target.indirection == nullptr) {
-      ast::Expression subquery = convert_expression(link);
-      for (const int number : {multiple->colno - 1, multiple->ncolumns})
-        subquery.arguments.push_back({.kind = ast::ExpressionKind::kInteger, .integer = number});
-      return {convert_target_column(target), std::move(subquery)};
-    }
     const auto* row = get_if_tagged<RowExpr>(multiple->source, T_RowExpr);
+    const bool is_subquery = link != nullptr && link->subLinkType == EXPR_SUBLINK;
+    // Only the binder knows the columns of these sources.
+    if ((is_subquery ||
+         (row != nullptr && std::ranges::any_of(get_cells(row->args), is_star_expansion))) &&
+        target.indirection == nullptr) {
+      ast::Expression source = is_subquery
+                                   ? convert_expression(link)
+                                   : convert_unary(ast::ExpressionKind::kField, row, row->location);
+      for (const int number : {multiple->colno - 1, multiple->ncolumns})
+        source.arguments.push_back({.kind = ast::ExpressionKind::kInteger, .integer = number});
+      return {convert_target_column(target), std::move(source)};
+    }
     if (row == nullptr) {
       throw_unsupported("a multiple-column assignment from anything but a row or a subquery",
                         target.location);

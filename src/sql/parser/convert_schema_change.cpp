@@ -168,6 +168,11 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       const auto& alter = cast_node<AlterTableStmt>(node);
       const std::optional<ObjectKind> kind = convert_object_kind(alter.objtype);
       if (!kind || kind == ObjectKind::kType) return std::nullopt;
+      for (const ListCell& cell : get_cells(alter.cmds)) {
+        if (kind == ObjectKind::kIndex &&
+            cast_node<AlterTableCmd>(cell.ptr_value).subtype == AT_SetStatistics)
+          throw_unsupported("ALTER INDEX ... SET STATISTICS");
+      }
       return {{convert_alter_table(alter, *kind)}};
     }
     case T_RenameStmt:

@@ -167,7 +167,7 @@ ast::Statement make_copy_query(const ast::CopyStatement& copy) {
   ast::SelectStatement select{.from = {{.source = copy.table}}};
   for (const ast::ColumnName& column : copy.columns) {
     select.items.push_back(
-        {.expression = {.kind = ast::ExpressionKind::kColumn, .text = column.name}});
+        {.expression = {.kind = ast::ExpressionKind::kColumn, .integer = 1, .text = column.name}});
   }
   if (copy.columns.empty()) {
     select.items.push_back({.expression = {.kind = ast::ExpressionKind::kStar, .integer = 1}});
@@ -264,8 +264,11 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_DeclareCursorStmt: {
       const auto& cursor = cast_node<DeclareCursorStmt>(node);
       if ((cursor.options & CURSOR_OPT_BINARY) != 0) throw_unsupported("a BINARY cursor");
+      const bool takes_locks = cast_node<SelectStmt>(cursor.query).lockingClause != nullptr;
+      if (takes_locks && (cursor.options & (CURSOR_OPT_SCROLL | CURSOR_OPT_HOLD)) != 0)
+        throw_unsupported("a SCROLL or WITH HOLD cursor with a locking clause");
       statement.node = ast::DeclareCursorStatement{
-          cursor.portalname, (cursor.options & CURSOR_OPT_NO_SCROLL) == 0,
+          cursor.portalname, !takes_locks && (cursor.options & CURSOR_OPT_NO_SCROLL) == 0,
           (cursor.options & CURSOR_OPT_HOLD) != 0, convert_nested_statement(cursor.query)};
       return;
     }

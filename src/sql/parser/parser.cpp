@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "sql/parser/comments.h"
 #include "sql/parser/new_stack.h"
 #include "sql/parser/raw_tree.h"
 
@@ -71,15 +72,27 @@ std::vector<ast::Statement> parse_statements(std::string_view text) {
     throw SqlError(SqlState::kCharacterNotInRepertoire,
                    "invalid byte sequence for encoding \"UTF8\": 0x00");
   }
-  const std::string terminated_text(text);
+  std::string terminated_text(text);
   MemoryContext memory_context = pg_query_enter_memory_context();
   PgQueryInternalParsetreeAndError result{};
-  const absl::Cleanup release_result = [&] {
+  const auto free_result = [&] {
     if (result.error != nullptr) pg_query_free_error(result.error);
     std::free(result.stderr_buffer);
+  };
+  const absl::Cleanup release_result = [&] {
+    free_result();
     pg_query_exit_memory_context(memory_context);
   };
-  const auto run_grammar = [&] { result = pg_query_raw_parse(terminated_text.c_str()); };
+  const auto run_grammar = [&] {
+    result = pg_query_raw_parse(terminated_text.c_str());
+    // libpg_query's lookahead takes a comment for the token after NOT, NULLS or WITH.
+    if (result.error == nullptr || !erase_comments(terminated_text)) return;
+    free_result();
+    // The scan has left the memory context.
+    pg_query_exit_memory_context(memory_context);
+    memory_context = pg_query_enter_memory_context();
+    result = pg_query_raw_parse(terminated_text.c_str());
+  };
   const size_t stack_size = text.size() * kGrammarStackBytesPerTextByte;
   if (stack_size <= kMaxGrammarStackSize) {
     run_grammar();
@@ -88,7 +101,7 @@ std::vector<ast::Statement> parse_statements(std::string_view text) {
   }
   if (result.error != nullptr) {
     SqlError error(classify_grammar_error(result.error->message), "{}", result.error->message);
-    error.position = get_byte_position(text, result.error->cursorpos);
+    error.position = get_byte_position(terminated_text, result.error->cursorpos);
     throw error;
   }
   std::vector<ast::Statement> statements;

@@ -125,7 +125,8 @@ Subquery plan_subquery(uint32_t index, PlanningContext& context) {
   }
   return {subquery.kind, plan_select(std::move(select), context), subquery.is_correlated,
           subquery.variables,
-          /*is_cacheable=*/!subquery.is_volatile && !context.has_correlated_cte};
+          /*is_cacheable=*/subquery.is_deferred ||
+              (!subquery.is_volatile && !context.has_correlated_cte)};
 }
 
 CtePlan plan_cte(BoundCte& cte, PlanningContext& context) {

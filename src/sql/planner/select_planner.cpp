@@ -97,12 +97,14 @@ class SelectPlanner {
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
     while (!select_.windows.empty()) plan_last_window();
-    if (!select_.set_returning_calls.empty()) plan_set_returning_calls();
+    const bool postpones_outputs = can_postpone_outputs();
+    if (!postpones_outputs) plan_set_returning_calls();
     if (select_.is_distinct) plan_distinct();
     if (select_.lock_policy) {
       plan_locking(*select_.lock_policy);
     } else if (!select_.distinct_on.empty()) {
-      plan_distinct_on();
+      plan_distinct_on(postpones_outputs);
+      plan_set_returning_calls();
     } else {
       plan_order();
     }
@@ -259,6 +261,7 @@ class SelectPlanner {
   }
 
   void plan_set_returning_calls() {
+    if (select_.set_returning_calls.empty()) return;
     ProjectSetNode project{std::exchange(select_.set_returning_calls, {})};
     ExpressionUses arguments;
     for (FunctionScanNode& call : project.calls) {
@@ -273,9 +276,26 @@ class SelectPlanner {
     pipeline_.add_operator(std::move(project));
   }
 
+  // With ORDER BY, PostgreSQL evaluates set-returning and volatile outputs after DISTINCT ON.
+  [[nodiscard]] bool can_postpone_outputs() const {
+    return !select_.distinct_on.empty() && select_.has_order_by_clause &&
+           absl::c_none_of(select_.order_by, [&](const BoundSortKey& key) {
+             return select_.outputs[key.output_index]->contains_kind(
+                 ExpressionKind::kSetReturningCall);
+           });
+  }
+
   // Each worker keeps its own first row for each key.
-  void plan_distinct_on() {
-    pipeline_.compute_uses(list_uses(select_.outputs));
+  void plan_distinct_on(bool postpones_outputs) {
+    if (postpones_outputs) {
+      ExpressionUses keys;
+      ExpressionUses later_uses = list_output_uses(select_);
+      for (const BoundSortKey& key : select_.order_by)
+        std::erase(later_uses, keys.emplace_back(&select_.outputs[key.output_index]));
+      pipeline_.compute_uses(keys, later_uses);
+    } else {
+      pipeline_.compute_uses(list_uses(select_.outputs));
+    }
     DistinctNode distinct;
     for (const uint32_t index : select_.distinct_on)
       distinct.keys.push_back(select_.outputs[index]);

@@ -107,13 +107,13 @@ TEST(Functions, RejectRegularExpressionsThatCannotBeMatchedExactly) {
   }
 }
 
-TEST(Functions, GenerateUuidsFromTheSeed) {
+TEST(Functions, GenerateUuidsIndependentlyOfTheSeed) {
   std::set<std::string> uuids;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     FunctionContext context;
     context.random_state[seed % 2] = seed;
     const Value uuid = call_function("gen_random_uuid()", {}, context);
-    EXPECT_EQ(call_function("gen_random_uuid()", {}, context), uuid);
+    EXPECT_NE(call_function("gen_random_uuid()", {}, context), uuid);
     EXPECT_THAT(format_value(uuid, kUuid), testing::MatchesRegex(".{14}4.{4}[89ab].{16}"));
     uuids.insert(format_value(uuid, kUuid));
   }

@@ -1,6 +1,7 @@
 #include "sql/executor/operators/window_partition.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tessera {
 
@@ -21,6 +22,11 @@ bool is_invalid_offset(const Value& offset) {
     default:
       return compare_values(offset, Value::from_interval({})) < 0;
   }
+}
+
+bool is_nan(const Value& value) {
+  if (value.get_kind() == ValueKind::kFloat) return std::isnan(value.get_float());
+  return value.get_kind() == ValueKind::kNumeric && value.get_numeric_form() == NumericForm::kNan;
 }
 
 }  // namespace
@@ -112,10 +118,12 @@ size_t WindowPartition::find_range_bound(const FrameBound& bound, size_t row_ind
     return is_end ? get_peers(row_index).end : get_peers(row_index).start;
   }
   const Value limit = evaluate_expression(*bound.range_limit, get_key(row_index), context_);
+  // An infinite offset from the opposite infinity reaches every number.
+  const bool includes_all_numbers = is_nan(limit) && !is_nan(get_key(row_index)[0]);
   const auto first_group = std::ranges::partition_point(group_starts_, [&](size_t index) {
     const Value value = evaluate_expression(*bound.range_key, get_key(index), context_);
     if (value.is_null()) return key.is_nulls_first;
-    const int order = compare_values(value, limit);
+    const int order = includes_all_numbers ? int{is_nan(value)} : compare_values(value, limit);
     return order == 0 ? is_end : (order > 0) == key.is_descending;
   });
   return get_group_start(first_group - group_starts_.begin());
