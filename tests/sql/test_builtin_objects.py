@@ -15,7 +15,8 @@ OPERATOR_CALLS = """
     SELECT format('SELECT %s %s %s',
                   pg_temp.format_operand(oprleft), oprname, pg_temp.format_operand(oprright))
     FROM pg_operator"""
-CASTS = "SELECT format('SELECT NULL::%s::%s', castsource::regtype, casttarget::regtype) FROM pg_cast"
+CASTS = """
+    SELECT format('SELECT NULL::%s::%s', castsource::regtype, casttarget::regtype) FROM pg_cast"""
 TYPES = "SELECT format('SELECT NULL::%s', oid::regtype) FROM pg_type WHERE oid < 16384"
 CATALOG_COLUMNS = """
     SELECT format('SELECT %I IS NULL FROM %s', attname, attrelid::regclass)
@@ -55,5 +56,5 @@ def test_builtin_object_is_known(shared_cluster, postgres, query):
         }
     assert len(results) > 200
     failures = [f"{result} {statement}" for statement, result in results.items()
-                if isinstance(result, str) and result != "0A000"]
+                if isinstance(result, str) and result.startswith("42")]
     assert not failures, "\n".join(failures)

@@ -127,6 +127,8 @@ ExpressionList ExpressionBinder::bind_builtin_arguments(const ast::Expression& c
   validate_argument_names(call.arguments);
   const std::optional<std::vector<size_t>> indexes = match_arguments(overloads[0], call.arguments);
   if (!indexes) {
+    if (call.arguments.empty() || call.arguments.back().kind != Syntax::kNamedArgument)
+      return bind_expressions(call.arguments);
     throw SqlError(SqlState::kUndefinedFunction, "function {} with these arguments does not exist",
                    call.text);
   }
