@@ -3,13 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "rpc/frame.h"
-#include "sql/executor/shard_dispatcher.h"
+#include "transaction/participant/access/advisory_locks.h"
+#include "transaction/participant/access/savepoints.h"
 
 namespace tessera {
 namespace {
 
-// A request commits only if its answer certainly fits in a message: the error for an oversized
-// answer would hide the commit. The coordinator then commits with a request of its own.
+// A request commits only if its response certainly fits in a message: the error for an oversized
+// response would hide the commit. The coordinator then commits with a request of its own.
 constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
 
 }  // namespace
@@ -32,21 +33,21 @@ ExecutionService::ExecutionService(RpcNode& rpc_node, ShardSet& shards,
   rpc_node.register_handler<proto::CancelRequest>(
       [this](const proto::CancelRequest& request, RpcCaller caller) {
         const auto found = streams_.find({caller.connection_id, request.execution_id()});
-        if (found != streams_.end()) found->second->execution.cancel_execution();
+        if (found != streams_.end()) found->second->execution.get_context().cancel_execution();
       });
 }
 
 void ExecutionService::cancel_connection(ConnectionId connection_id) {
   for (auto entry = streams_.lower_bound({connection_id, 0});
        entry != streams_.end() && entry->first.first == connection_id; ++entry) {
-    entry->second->execution.cancel_execution();
+    entry->second->execution.get_context().cancel_execution();
   }
 }
 
 Timestamp ExecutionService::find_oldest_snapshot() {
   Timestamp oldest = shards_.get_environment().generate_snapshot();
   for (const auto& [id, stream] : streams_) {
-    if (const Timestamp snapshot = stream->execution.get_snapshot()) {
+    if (const Timestamp snapshot = stream->execution.get_context().get_snapshot()) {
       oldest = std::min(oldest, snapshot);
     }
   }
@@ -54,12 +55,15 @@ Timestamp ExecutionService::find_oldest_snapshot() {
 }
 
 // A request is rejected as a whole before it changes anything, so the coordinator can resend it.
-Execution::Targets ExecutionService::admit_request(const proto::ExecuteRequest& request,
-                                                   RpcCaller caller) {
+RequestTargets ExecutionService::admit_request(const proto::ExecuteRequest& request,
+                                               RpcCaller caller) {
   if (request.shards().empty()) {
     throw SqlError(SqlState::kInternalError, "ExecuteRequest names no shard");
   }
-  Execution::Targets targets;
+  if (request.has_roll_back() && request.locking().savepoint_id() == 0) {
+    throw SqlError(SqlState::kProtocolViolation, "a rollback names no savepoint");
+  }
+  RequestTargets targets;
   for (const auto& shard : request.shards()) {
     auto primary = shards_.find_primary(shard.shard_id());
     if (!primary || primary->get_epoch() != shard.epoch()) {
@@ -71,35 +75,35 @@ Execution::Targets ExecutionService::admit_request(const proto::ExecuteRequest& 
     }
     auto transaction = primary->get_locks().find_transaction(request.transaction_id());
     if (request.is_pipelined() &&
-        shard.prior_request_count() > (transaction ? transaction->request_count : 0)) {
+        shard.prior_request_count() > (transaction ? transaction->requests.accepted_count : 0)) {
       throw SqlError(SqlState::kNotPrimary, "shard {} has refused an earlier request",
                      shard.shard_id());
     }
-    if (shard.prior_request_count() != (transaction ? transaction->request_count : 0) ||
-        (transaction && transaction->state != ShardTransaction::State::kActive)) {
+    if (shard.prior_request_count() != (transaction ? transaction->requests.accepted_count : 0) ||
+        (transaction && !transaction->commit.is_active())) {
       throw make_unavailable_error(shard.shard_id());
     }
-    if (primary->is_draining() && request.takes_locks() && !transaction) {
+    if (primary->is_draining() && request.has_locking() && !transaction) {
       throw make_draining_error(shard.shard_id());
     }
     targets.push_back({std::move(primary), std::move(transaction)});
   }
-  for (auto& [primary, transaction, is_settled] : targets) {
-    primary->load.count_request(request.takes_locks());
-    if (!request.takes_locks()) continue;
+  for (auto& [primary, transaction, is_stable] : targets) {
+    primary->load.count_request(request.has_locking());
+    if (!request.has_locking()) continue;
     if (!transaction) {
       transaction =
           primary->get_locks().add_transaction(request.transaction_id(), caller.connection_id);
       transaction->start_time = rpc_node_.get_loop().get_time();
     }
-    ++transaction->request_count;
-    ++transaction->running_request_count;
+    ++transaction->requests.accepted_count;
+    ++transaction->requests.running_count;
   }
   return targets;
 }
 
 Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller caller) {
-  Execution::Targets targets;
+  RequestTargets targets;
   try {
     targets = admit_request(request, caller);
   } catch (const SqlError& error) {
@@ -120,7 +124,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     failure = std::make_unique<SqlError>(std::move(error));
   }
   // An error can depend on any provisional value.
-  if (failure && execution.has_provisional_reads()) {
+  if (failure && execution.get_provisional_reader().has_provisional_reads()) {
     try {
       co_await execution.confirm_provisional_versions();
     } catch (SqlError& error) {
@@ -128,33 +132,35 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     }
   }
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
-  if (request.takes_locks()) {
-    for (const auto& [primary, transaction, is_settled] : execution.get_targets()) {
-      --transaction->running_request_count;
-      if (transaction->undo_log) transaction->ended.notify_all();
+  if (request.has_locking()) {
+    for (const auto& [primary, transaction, is_stable] : execution.get_context().get_targets()) {
+      --transaction->requests.running_count;
+      if (transaction->undo_log) transaction->progress.notify_all();
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
       // rolls it back or aborts.
-      if (is_redirected || (failure && stream.has_started_program && request.savepoint_id() == 0)) {
-        if (!is_redirected) transaction->failure = std::make_unique<SqlError>(*failure);
-        primary->finish_transaction(*transaction, 0);
+      if (is_redirected ||
+          (failure && stream.has_started_program && request.locking().savepoint_id() == 0)) {
+        if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
+        primary->abort_transaction(*transaction);
       }
     }
   }
 
   try {
     if (stream.caller.request_id == 0) co_await wait_for_caller(stream);
-    // The log of a commit confirms the primary. Every other answer needs the lease, errors too.
-    if (!failure && request.commits() && stream.caller.request_id == caller.request_id &&
+    // The log of a commit confirms the primary. Every other response needs the lease, errors too.
+    if (!failure && request.run_program().commits() &&
+        stream.caller.request_id == caller.request_id &&
         response.batch().size() <= kMaxCommittingBatchSize) {
-      co_await execution.get_targets().front().primary->commit_transaction(
-          request.transaction_id(), request.must_log_commit());
+      co_await execution.get_context().get_targets().front().primary->commit_transaction(
+          request.transaction_id(), request.run_program().must_log_commit());
       response.set_is_committed(true);
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {
       // 55P03 says nothing about the rows, and must not be delayed.
       if (!is_redirected && failure->sqlstate != SqlState::kLockNotAvailable) {
-        co_await execution.confirm_leases();
+        co_await execution.get_context().confirm_leases();
       }
       rpc_node_.send_error(stream.caller, *failure);
     } else {
@@ -167,40 +173,52 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
 
 Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, Stream& stream,
                                         proto::ExecuteResponse& response) {
-  if (request.takes_locks() && request.savepoint_id() != 0) {
-    stream.execution.mark_savepoint();
-    if (request.rolls_back()) co_return co_await stream.execution.roll_back_to_savepoint();
+  Execution& execution = stream.execution;
+  RequestContext& context = execution.get_context();
+  if (request.locking().savepoint_id() != 0) mark_savepoint(context);
+  if (request.has_roll_back()) {
+    co_return co_await roll_back_to_savepoint(context, execution.get_validator());
   }
-  const bool is_new =
-      request.takes_locks() ? !request.holds_other_locks() : request.transaction_id() == 0;
+  const bool is_new = request.has_locking() ? !request.locking().holds_other_locks()
+                                            : request.transaction_id() == 0;
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
-  co_await stream.execution.open_relation();
-  switch (static_cast<ShardOperation>(request.operation())) {
-    case ShardOperation::kValidateReads:
-      co_return co_await stream.execution.validate_reads();
-    case ShardOperation::kCheckReads:
-      co_return co_await stream.execution.check_reads();
-    case ShardOperation::kAcquireAdvisoryLock:
-      if (co_await stream.execution.acquire_advisory_lock()) response.set_batch("granted");
+  co_await execution.open_relation();
+  switch (request.operation_case()) {
+    case proto::ExecuteRequest::kRunProgram:
+      break;
+    case proto::ExecuteRequest::kValidateReads:
+      co_return co_await execution.get_validator().validate_reads();
+    case proto::ExecuteRequest::kCheckReads:
+      co_return co_await execution.get_validator().check_reads();
+    case proto::ExecuteRequest::kAcquireAdvisoryLock:
+      if (co_await acquire_advisory_lock(context, execution.get_locker())) {
+        response.set_batch("granted");
+      }
       co_return;
-    case ShardOperation::kInheritAdvisoryLocks:
-      co_return stream.execution.inherit_advisory_locks();
-    case ShardOperation::kWatchTransaction:
-      co_return co_await stream.execution.watch_transaction();
-    default:
-      if (request.program().empty()) co_return;
+    case proto::ExecuteRequest::kInheritAdvisoryLocks:
+      co_return inherit_advisory_locks(context);
+    case proto::ExecuteRequest::kWatchTransaction:
+      co_return co_await watch_transaction(context);
+    // These are complete.
+    case proto::ExecuteRequest::kOpenRelation:
+    case proto::ExecuteRequest::kWaitForWriters:
+    case proto::ExecuteRequest::kRollBack:
+      co_return;
+    case proto::ExecuteRequest::OPERATION_NOT_SET:
+      throw SqlError(SqlState::kProtocolViolation, "ExecuteRequest has no operation");
   }
 
   absl::InlinedVector<std::string_view, 1> inputs;
   for (const auto& shard : request.shards()) inputs.push_back(shard.input());
   stream.has_started_program = true;
-  const auto program = program_runner_.start_program(request.program(), request.arguments(), inputs,
-                                                     stream.execution);
+  const auto program = program_runner_.start_program(
+      request.run_program().program(), request.run_program().arguments(), inputs, stream.execution);
   // The next batch is produced while the previous one travels.
   while (co_await program->produce_batch(*response.mutable_batch())) {
     co_await stream.execution.yield_if_needed();
     if (response.batch().empty()) continue;
-    co_await stream.execution.forbid_restart();
+    if (!context.has_sent_batch()) co_await execution.get_snapshot_reader().prepare_streaming();
+    context.record_sent_batch();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
     co_await send_batch(stream, response);
@@ -210,17 +228,18 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
 
 Task<> ExecutionService::wait_for_caller(Stream& stream) {
   while (stream.caller.request_id == 0) {
-    if (stream.execution.is_canceled()) {
+    if (stream.execution.get_context().is_canceled()) {
       throw SqlError(SqlState::kQueryCanceled, "canceling statement");
     }
-    co_await stream.execution.wait_on_queue(stream.fetch_arrived);
+    co_await stream.execution.get_context().wait_on_queue(stream.fetch_arrived);
   }
 }
 
 Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
-  if (stream.execution.has_provisional_reads()) co_await stream.execution.prepare_answer(response);
-  co_await stream.execution.confirm_leases();
-  stream.execution.report_reads(response);
+  if (stream.execution.get_provisional_reader().has_provisional_reads())
+    co_await stream.execution.get_provisional_reader().prepare_response(response);
+  co_await stream.execution.get_context().confirm_leases();
+  stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);
 }

@@ -23,7 +23,7 @@ class ExecutionService {
   // A running request.
   struct Stream {
     Execution& execution;
-    // The call that the next batch answers; request_id is 0 if there is none.
+    // The call that the next batch responds to; request_id is 0 if there is none.
     RpcCaller caller;
     WaitQueue fetch_arrived;
     bool has_started_program = false;
@@ -31,7 +31,7 @@ class ExecutionService {
   // A connection and an execution id.
   using StreamId = std::pair<ConnectionId, uint64_t>;
 
-  Execution::Targets admit_request(const proto::ExecuteRequest& request, RpcCaller caller);
+  RequestTargets admit_request(const proto::ExecuteRequest& request, RpcCaller caller);
   Task<> serve_request(proto::ExecuteRequest request, RpcCaller caller);
   // Sends all batches but the last one, which it leaves in `response`.
   Task<> stream_batches(const proto::ExecuteRequest& request, Stream& stream,

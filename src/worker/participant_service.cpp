@@ -110,8 +110,8 @@ Task<> ParticipantService::wait_for_preparations(const proto::SnapshotRequest& r
     if (!primary) continue;
     for (const auto& predecessor :
          primary->get_locks().find_active_transactions(request.predecessor_ids())) {
-      while (predecessor->state == ShardTransaction::State::kActive) {
-        co_await predecessor->ended.wait_for_notification(rpc_node_.get_loop());
+      while (predecessor->commit.is_active()) {
+        co_await predecessor->progress.wait_for_notification(rpc_node_.get_loop());
       }
     }
   }
@@ -142,14 +142,15 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   for (const auto& [shard_id, transaction] : undecided) {
-    while (transaction->state != ShardTransaction::State::kEnded) {
+    while (!transaction->commit.has_ended()) {
       const TimePoint now = environment.loop.get_time();
-      if (transaction->is_home_unavailable && now - transaction->prepare_time > kInDoubtTimeout) {
+      if (transaction->resolution.is_home_unavailable &&
+          now - transaction->commit.get_prepare_time() > kInDoubtTimeout) {
         response.add_missed_shard_ids(shard_id);
         break;
       }
-      co_await transaction->ended.wait_for_notification(environment.loop,
-                                                        now + kInDoubtPollInterval);
+      co_await transaction->progress.wait_for_notification(environment.loop,
+                                                           now + kInDoubtPollInterval);
     }
   }
   response.set_timestamp(environment.generate_snapshot());
@@ -174,7 +175,7 @@ Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, S
                                          proto::PrepareResponse& response) {
   const TransactionId id = request.transaction_id();
   const auto primary = get_primary(shard_id);
-  proto::Vote vote;
+  proto::CommitVote vote;
   if (shard_id == get_home_shard(id)) {
     *vote.mutable_participant_shard_ids() = request.participant_shard_ids();
   }
@@ -205,8 +206,11 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
     if (!transaction) continue;
     // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
     // chunks can be prepared on the home shard and decided there, so only recovery may end them.
-    if (transaction->is_restored && shard_id == get_home_shard(transaction->id)) continue;
-    primary->finish_transaction(*transaction, request.commit_timestamp());
+    if (transaction->commit.is_restored() && shard_id == get_home_shard(transaction->id)) continue;
+    primary->finish_transaction(*transaction,
+                                request.has_commit_timestamp()
+                                    ? TransactionOutcome::make_commit(request.commit_timestamp())
+                                    : TransactionOutcome::make_abort());
   }
 }
 
@@ -227,14 +231,14 @@ proto::ActivityResponse ParticipantService::list_activity() {
   proto::ActivityResponse response;
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {
     for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
-      if (transaction->state == ShardTransaction::State::kPrepared) {
+      if (transaction->commit.is_prepared()) {
         auto& prepared = *response.add_prepared_transactions();
         prepared.set_transaction_id(id);
         prepared.set_shard_id(shard_id);
-        prepared.set_age_microseconds((now - transaction->prepare_time) / 1us);
+        prepared.set_age_microseconds((now - transaction->commit.get_prepare_time()) / 1us);
         prepared.set_has_coordinator(transaction->connection_id != 0);
       }
-      for (const LockWaiter* waiter : transaction->waiters) {
+      for (const LockWaiter* waiter : transaction->requests.waiters) {
         if (!waiter->is_linked()) continue;
         for (const ShardTransaction* blocker : waiter->lock.find_blockers(*waiter)) {
           auto& wait = *response.add_lock_waits();

@@ -20,7 +20,7 @@ class ParticipantService {
   void fill_report(LoopReport& report);
 
  private:
-  // Registers `method` as the handler of `Request`. Its result or SqlError is the answer.
+  // Registers `method` as the handler of `Request`. Its result or SqlError is the response.
   template <typename Request, typename Response>
   void register_method(Task<Response> (ParticipantService::*method)(Request));
   template <typename Response>

@@ -12,7 +12,7 @@
 
 namespace tessera {
 
-// What a request without a program does. The numbers are sent.
+// What a request without a program does.
 enum class ShardOperation : uint8_t {
   kNone,
   // Each input is a ReadSet.
@@ -24,8 +24,6 @@ enum class ShardOperation : uint8_t {
   // Each input is a sequence of encoded transaction ids. Shares their advisory locks, or throws
   // 40001 if the shard has lost one of them.
   kInheritAdvisoryLocks,
-  // Like kValidateReads, but outside the transaction and without protecting the ranges.
-  kCheckReads,
 };
 
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.

@@ -30,7 +30,7 @@ void send_outcome(const TransactionRecord& transaction, Timestamp commit_timesta
                   bool includes_home) {
   auto groups = group_participants<proto::FinishRequest>(transaction, includes_home);
   for (auto& [peer, request] : groups.get_groups()) {
-    request.set_commit_timestamp(commit_timestamp);
+    if (commit_timestamp != 0) request.set_commit_timestamp(commit_timestamp);
     peer->send_message(request);
   }
 }
@@ -152,7 +152,8 @@ Task<> run_commit_protocol(DriverSession& session) {
                                                      : commit_sequentially(session);
 }
 
-Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, bool force_abort) {
+Task<proto::TransactionStatus> fetch_verdict(DriverContext& context, TransactionId id,
+                                             bool force_abort) {
   proto::ResolveRequest request;
   request.add_transaction_ids(id);
   request.set_force_abort(force_abort);
@@ -160,19 +161,20 @@ Task<proto::Verdict> fetch_verdict(DriverContext& context, TransactionId id, boo
   do {
     const auto result = co_await context.cluster_view.get_primary_peer(get_home_shard(id))
                             .call_method<proto::ResolveResponse>(request);
-    if (result.response.verdicts_size() == 1 &&
-        result.response.verdicts(0).status() != proto::Verdict::UNAVAILABLE) {
-      co_return result.response.verdicts(0);
+    if (result.response.statuses_size() == 1 &&
+        result.response.statuses(0).code() != proto::TransactionStatus::UNAVAILABLE) {
+      co_return result.response.statuses(0);
     }
   } while (co_await retry_pacer.wait_before_retry());
-  co_return proto::Verdict();
+  co_return proto::TransactionStatus();
 }
 
 Task<Timestamp> resolve_commit(DriverSession& session) {
   const TransactionId id = session.transaction.id;
-  const proto::Verdict verdict = co_await fetch_verdict(session.context, id, /*force_abort=*/true);
-  if (verdict.status() == proto::Verdict::COMMITTED) co_return verdict.commit_timestamp();
-  if (verdict.status() != proto::Verdict::ABORTED) throw make_unknown_outcome_error(id);
+  const proto::TransactionStatus verdict =
+      co_await fetch_verdict(session.context, id, /*force_abort=*/true);
+  if (verdict.code() == proto::TransactionStatus::COMMITTED) co_return verdict.commit_timestamp();
+  if (verdict.code() != proto::TransactionStatus::ABORTED) throw make_unknown_outcome_error(id);
   send_abort(session.transaction);
   throw SqlError(SqlState::kSerializationFailure,
                  "could not commit: a shard of transaction {} lost its primary or its connection",

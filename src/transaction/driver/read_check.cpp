@@ -6,9 +6,6 @@
 namespace tessera {
 namespace {
 
-// The check cannot be canceled, so it does not wait for a transaction that is in doubt.
-constexpr Duration kCommitWaitTimeout = 1s;
-
 Task<> send_check(RpcPeer& peer, proto::ExecuteRequest request) {
   const auto result = co_await peer.call_method<proto::ExecuteResponse>(request);
   if (result.status == RpcStatus::kOk) co_return;
@@ -32,8 +29,7 @@ Task<> check_reads(DriverSession& session) {
   for (auto& [peer, request] : requests.get_groups()) {
     request.set_execution_id(++session.context.last_execution_id);
     request.set_snapshot(session.transaction.snapshot);
-    request.set_lock_timeout_nanoseconds(kCommitWaitTimeout.count());
-    request.set_operation(static_cast<uint32_t>(ShardOperation::kCheckReads));
+    request.mutable_check_reads();
     calls.start_task(send_check(*peer, std::move(request)));
   }
   co_await calls.wait_for_tasks();

@@ -155,8 +155,6 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   const TransactionRecord& transaction = session_.transaction;
   const StatementOptions& options = session_.statement.options;
   request.set_execution_id(++session_.context.last_execution_id);
-  request.set_program(request_.program.data(), request_.program.size());
-  request.set_arguments(request_.arguments);
   request.set_relation_id(request_.relation.relation_id);
   request.set_relation_version(request_.relation.version);
   for (const auto& [relation_id, version] : request_.joined_relations) {
@@ -169,30 +167,50 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_transaction_id(transaction.id);
   request.set_command_id(command_id_);
   request.set_is_pipelined(follows_unanswered_call());
-  request.set_waits_for_writers_of(request_.waits_for_writers_of);
   session_.add_predecessor_ids(request);
-  request.set_operation(static_cast<uint32_t>(request_.operation));
   request.set_reports_reads(reports_reads_);
+  fill_operation(request);
   if (!request_.takes_locks) return;
-  if (request_.operation == ShardOperation::kAcquireAdvisoryLock ||
-      request_.operation == ShardOperation::kInheritAdvisoryLocks) {
-    request.set_lock_group_id(session_.open_lock_group().id);
+  auto& locking = *request.mutable_locking();
+  if (request.has_acquire_advisory_lock() || request.has_inherit_advisory_locks()) {
+    locking.set_lock_group_id(session_.open_lock_group().id);
   }
-  request.set_takes_locks(true);
-  request.set_commits(can_commit_);
-  request.set_must_log_commit(transaction.is_id_disclosed);
-  request.set_is_repeatable_read(options.isolation_level != IsolationLevel::kReadCommitted);
-  request.set_lock_timeout_nanoseconds(options.lock_timeout.count());
-  request.set_victim_rank(get_victim_rank());
-  request.set_holds_other_locks(holds_other_locks);
-  request.set_savepoint_id(savepoint_id_);
-  request.set_rolls_back(is_rollback_);
+  locking.set_lock_timeout_nanoseconds(options.lock_timeout.count());
+  locking.set_victim_rank(get_victim_rank());
+  locking.set_holds_other_locks(holds_other_locks);
+  locking.set_savepoint_id(savepoint_id_);
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
-    request.set_relation_lock_mode(static_cast<uint32_t>(mode));
+    locking.set_relation_lock_mode(static_cast<uint32_t>(mode));
   }
-  request.set_is_tentative(request_.is_tentative);
-  request.set_is_nowait(request_.relation_lock.wait_policy == LockWaitPolicy::kNoWait);
-  if (new_relation_version_) request.set_new_relation_version(*new_relation_version_);
+  locking.set_is_nowait(request_.relation_lock.wait_policy == LockWaitPolicy::kNoWait);
+}
+
+void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
+  if (!request_.program.empty()) {
+    auto& run = *request.mutable_run_program();
+    run.set_program(request_.program.data(), request_.program.size());
+    run.set_arguments(request_.arguments);
+    run.set_is_repeatable_read(session_.statement.options.isolation_level !=
+                               IsolationLevel::kReadCommitted);
+    run.set_commits(can_commit_);
+    run.set_must_log_commit(session_.transaction.is_id_disclosed);
+  } else if (is_rollback_) {
+    request.mutable_roll_back();
+  } else if (request_.waits_for_writers_of != 0) {
+    request.mutable_wait_for_writers()->set_table_id(request_.waits_for_writers_of);
+  } else if (request_.operation == ShardOperation::kValidateReads) {
+    request.mutable_validate_reads();
+  } else if (request_.operation == ShardOperation::kAcquireAdvisoryLock) {
+    request.mutable_acquire_advisory_lock();
+  } else if (request_.operation == ShardOperation::kInheritAdvisoryLocks) {
+    request.mutable_inherit_advisory_locks();
+  } else if (request_.operation == ShardOperation::kWatchTransaction) {
+    request.mutable_watch_transaction();
+  } else {
+    auto& open = *request.mutable_open_relation();
+    open.set_is_tentative(request_.is_tentative);
+    if (new_relation_version_) open.set_new_version(*new_relation_version_);
+  }
 }
 
 template <typename Request>
@@ -318,7 +336,7 @@ bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
 
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
   const ShardId first_shard_id = call.request.shards(0).shard_id();
-  if (call.request.commits() && !call.has_received_batch &&
+  if (call.request.run_program().commits() && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
     // Even if the transaction committed, the statement's results are lost.

@@ -48,6 +48,7 @@ class RequestStream final : public ShardStream {
   [[nodiscard]] uint64_t get_victim_rank() const;
   void send_calls(std::vector<ShardInput> shards);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
+  void fill_operation(proto::ExecuteRequest& request) const;
   template <typename Request>
   static void send_rpc(const CallPointer& call, const Request& request);
   // Runs when the result arrives, because a pipelined stream is read only much later.

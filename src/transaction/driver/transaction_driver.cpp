@@ -199,15 +199,15 @@ class SessionTransaction final : public DistributedTransaction {
     if (co_await is_future_transaction_id(session_.context, id)) {
       throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
-    const proto::Verdict verdict = co_await fetch_verdict(session_.context, id, force_abort);
-    switch (verdict.status()) {
-      case proto::Verdict::IN_PROGRESS:
+    const proto::TransactionStatus verdict = co_await fetch_verdict(session_.context, id, force_abort);
+    switch (verdict.code()) {
+      case proto::TransactionStatus::IN_PROGRESS:
         co_return TransactionStatus::kInProgress;
-      case proto::Verdict::COMMITTED:
+      case proto::TransactionStatus::COMMITTED:
         co_return TransactionStatus::kCommitted;
-      case proto::Verdict::ABORTED:
+      case proto::TransactionStatus::ABORTED:
         co_return TransactionStatus::kAborted;
-      case proto::Verdict::EXPIRED:
+      case proto::TransactionStatus::EXPIRED:
         co_return TransactionStatus::kUnknown;
       default:
         throw SqlError(SqlState::kSerializationFailure,

@@ -37,7 +37,7 @@ std::pair<int, SimulatedProcess*> acquire_remote_lock(ScenarioCluster& cluster, 
   const auto primary = std::make_shared<SimulatedProcess*>();
   cluster.tap.add_listener([primary](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::ExecuteRequest>();
-    if (request && request->lock_group_id() != 0) *primary = &frame.target;
+    if (request && request->locking().lock_group_id() != 0) *primary = &frame.target;
   });
   for (int key = 0;; ++key) {
     EXPECT_EQ(cluster.run_query(client, fmt::format("SELECT pg_try_advisory_lock({})", key)), "t");

@@ -271,7 +271,7 @@ TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
   const Reply second_commit = start_and_settle(successor, "COMMIT");
   // The successor's home shard knows its outcome, and the predecessor's is delayed.
   cluster.tap.add_listener([this, delayed_count = 0](const TappedFrame& frame) mutable {
-    if (frame.is_request<proto::VoteRequest>() && ++delayed_count <= 5)
+    if (frame.is_request<proto::CommitVoteRequest>() && ++delayed_count <= 5)
       cluster.tap.stall_frame(1ms);
   });
   cluster.intercept_request<proto::FinishRequest>([&] {
@@ -289,7 +289,7 @@ TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
 
 TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
   start_commit();
-  const auto timestamps = std::make_shared<std::map<proto::Verdict::Status, Timestamp>>();
+  const auto timestamps = std::make_shared<std::map<proto::TransactionStatus::Code, Timestamp>>();
   cluster.tap.add_listener([this, timestamps](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::ReplicationRequest>();
     if (!request) return;
@@ -299,8 +299,8 @@ TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
         if (append.shard_id() != participant.shard_id ||
             !entry.ParseFromString(log_entry.payload()))
           continue;
-        (*timestamps)[entry.has_vote() ? proto::Verdict::VOTED : proto::Verdict::COMMITTED] =
-            entry.timestamp();
+        (*timestamps)[entry.has_vote() ? proto::TransactionStatus::VOTED
+                                       : proto::TransactionStatus::COMMITTED] = entry.timestamp();
       }
     }
   });
@@ -310,7 +310,8 @@ TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
   ASSERT_EQ(read_balance(home), "1");
   ASSERT_EQ(read_balance(participant), "1");
   cluster.simulator.run_for(kSettleDuration);
-  EXPECT_EQ(timestamps->at(proto::Verdict::COMMITTED), timestamps->at(proto::Verdict::VOTED) + 1);
+  EXPECT_EQ(timestamps->at(proto::TransactionStatus::COMMITTED),
+            timestamps->at(proto::TransactionStatus::VOTED) + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Predecessor, EarlyRelease, testing::Bool(),

@@ -29,7 +29,7 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
   } else if (frame.is_request<proto::ResolveRequest>() &&
              frame.source.get_name().starts_with("worker")) {
     ++path_counts_["participant asks home shard"];
-  } else if (frame.is_request<proto::VoteRequest>()) {
+  } else if (frame.is_request<proto::CommitVoteRequest>()) {
     ++path_counts_["home shard asks for a vote"];
   }
 }
@@ -40,7 +40,7 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_
   const std::pair key(shard_id, entry.transaction_id());
   if (entry.kind() == proto::ShardEntry::COMMIT_PREPARED) committed_ids_.push_back(key);
   switch (entry.kind()) {
-    case proto::ShardEntry::FENCE:
+    case proto::ShardEntry::COMMIT_BARRIER:
       ++path_counts_["fence"];
       break;
     case proto::ShardEntry::EXPIRE:

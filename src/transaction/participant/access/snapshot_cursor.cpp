@@ -13,23 +13,23 @@ constexpr size_t kMaxRangesPerBatch = 256;
 Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
   rows.clear_rows();
   if (!is_stable_) {
-    co_await execution_.stabilize_ranges(target_, relation_id_, ranges_);
+    co_await reader_.stabilize_ranges(target_, relation_id_, ranges_);
     is_stable_ = true;
   }
   const size_t end_index = std::min(ranges_.size(), range_index_ + kMaxRangesPerBatch);
   while (range_index_ < end_index) {
     KeyRange& range = ranges_[range_index_];
     const size_t row_count = std::max<size_t>(1, max_row_count - rows.get_row_count());
-    const bool has_own_writes = target_.transaction && target_.transaction->has_writes;
+    const bool has_own_writes = target_.transaction && target_.transaction->writes.has_changes();
     RowBuffer stored_rows;
     auto remainder =
         co_await read_stored_rows(range, row_count, has_own_writes ? stored_rows : rows);
-    execution_.check_target(target_);
+    context_.check_target(target_);
     if (has_own_writes) {
       remainder = merge_own_writes(range, stored_rows, std::move(remainder), row_count, rows);
     }
-    if (execution_.request_.reports_reads()) {
-      execution_.record_read(
+    if (context_.request.reports_reads()) {
+      reader_.validator_.record_read(
           target_, relation_id_,
           remainder && !range.is_single_key ? KeyRange{range.start, *remainder} : range);
     }
@@ -41,27 +41,27 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     if (rows.get_row_count() >= max_row_count || rows.get_byte_count() >= kBatchSize) break;
   }
   // Readers take no relation lock, so the rows can have been dropped during the read.
-  execution_.check_target(target_);
-  execution_.check_relation_version(target_, /*has_started=*/true);
+  context_.check_target(target_);
+  reader_.relations_.check_relation_version(target_, /*has_started=*/true);
   co_return range_index_ < ranges_.size();
 }
 
 Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange& range,
                                                                   size_t max_row_count,
                                                                   RowBuffer& rows) {
-  MvccStore& store = execution_.environment_.store;
+  MvccStore& store = context_.environment.store;
   const TableShard table{relation_id_, target_.primary->get_shard_id()};
   ShardParticipant& primary = *target_.primary;
   if (ShardSnapshot* detached_rows = primary.get_detached_rows()) {
-    co_return co_await store.scan_shard_snapshot(*detached_rows, table, range, execution_.snapshot_,
-                                                 max_row_count, rows);
+    co_return co_await store.scan_shard_snapshot(*detached_rows, table, range,
+                                                 context_.get_snapshot(), max_row_count, rows);
   }
   ++primary.store_read_count;
   const absl::Cleanup end_read = [&primary] { --primary.store_read_count; };
   if (!range.is_single_key) {
-    co_return co_await store.scan_rows(table, range, execution_.snapshot_, max_row_count, rows);
+    co_return co_await store.scan_rows(table, range, context_.get_snapshot(), max_row_count, rows);
   }
-  const RowVersion version = co_await store.read_row(table, range.start, execution_.snapshot_);
+  const RowVersion version = co_await store.read_row(table, range.start, context_.get_snapshot());
   if (version.value) rows.append_row(range.start, *version.value);
   co_return std::nullopt;
 }
@@ -88,7 +88,7 @@ std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& rang
       break;
     }
     if (!row->second.lock.is_held_by(*target_.transaction)) continue;
-    const uint32_t command_id = execution_.request_.command_id();
+    const uint32_t command_id = context_.request.command_id();
     const auto* write = row->second.find_write_before(*target_.transaction, command_id);
     const Increment* total =
         write == nullptr && row->second.escrow

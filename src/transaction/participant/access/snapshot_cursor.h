@@ -2,17 +2,18 @@
 
 #include <vector>
 
-#include "transaction/participant/access/execution.h"
+#include "transaction/participant/access/snapshot_reader.h"
 
 namespace tessera {
 
 // Reads key ranges of one shard at the execution's snapshot, merged with the writes of the
-// transaction's earlier statements.
+// transaction's earlier statements. Every scan of a table or an index gets its rows from here.
 class SnapshotCursor final : public RowCursor {
  public:
-  SnapshotCursor(Execution& execution, Execution::Target& target, RelationId relation_id,
+  SnapshotCursor(SnapshotReader& reader, RequestTarget& target, RelationId relation_id,
                  std::vector<KeyRange> ranges)
-      : execution_(execution),
+      : reader_(reader),
+        context_(reader.context_),
         target_(target),
         relation_id_(relation_id),
         ranges_(std::move(ranges)) {}
@@ -28,8 +29,9 @@ class SnapshotCursor final : public RowCursor {
                                               std::optional<std::string> remainder,
                                               size_t max_row_count, RowBuffer& rows) const;
 
-  Execution& execution_;
-  Execution::Target& target_;
+  SnapshotReader& reader_;
+  RequestContext& context_;
+  RequestTarget& target_;
   RelationId relation_id_;
   // The start of the current range advances as it is read.
   std::vector<KeyRange> ranges_;

@@ -8,7 +8,7 @@ namespace tessera {
 // Deletes commit decisions that are past the retention period and that no participant needs.
 //
 // A participant needs a decision while the transaction is prepared there, and a prepare timestamp
-// is at most the commit timestamp. So a decision is unneeded once it is below the settled timestamp
+// is at most the commit timestamp. So a decision is unneeded once it is below the prepare watermark
 // of every shard. The primary of shard 0 collects that minimum periodically, and passes it on in
 // its next round. While any shard is unavailable, nothing newer expires.
 class DecisionExpiry {
@@ -18,7 +18,7 @@ class DecisionExpiry {
 
  private:
   Task<> run_rounds();
-  Task<> answer_request(proto::SettlementRequest request, RpcCaller caller);
+  Task<> serve_request(proto::PrepareWatermarkRequest request, RpcCaller caller);
 
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;

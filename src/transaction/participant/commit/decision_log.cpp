@@ -136,8 +136,8 @@ void DecisionLog::expire_batch(TransactionId batch_id) {
                       std::nullopt);
   TransactionId& mark = expiry_marks_[get_id_block(batch_id)];
   mark = std::max(mark, batch_id);
-  fenced_ids_.erase(fenced_ids_.lower_bound(get_first_id(get_id_block(batch_id))),
-                    fenced_ids_.upper_bound(mark));
+  barrier_ids_.erase(barrier_ids_.lower_bound(get_first_id(get_id_block(batch_id))),
+                     barrier_ids_.upper_bound(mark));
 }
 
 bool DecisionLog::is_expired(TransactionId id) const {
@@ -147,13 +147,13 @@ bool DecisionLog::is_expired(TransactionId id) const {
 
 void DecisionLog::save_state(proto::SavedShardState& state) const {
   *state.mutable_recent_decisions() = encode_batch(recent_decisions_);
-  state.mutable_fenced_transaction_ids()->Assign(fenced_ids_.begin(), fenced_ids_.end());
+  state.mutable_commit_barrier_ids()->Assign(barrier_ids_.begin(), barrier_ids_.end());
   for (const auto& [block, mark] : expiry_marks_) state.add_expiry_marks(mark);
 }
 
 void DecisionLog::restore_state(const proto::SavedShardState& state) {
   recent_decisions_ = decode_batch(state.recent_decisions());
-  fenced_ids_ = {state.fenced_transaction_ids().begin(), state.fenced_transaction_ids().end()};
+  barrier_ids_ = {state.commit_barrier_ids().begin(), state.commit_barrier_ids().end()};
   expiry_marks_.clear();
   for (const TransactionId mark : state.expiry_marks()) expiry_marks_[get_id_block(mark)] = mark;
 }

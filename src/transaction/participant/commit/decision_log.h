@@ -23,10 +23,10 @@ class DecisionLog {
   DecisionLog(MvccStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
 
   void record_commit(Decision decision);
-  void record_fence(TransactionId id) { fenced_ids_.insert(id); }
+  void record_commit_barrier(TransactionId id) { barrier_ids_.insert(id); }
   // True if no commit of `id` can be recorded any more. It can have been recorded before.
-  [[nodiscard]] bool is_fenced(TransactionId id) const {
-    return fenced_ids_.contains(id) || is_expired(id);
+  [[nodiscard]] bool has_commit_barrier(TransactionId id) const {
+    return barrier_ids_.contains(id) || is_expired(id);
   }
   // True if a commit of `id` can have been deleted.
   [[nodiscard]] bool is_expired(TransactionId id) const;
@@ -46,7 +46,7 @@ class DecisionLog {
   MvccStore& store_;
   ShardId shard_id_;
   std::vector<Decision> recent_decisions_;
-  absl::btree_set<TransactionId> fenced_ids_;
+  absl::btree_set<TransactionId> barrier_ids_;
   // Maps an id block to its highest expired id.
   absl::btree_map<uint64_t, TransactionId> expiry_marks_;
 };

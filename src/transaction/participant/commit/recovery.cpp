@@ -12,21 +12,31 @@ constexpr Duration kPassInterval = 100ms;
 // A prepared transaction with a connected coordinator is left alone for this long.
 constexpr Duration kPreparedTimeout = 1s;
 
-// Combines two answers about the votes of one transaction. VOTED means that all shards have voted.
-proto::Verdict combine_votes(const proto::Verdict& left, const proto::Verdict& right) {
-  // A shard that is unavailable can have a fence, so it overrides one that has not voted yet.
-  for (const auto status :
-       {proto::Verdict::COMMITTED, proto::Verdict::ABORTED, proto::Verdict::EXPIRED,
-        proto::Verdict::UNAVAILABLE, proto::Verdict::IN_PROGRESS}) {
-    if (left.status() == status) return left;
-    if (right.status() == status) return right;
+// Combines two responses about the votes of one transaction. VOTED means that all shards have
+// voted.
+proto::TransactionStatus combine_votes(const proto::TransactionStatus& left,
+                                       const proto::TransactionStatus& right) {
+  // A shard that is unavailable can have a commit barrier, so it overrides one that has not voted
+  // yet.
+  for (const auto code : {proto::TransactionStatus::COMMITTED, proto::TransactionStatus::ABORTED,
+                          proto::TransactionStatus::EXPIRED, proto::TransactionStatus::UNAVAILABLE,
+                          proto::TransactionStatus::IN_PROGRESS}) {
+    if (left.code() == code) return left;
+    if (right.code() == code) return right;
   }
   return left.commit_timestamp() > right.commit_timestamp() ? left : right;
 }
 
-bool is_final(const proto::Verdict& verdict) {
-  return verdict.status() != proto::Verdict::UNAVAILABLE &&
-         verdict.status() != proto::Verdict::IN_PROGRESS;
+bool is_final(const proto::TransactionStatus& status) {
+  return status.code() != proto::TransactionStatus::UNAVAILABLE &&
+         status.code() != proto::TransactionStatus::IN_PROGRESS;
+}
+
+// `status` is final. No participant is prepared for a commit that has expired.
+TransactionOutcome get_outcome(const proto::TransactionStatus& status) {
+  return status.code() == proto::TransactionStatus::COMMITTED
+             ? TransactionOutcome::make_commit(status.commit_timestamp())
+             : TransactionOutcome::make_abort();
 }
 
 }  // namespace
@@ -36,11 +46,11 @@ TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster
     : rpc_node_(rpc_node), cluster_view_(cluster_view), shards_(shards) {
   rpc_node.register_handler<proto::ResolveRequest>(
       [this](proto::ResolveRequest request, RpcCaller caller) {
-        rpc_node_.get_loop().spawn_task(answer_request(std::move(request), caller));
+        rpc_node_.get_loop().spawn_task(serve_request(std::move(request), caller));
       });
-  rpc_node.register_handler<proto::VoteRequest>(
-      [this](proto::VoteRequest request, RpcCaller caller) {
-        rpc_node_.get_loop().spawn_task(answer_vote_request(std::move(request), caller));
+  rpc_node.register_handler<proto::CommitVoteRequest>(
+      [this](proto::CommitVoteRequest request, RpcCaller caller) {
+        rpc_node_.get_loop().spawn_task(serve_vote_request(std::move(request), caller));
       });
   rpc_node.get_loop().spawn_task(run_passes());
 }
@@ -60,11 +70,12 @@ void TransactionRecovery::start_pass() {
   PeerGroups<std::vector<InDoubt>> batches;
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {
     for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
-      if (transaction->state != ShardTransaction::State::kPrepared || transaction->is_resolving ||
-          (transaction->connection_id != 0 && transaction->prepare_time > overdue_time)) {
+      if (!transaction->commit.is_prepared() || transaction->resolution.is_running ||
+          (transaction->connection_id != 0 &&
+           transaction->commit.get_prepare_time() > overdue_time)) {
         continue;
       }
-      transaction->is_resolving = true;
+      transaction->resolution.is_running = true;
       batches.open_group(cluster_view_.get_primary_peer(get_home_shard(id)))
           .push_back({primary, transaction});
     }
@@ -80,38 +91,40 @@ Task<> TransactionRecovery::ask_home_shards(RpcPeer& peer, std::vector<InDoubt> 
   const auto result = co_await peer.call_method<proto::ResolveResponse>(request);
   for (int index = 0; index < request.transaction_ids_size(); ++index) {
     const auto& [primary, transaction] = batch[index];
-    transaction->is_resolving = false;
-    const proto::Verdict& verdict = index < result.response.verdicts_size()
-                                        ? result.response.verdicts(index)
-                                        : proto::Verdict::default_instance();
-    transaction->is_home_unavailable = verdict.status() == proto::Verdict::UNAVAILABLE;
-    if (is_final(verdict)) primary->finish_transaction(*transaction, verdict.commit_timestamp());
+    transaction->resolution.is_running = false;
+    const proto::TransactionStatus& status = index < result.response.statuses_size()
+                                                 ? result.response.statuses(index)
+                                                 : proto::TransactionStatus::default_instance();
+    transaction->resolution.is_home_unavailable =
+        status.code() == proto::TransactionStatus::UNAVAILABLE;
+    if (is_final(status)) primary->finish_transaction(*transaction, get_outcome(status));
   }
 }
 
-Task<proto::Verdict> TransactionRecovery::resolve_and_notify(std::shared_ptr<ShardParticipant> home,
-                                                             TransactionId id, bool force_abort) {
+Task<proto::TransactionStatus> TransactionRecovery::resolve_and_notify(
+    std::shared_ptr<ShardParticipant> home, TransactionId id, bool force_abort) {
   const ShardTransactionPointer transaction = home->get_locks().find_transaction(id);
-  proto::Verdict verdict = co_await home->resolve_transaction(id, force_abort);
-  if (verdict.status() == proto::Verdict::VOTED) {
-    verdict = co_await count_votes(*home, id, force_abort, std::move(verdict));
+  proto::TransactionStatus status = co_await home->resolve_transaction(id, force_abort);
+  if (status.code() == proto::TransactionStatus::VOTED) {
+    status = co_await count_votes(*home, id, force_abort, std::move(status));
   }
-  if (transaction && verdict.status() == proto::Verdict::ABORTED) {
+  if (transaction && status.code() == proto::TransactionStatus::ABORTED) {
     proto::AbortNotice notice;
     notice.set_transaction_id(id);
     rpc_node_.send_to_connection(transaction->connection_id, notice);
   }
-  co_return verdict;
+  co_return status;
 }
 
-// The result needs no log entry on the home shard: it follows from durable votes and fences, so
-// every later question gets the same one.
-Task<proto::Verdict> TransactionRecovery::count_votes(ShardParticipant& home, TransactionId id,
-                                                      bool force_abort, proto::Verdict home_vote) {
+// The result needs no log entry on the home shard: it follows from durable votes and commit
+// barriers, so every later question gets the same one.
+Task<proto::TransactionStatus> TransactionRecovery::count_votes(
+    ShardParticipant& home, TransactionId id, bool force_abort,
+    proto::TransactionStatus home_vote) {
   const std::vector<ShardId> shard_ids = home.get_state().find_vote(id)->participant_shard_ids;
-  std::vector<proto::Verdict> votes(shard_ids.size());
+  std::vector<proto::TransactionStatus> votes(shard_ids.size());
   TaskGroup calls(rpc_node_.get_loop());
-  proto::VoteRequest request;
+  proto::CommitVoteRequest request;
   request.set_transaction_id(id);
   request.set_force_abort(force_abort);
   for (size_t index = 0; index < shard_ids.size(); ++index) {
@@ -119,36 +132,37 @@ Task<proto::Verdict> TransactionRecovery::count_votes(ShardParticipant& home, Tr
     calls.start_task(fetch_vote(request), votes[index]);
   }
   co_await calls.wait_for_tasks();
-  proto::Verdict verdict =
+  proto::TransactionStatus status =
       std::accumulate(votes.begin(), votes.end(), std::move(home_vote), combine_votes);
-  if (verdict.status() == proto::Verdict::VOTED) verdict.set_status(proto::Verdict::COMMITTED);
+  if (status.code() == proto::TransactionStatus::VOTED)
+    status.set_code(proto::TransactionStatus::COMMITTED);
   if (const auto transaction = home.get_locks().find_transaction(id);
-      transaction && is_final(verdict)) {
-    home.finish_transaction(*transaction, verdict.commit_timestamp());
+      transaction && is_final(status)) {
+    home.finish_transaction(*transaction, get_outcome(status));
   }
-  co_return verdict;
+  co_return status;
 }
 
-Task<proto::Verdict> TransactionRecovery::fetch_vote(proto::VoteRequest request) {
+Task<proto::TransactionStatus> TransactionRecovery::fetch_vote(proto::CommitVoteRequest request) {
   RpcPeer& peer = cluster_view_.get_primary_peer(request.shard_id());
-  co_return (co_await peer.call_method<proto::Verdict>(request)).response;
+  co_return (co_await peer.call_method<proto::TransactionStatus>(request)).response;
 }
 
-Task<> TransactionRecovery::answer_vote_request(proto::VoteRequest request, RpcCaller caller) {
-  proto::Verdict vote;
+Task<> TransactionRecovery::serve_vote_request(proto::CommitVoteRequest request, RpcCaller caller) {
+  proto::TransactionStatus vote;
   if (const auto primary = shards_.find_primary(request.shard_id())) {
     vote = co_await primary->resolve_transaction(request.transaction_id(), request.force_abort());
   }
   rpc_node_.send_response(caller, vote);
 }
 
-Task<> TransactionRecovery::answer_request(proto::ResolveRequest request, RpcCaller caller) {
+Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCaller caller) {
   proto::ResolveResponse response;
   TaskGroup lookups(rpc_node_.get_loop());
   for (const TransactionId id : request.transaction_ids()) {
-    proto::Verdict& verdict = *response.add_verdicts();
+    proto::TransactionStatus& status = *response.add_statuses();
     if (const auto primary = shards_.find_primary(get_home_shard(id))) {
-      lookups.start_task(resolve_and_notify(primary, id, request.force_abort()), verdict);
+      lookups.start_task(resolve_and_notify(primary, id, request.force_abort()), status);
     }
   }
   co_await lookups.wait_for_tasks();

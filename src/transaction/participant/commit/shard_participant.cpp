@@ -1,12 +1,11 @@
 #include "transaction/participant/commit/shard_participant.h"
 
 #include "common/check.h"
+#include "transaction/participant/early_release/provisional_versions.h"
 #include "types/row_codec.h"
 
 namespace tessera {
 namespace {
-
-using State = ShardTransaction::State;
 
 // Bound the time for which one step of a large transaction occupies the event loop.
 constexpr size_t kChunkSize = size_t{256} << 10;
@@ -19,11 +18,11 @@ constexpr Duration kLeasePollInterval = 1ms;
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
-  write_set.set_has_read_ranges(!transaction.read_ranges.empty());
-  write_set.set_has_key_changes(!transaction.key_changes.get_successors().empty());
-  const size_t end_index = std::min(transaction.rows.size(), row_index + kChunkRowCount);
+  write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
+  write_set.set_has_key_changes(!transaction.writes.get_key_changes().get_successors().empty());
+  const size_t end_index = std::min(transaction.locks.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
-    const auto& [row_id, entry] = *transaction.rows[row_index];
+    const auto& [row_id, entry] = *transaction.locks.rows[row_index];
     proto::RowWrite& row = *write_set.add_rows();
     row.set_relation_id(row_id.first);
     row.set_key(row_id.second);
@@ -37,8 +36,8 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     row.set_lock_modes(entry.lock.get_modes(transaction));
     byte_count += row.key().size() + row.value().size() + row.increment().size();
   }
-  if (row_index == transaction.rows.size()) {
-    for (const auto& held : transaction.relation_locks) {
+  if (row_index == transaction.locks.rows.size()) {
+    for (const auto& held : transaction.locks.relations) {
       proto::RelationLock& lock = *write_set.add_relations();
       lock.set_relation_id(held.relation_id);
       if (held.new_version) lock.set_new_version(*held.new_version);
@@ -56,7 +55,7 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
   }
   TESSERA_CHECK(row.escrow->add_pending_increment(transaction.id, 0, decode_row(write.increment())),
                 "transaction {} has two increments of one row", transaction.id);
-  transaction.has_increments = true;
+  transaction.writes.record_increment();
 }
 
 }  // namespace
@@ -94,17 +93,14 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
 void ShardParticipant::restore_prepared(TransactionId id,
                                         const ShardState::PreparedTransaction& prepared) {
   ShardTransaction& transaction = *locks_.add_transaction(id, /*connection_id=*/0);
-  transaction.state = State::kPrepared;
-  transaction.timestamp = prepared.prepare_timestamp;
-  transaction.chunk_count = prepared.write_sets.size();
-  transaction.prepare_time = environment_.loop.get_time();
-  transaction.has_writes = true;
-  transaction.is_restored = true;
+  transaction.commit.restore_prepared(prepared.prepare_timestamp, prepared.write_sets.size(),
+                                      environment_.loop.get_time());
+  transaction.writes.record_write(0);
   proto::WriteSet& write_set = environment_.write_set_buffer;
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
-    transaction.is_validated |= write_set.has_read_ranges();
-    transaction.has_unknown_key_changes |= write_set.has_key_changes();
+    transaction.reads.is_validated |= write_set.has_read_ranges();
+    if (write_set.has_key_changes()) transaction.writes.get_key_changes().mark_unknown();
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
       if (!prepared.predecessor_ids.empty() && (write.lock_modes() & RowEntry::kWriteModes) != 0) {
@@ -112,7 +108,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
       }
       TESSERA_CHECK(row->second.lock.restore_holder(transaction, write.lock_modes()),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
-      transaction.rows.push_back(row);
+      transaction.locks.rows.push_back(row);
       if (write.has_increment()) {
         restore_increment(state_.get_increments(), write, transaction, row->second);
       } else if (!write.is_lock_only()) {
@@ -125,7 +121,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
       TESSERA_CHECK(relation_lock.restore_holder(transaction, lock.modes()),
                     "prepared transaction {} has a relation lock conflict on shard {}", id,
                     shard_id_);
-      transaction.relation_locks.push_back(
+      transaction.locks.relations.push_back(
           {.relation_id = lock.relation_id(), .lock = &relation_lock});
     }
   }
@@ -135,7 +131,7 @@ void ShardParticipant::stop_primary() {
   is_stopped_ = true;
   applied_.notify_all();
   while (!locks_.get_transactions().empty()) {
-    end_transaction(*locks_.get_transactions().begin()->second);
+    end_transaction(*locks_.get_transactions().begin()->second, std::nullopt);
   }
 }
 
@@ -153,7 +149,7 @@ Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
 
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
                                         Timestamp timestamp, std::string write_set,
-                                        bool has_increments, const proto::Vote* vote) {
+                                        bool has_increments, const proto::CommitVote* vote) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   entry.Clear();
   entry.set_kind(kind);
@@ -187,8 +183,7 @@ Task<uint64_t> ShardParticipant::allocate_id_block(uint64_t max_known_block) {
 
 ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id) {
   ShardTransactionPointer transaction = locks_.find_transaction(id);
-  if (!transaction || transaction->state != State::kActive ||
-      transaction->running_request_count > 0) {
+  if (!transaction || !transaction->commit.is_active() || transaction->requests.running_count > 0) {
     throw make_unavailable_error(shard_id_);
   }
   return transaction;
@@ -197,15 +192,17 @@ ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id)
 bool ShardParticipant::fits_in_one_entry(const ShardTransaction& transaction) {
   size_t row_index = 0;
   encode_chunk(transaction, row_index, environment_.write_set_buffer);
-  return row_index == transaction.rows.size();
+  return row_index == transaction.locks.rows.size();
 }
 
 Task<ShardTransactionPointer> ShardParticipant::wait_until_loggable(TransactionId id) {
   const ShardTransactionPointer transaction = get_idle_transaction(id);
-  if (transaction->predecessors.empty()) co_return transaction;
+  if (transaction->dependencies.is_empty()) co_return transaction;
   // A predecessor whose COMMIT entry is in this log needs no wait: if that entry is lost, so is
   // every later one.
-  if (!co_await wait_for_predecessors(*transaction)) throw make_predecessor_error(shard_id_);
+  if (!co_await transaction->dependencies.wait_for_predecessors(environment_.loop)) {
+    throw make_predecessor_error(shard_id_);
+  }
   co_return get_idle_transaction(id);
 }
 
@@ -213,16 +210,41 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
   if (!transaction->has_state_to_prepare()) {
-    end_transaction(*transaction);
+    end_transaction(*transaction, std::nullopt);
     co_return 0;
   }
   co_return co_await log_prepare(*transaction);
 }
 
-void ShardParticipant::abort_if_fenced(ShardTransaction& transaction) {
+// The vote is logged at once if possible, so that the syncs of successive holders of a lock
+// overlap. Only the response then waits for the predecessors.
+Task<Timestamp> ShardParticipant::vote_for_transaction(
+    TransactionId id, proto::CommitVote vote, absl::Span<const TransactionId> predecessor_ids) {
+  const auto self = shared_from_this();
+  const ShardTransactionPointer transaction = get_idle_transaction(id);
+  DependencySet& dependencies = transaction->dependencies;
+  if (!dependencies.is_empty() &&
+      (!dependencies.allows_conditional_vote() || !fits_in_one_entry(*transaction))) {
+    co_await wait_until_loggable(id);
+  }
+  dependencies.inherit_predecessor_ids(predecessor_ids);
+  for (const TransactionId condition_id : dependencies.list_vote_conditions()) {
+    vote.add_predecessor_ids(condition_id);
+  }
+  const Timestamp timestamp = co_await log_prepare(*transaction, &vote);
+  if (vote.predecessor_ids().empty()) co_return timestamp;
+  // A deposed primary can be wrong about a predecessor, so this is no refusal.
+  if (!co_await dependencies.wait_for_predecessors(environment_.loop) ||
+      !transaction->commit.is_prepared()) {
+    throw make_lost_entry_error(shard_id_);
+  }
+  co_return std::max(timestamp, dependencies.find_max_commit_timestamp());
+}
+
+void ShardParticipant::check_commit_barrier(ShardTransaction& transaction) {
   const TransactionId id = transaction.id;
-  if (fencing_ids_.contains(id) || state_.get_decisions().is_fenced(id)) {
-    finish_transaction(transaction, 0);
+  if (pending_barrier_ids_.contains(id) || state_.get_decisions().has_commit_barrier(id)) {
+    abort_transaction(transaction);
     throw SqlError(SqlState::kSerializationFailure,
                    "could not commit: transaction {} has been resolved as aborted", id);
   }
@@ -231,57 +253,57 @@ void ShardParticipant::abort_if_fenced(ShardTransaction& transaction) {
 // A transaction that loses its primary between two PREPARE entries has not voted, so the next
 // primary, which takes it for prepared, learns that it aborted.
 Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
-                                              const proto::Vote* vote) {
-  transaction.state = State::kPreparing;
-  transaction.ended.notify_all();
+                                              const proto::CommitVote* vote) {
+  transaction.commit.start_preparing();
+  transaction.progress.notify_all();
   Timestamp timestamp = 0;
   size_t row_index = 0;
   do {
     // Other increments of a chunk's rows can have committed since the previous chunk.
     timestamp = environment_.clock.generate_timestamp();
-    if (transaction.chunk_count == 0) transaction.timestamp = timestamp;
     std::string chunk = encode_chunk(transaction, row_index, environment_.write_set_buffer);
-    if (vote != nullptr && row_index == transaction.rows.size()) {
-      abort_if_fenced(transaction);
-      transaction.has_voted = true;
-      if (transaction.chunk_count == 0) release_rows_early(transaction);
+    if (vote != nullptr && row_index == transaction.locks.rows.size()) {
+      check_commit_barrier(transaction);
+      transaction.commit.record_commit_vote();
     }
-    ++transaction.chunk_count;
-    co_await wait_until_applied(append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp,
-                                             std::move(chunk), transaction.has_increments,
-                                             transaction.has_voted ? vote : nullptr));
-    if (transaction.state != State::kPreparing) {
-      throw transaction.has_voted ? make_lost_entry_error(shard_id_)
-                                  : make_unavailable_error(shard_id_);
+    transaction.commit.add_chunk(timestamp);
+    if (transaction.commit.has_commit_vote() && transaction.commit.get_chunk_count() == 1) {
+      release_rows_early(transaction);
     }
-  } while (row_index < transaction.rows.size());
-  transaction.state = State::kPrepared;
-  transaction.prepare_time = environment_.loop.get_time();
+    co_await wait_until_applied(
+        append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp, std::move(chunk),
+                     transaction.writes.has_increments(),
+                     transaction.commit.has_commit_vote() ? vote : nullptr));
+    if (transaction.commit.get_phase() != CommitPhase::kPreparing) {
+      throw transaction.commit.has_commit_vote() ? make_lost_entry_error(shard_id_)
+                                                 : make_unavailable_error(shard_id_);
+    }
+  } while (row_index < transaction.locks.rows.size());
+  transaction.commit.finish_preparing(environment_.loop.get_time());
   co_return timestamp;
 }
 
 Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
-  if (!transaction->has_writes && !must_log) {
-    end_transaction(*transaction);
+  if (!transaction->writes.has_changes() && !must_log) {
+    end_transaction(*transaction, std::nullopt);
     co_await wait_for_lease(0);
     co_return 0;
   }
 
   size_t row_index = 0;
   std::string write_set = encode_chunk(*transaction, row_index, environment_.write_set_buffer);
-  const bool is_chunked = row_index < transaction->rows.size();
+  const bool is_chunked = row_index < transaction->locks.rows.size();
   if (is_chunked) {
     write_set.clear();
     co_await log_prepare(*transaction);
   }
-  abort_if_fenced(*transaction);
+  check_commit_barrier(*transaction);
 
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
-  transaction->state = State::kCommitting;
+  transaction->commit.start_committing(commit_timestamp);
   if (!is_chunked) {
-    transaction->timestamp = commit_timestamp;
     record_commit(*transaction, commit_timestamp);
     release_rows_early(*transaction);
   }
@@ -291,73 +313,78 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   }
   if (is_stopped_) co_return commit_timestamp;
   if (is_chunked) {
-    environment_.loop.spawn_task(apply_chunks(transaction, commit_timestamp));
+    start_applying(*transaction, TransactionOutcome::make_commit(commit_timestamp));
   } else {
-    end_committed_transaction(*transaction, commit_timestamp);
+    end_transaction(*transaction, TransactionOutcome::make_commit(commit_timestamp));
   }
   co_return commit_timestamp;
 }
 
-void ShardParticipant::finish_transaction(ShardTransaction& transaction,
-                                          Timestamp commit_timestamp) {
-  if (commit_timestamp == 0) {
-    if (transaction.state > State::kPrepared) return;
-    if (transaction.chunk_count > 0 && transaction.has_increments) {
-      transaction.state = State::kApplying;
-      environment_.loop.spawn_task(apply_outcome(transaction.shared_from_this(), 0));
-      return;
-    }
-    if (transaction.chunk_count > 0) {
-      append_entry(proto::ShardEntry::ABORT_PREPARED, transaction.id, 0);
-    }
-    end_transaction(transaction);
-  } else if (transaction.state != State::kPrepared || has_restored_predecessor(transaction)) {
-    return;
-  } else if (transaction.chunk_count > 1) {
-    environment_.loop.spawn_task(apply_chunks(transaction.shared_from_this(), commit_timestamp));
-  } else if (transaction.has_increments) {
-    transaction.state = State::kApplying;
-    environment_.loop.spawn_task(apply_outcome(transaction.shared_from_this(), commit_timestamp));
-  } else {
-    // If this entry is lost, so is every later one, and the next primary asks the home shard.
-    append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, commit_timestamp);
-    state_.apply_commit_early(transaction.id, commit_timestamp);
-    end_committed_transaction(transaction, commit_timestamp);
+bool ShardParticipant::has_restored_predecessor(const ShardTransaction& transaction) const {
+  return transaction.commit.is_restored() &&
+         std::ranges::any_of(
+             state_.get_prepared_transactions().at(transaction.id).predecessor_ids,
+             [this](TransactionId id) { return locks_.find_transaction(id) != nullptr; });
+}
+
+void ShardParticipant::abort_transaction(ShardTransaction& transaction) {
+  if (!transaction.commit.accepts_abort()) return;
+  const auto outcome = TransactionOutcome::make_abort();
+  if (transaction.commit.get_chunk_count() > 0) {
+    if (transaction.writes.has_increments()) return start_applying(transaction, outcome);
+    append_entry(proto::ShardEntry::ABORT_PREPARED, transaction.id, 0);
   }
+  end_transaction(transaction, outcome);
+}
+
+void ShardParticipant::finish_transaction(ShardTransaction& transaction,
+                                          TransactionOutcome outcome) {
+  if (!outcome.is_commit()) return abort_transaction(transaction);
+  if (!transaction.commit.is_prepared() || has_restored_predecessor(transaction)) return;
+  if (transaction.commit.get_chunk_count() > 1 || transaction.writes.has_increments()) {
+    return start_applying(transaction, outcome);
+  }
+  // If this entry is lost, so is every later one, and the next primary asks the home shard.
+  append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, outcome.get_commit_timestamp());
+  state_.apply_commit_early(transaction.id, outcome.get_commit_timestamp());
+  end_transaction(transaction, outcome);
+}
+
+void ShardParticipant::start_applying(ShardTransaction& transaction, TransactionOutcome outcome) {
+  transaction.commit.start_applying(outcome);
+  ShardTransactionPointer owner = transaction.shared_from_this();
+  environment_.loop.spawn_task(outcome.is_commit() && transaction.commit.get_chunk_count() > 1
+                                   ? apply_chunks(std::move(owner), outcome.get_commit_timestamp())
+                                   : apply_outcome(std::move(owner), outcome));
 }
 
 void ShardParticipant::record_commit(const ShardTransaction& transaction,
                                      Timestamp commit_timestamp) {
-  if (!transaction.has_increments) return;
+  if (!transaction.writes.has_increments()) return;
   environment_.clock.observe_timestamp(commit_timestamp);
-  for (const auto& row : transaction.rows) {
+  for (const auto& row : transaction.locks.rows) {
     if (row->second.escrow) row->second.escrow->record_commit(transaction.id);
   }
 }
 
 Task<> ShardParticipant::apply_outcome(ShardTransactionPointer transaction,
-                                       Timestamp commit_timestamp) {
+                                       TransactionOutcome outcome) {
   const auto self = shared_from_this();
-  const bool is_committed = commit_timestamp != 0;
+  const bool is_committed = outcome.is_commit();
+  const Timestamp commit_timestamp = is_committed ? outcome.get_commit_timestamp() : 0;
   if (is_committed) record_commit(*transaction, commit_timestamp);
   co_await wait_until_applied(append_entry(
       is_committed ? proto::ShardEntry::COMMIT_PREPARED : proto::ShardEntry::ABORT_PREPARED,
       transaction->id, commit_timestamp, {}, /*has_increments=*/true));
-  if (is_stopped_) co_return;
-  if (is_committed) {
-    end_committed_transaction(*transaction, commit_timestamp);
-  } else {
-    end_transaction(*transaction);
-  }
+  if (!is_stopped_) end_transaction(*transaction, outcome);
 }
 
 // A few entries at a time, so that a large transaction neither floods the store nor stalls a loop.
 Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
                                       Timestamp commit_timestamp) {
   const auto self = shared_from_this();
-  transaction->state = State::kApplying;
   record_commit(*transaction, commit_timestamp);
-  for (uint32_t index = 0; index < transaction->chunk_count; ++index) {
+  for (uint32_t index = 0; index < transaction->commit.get_chunk_count(); ++index) {
     while (environment_.chunk_count >= kMaxChunksInFlight || environment_.store.is_overloaded()) {
       co_await environment_.chunk_finished.wait_for_notification(
           environment_.loop, environment_.loop.get_time() + kOverloadPollInterval);
@@ -370,26 +397,27 @@ Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
     environment_.chunk_finished.notify_all();
     if (is_stopped_) co_return;
   }
-  end_committed_transaction(*transaction, commit_timestamp);
+  end_transaction(*transaction, TransactionOutcome::make_commit(commit_timestamp));
 }
 
 void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
   transaction.connection_id = 0;
-  if (transaction.can_abort_locally()) finish_transaction(transaction, 0);
+  if (transaction.commit.can_abort_locally()) abort_transaction(transaction);
 }
 
-void ShardParticipant::end_committed_transaction(ShardTransaction& transaction,
-                                                 Timestamp commit_timestamp) {
-  if (transaction.has_unknown_key_changes) key_changes_.mark_incomplete(commit_timestamp);
-  key_changes_.add_changes(transaction.key_changes, commit_timestamp);
-  transaction.commit_timestamp = commit_timestamp;
-  end_transaction(transaction);
-}
-
-void ShardParticipant::end_transaction(ShardTransaction& transaction) {
+void ShardParticipant::end_transaction(ShardTransaction& transaction,
+                                       std::optional<TransactionOutcome> outcome) {
+  if (outcome) {
+    transaction.commit.end_with_outcome(*outcome);
+  } else {
+    transaction.commit.end_without_outcome();
+  }
+  if (const auto commit_timestamp = transaction.commit.find_commit_timestamp()) {
+    key_changes_.add_changes(transaction.writes.get_key_changes(), *commit_timestamp);
+  }
   ShardTransactionPointer owner = transaction.shared_from_this();
   locks_.remove_transaction(transaction);
-  transaction.predecessors.clear();
+  transaction.dependencies.clear_predecessors();
   if (!locks_.release_locks(transaction, kChunkRowCount)) {
     environment_.loop.spawn_task(release_remaining_locks(std::move(owner)));
   }

@@ -21,9 +21,6 @@ SqlError make_unavailable_error(ShardId shard_id);
 // Returns the 08007 error for a logged decision or vote whose fate this primary cannot tell.
 SqlError make_lost_entry_error(ShardId shard_id);
 
-// Returns the 40001 error for a transaction that has started from an aborted provisional version.
-SqlError make_predecessor_error(ShardId shard_id);
-
 // Returns the error that makes the coordinator send a request again after a cutover.
 SqlError make_draining_error(ShardId shard_id);
 
@@ -32,9 +29,11 @@ SqlError make_draining_error(ShardId shard_id);
 // because the replica and its state can be gone by then.
 //
 // Invariants:
-// 1. A transaction commits on its home shard only while that primary has it in memory and no fence
-//    for it has been appended. So a fence without an earlier COMMIT entry is a final abort. The
-//    same holds for each shard's vote in a parallel commit, which that shard cannot take back.
+// 1. A transaction commits on its home shard only while that primary has it in memory and no commit
+// barrier
+//    for it has been appended. So a commit barrier without an earlier COMMIT entry is a final
+//    abort. The same holds for each shard's vote in a parallel commit, which that shard cannot take
+//    back.
 // 2. A prepare or commit timestamp comes from the clock when the writes become undecided, and a
 //    reader advances the clock first. So once a reader has waited for the undecided writes at or
 //    below its snapshot, no version at or below that snapshot can still appear.
@@ -64,7 +63,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Duration get_write_delay() { return replica_.get_write_delay(); }
   Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 
-  // A read at a settled snapshot continues after the primary has stopped. If the replica's rows are
+  // A read at a stable snapshot continues after the primary has stopped. If the replica's rows are
   // then deleted, it continues on `rows`, a snapshot of them.
   void detach_from_replica(std::shared_ptr<ShardSnapshot> rows);
   [[nodiscard]] ShardSnapshot* get_detached_rows() const { return detached_rows_.get(); }
@@ -86,26 +85,28 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<> wait_for_lease(Timestamp timestamp);
 
   // Makes the transaction's writes and locks durable and returns its prepare timestamp, or ends it
-  // and returns 0 if it has none. Throws 40001 for a no vote.
+  // and returns 0 if it has none. Throws 40001 if it cannot be prepared.
   Task<Timestamp> prepare_transaction(TransactionId id);
   // Like prepare_transaction, for any shard of a parallel commit: it logs `vote` even without
   // writes. Throws 08007 if the primary stopped after appending it.
-  Task<Timestamp> vote_for_transaction(TransactionId id, proto::Vote vote,
+  Task<Timestamp> vote_for_transaction(TransactionId id, proto::CommitVote vote,
                                        absl::Span<const TransactionId> predecessor_ids);
   // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
   // and 08007 if the primary stopped after appending the decision.
   Task<Timestamp> commit_transaction(TransactionId id, bool must_log);
-  // Applies the outcome that the home shard or the coordinator gave; 0 is an abort.
-  void finish_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
+  // Applies the outcome that the home shard or the coordinator gave.
+  void finish_transaction(ShardTransaction& transaction, TransactionOutcome outcome);
+  // Has no effect once this primary has started to log or apply an outcome.
+  void abort_transaction(ShardTransaction& transaction);
   // Aborts the transaction unless it is prepared, in which case only the home shard can decide.
   void disconnect_transaction(ShardTransaction& transaction);
   // On the home shard, or a participant of a parallel commit: returns VOTED or the outcome, after
   // making a commit impossible if the transaction has no connected coordinator or `force_abort` is
   // set.
-  Task<proto::Verdict> resolve_transaction(TransactionId id, bool force_abort);
+  Task<proto::TransactionStatus> resolve_transaction(TransactionId id, bool force_abort);
   // Returns a timestamp below which no transaction is or will be prepared on this shard.
-  Task<Timestamp> find_settled_timestamp();
-  // Deletes decisions below `cutoff`, which must be settled on every shard.
+  Task<Timestamp> find_prepare_watermark();
+  // Deletes decisions below `cutoff`, which must not exceed any shard's prepare watermark.
   Task<> expire_decisions(Timestamp cutoff);
   // Returns an id block above `max_known_block` and above every block in this shard's log, once it
   // is durable there. Throws 40001 if the primary stops first.
@@ -117,32 +118,28 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   ShardTransactionPointer get_idle_transaction(TransactionId id);
   // Like get_idle_transaction, once the transaction can be logged.
   Task<ShardTransactionPointer> wait_until_loggable(TransactionId id);
-  // Waits for the end of each predecessor that has voted. Returns false if any has aborted, or
-  // after a timeout.
-  Task<bool> wait_for_predecessors(const ShardTransaction& transaction);
   bool fits_in_one_entry(const ShardTransaction& transaction);
-  // Makes the write of a restored transaction to `row`, if there is one, provisional.
-  static void restore_provisional_version(RowEntry& row);
   // Its writes must follow those of the predecessor, whose outcome recovery has yet to find.
   [[nodiscard]] bool has_restored_predecessor(const ShardTransaction& transaction) const;
-  // Call it once the transaction's only entry before its outcome has been encoded.
-  static void release_rows_early(ShardTransaction& transaction);
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
                         std::string write_set = {}, bool has_increments = false,
-                        const proto::Vote* vote = nullptr);
+                        const proto::CommitVote* vote = nullptr);
   // Throws 40001 if it aborts the transaction.
-  void abort_if_fenced(ShardTransaction& transaction);
+  void check_commit_barrier(ShardTransaction& transaction);
   // Returns false if the primary stopped first.
   Task<bool> wait_until_applied(LogIndex index);
   // Returns the timestamp of the last entry, which carries `vote`.
-  Task<Timestamp> log_prepare(ShardTransaction& transaction, const proto::Vote* vote = nullptr);
-  // For a transaction with increments. `commit_timestamp` is 0 for an abort.
-  Task<> apply_outcome(ShardTransactionPointer transaction, Timestamp commit_timestamp);
+  Task<Timestamp> log_prepare(ShardTransaction& transaction,
+                              const proto::CommitVote* vote = nullptr);
+  // Ends the transaction once the entries of `outcome` have been applied.
+  void start_applying(ShardTransaction& transaction, TransactionOutcome outcome);
+  // For a transaction with increments.
+  Task<> apply_outcome(ShardTransactionPointer transaction, TransactionOutcome outcome);
   // Call it just before appending the first entry that applies the transaction's writes.
   void record_commit(const ShardTransaction& transaction, Timestamp commit_timestamp);
   Task<> apply_chunks(ShardTransactionPointer transaction, Timestamp commit_timestamp);
-  void end_committed_transaction(ShardTransaction& transaction, Timestamp commit_timestamp);
-  void end_transaction(ShardTransaction& transaction);
+  // `outcome` is empty if the transaction had nothing to log, or if the primary has stopped.
+  void end_transaction(ShardTransaction& transaction, std::optional<TransactionOutcome> outcome);
   Task<> release_remaining_locks(ShardTransactionPointer transaction);
 
   ShardEnvironment& environment_;
@@ -160,8 +157,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   WaitQueue applied_;
   LockTable locks_;
   KeyChangeHistory key_changes_;
-  // Ids whose fence has been appended and not yet applied.
-  absl::flat_hash_set<TransactionId> fencing_ids_;
+  // Ids whose commit barrier has been appended and not yet applied.
+  absl::flat_hash_set<TransactionId> pending_barrier_ids_;
 };
 
 }  // namespace tessera

@@ -7,8 +7,6 @@
 namespace tessera {
 namespace {
 
-using State = ShardTransaction::State;
-
 // A drain waits for the second phase of a recently prepared transaction, which saves the next
 // primary from asking for its outcome. An older one is in doubt, and moves with the log.
 constexpr Duration kSecondPhaseTimeout = 20ms;
@@ -23,8 +21,8 @@ Duration ShardParticipant::get_oldest_transaction_age() const {
   const TimePoint now = environment_.loop.get_time();
   Duration age{};
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (transaction->state != State::kPrepared && transaction->state != State::kApplying &&
-        !transaction->can_restart()) {
+    if (!transaction->commit.is_prepared() &&
+        transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart()) {
       age = std::max(age, now - transaction->start_time);
     }
   }
@@ -36,23 +34,24 @@ void ShardParticipant::set_draining(bool is_draining) {
   if (!is_draining) return;
   drain_started_.notify_all();
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    for (LockWaiter* waiter : transaction->waiters) waiter->wakeup.notify_all();
+    for (LockWaiter* waiter : transaction->requests.waiters) waiter->wakeup.notify_all();
   }
 }
 
 bool ShardParticipant::is_drained() const {
   const TimePoint in_doubt_time = environment_.loop.get_time() - kSecondPhaseTimeout;
   return std::ranges::all_of(locks_.get_transactions(), [&](const auto& entry) {
-    return entry.second->state == State::kPrepared && entry.second->prepare_time <= in_doubt_time;
+    return entry.second->commit.is_prepared() &&
+           entry.second->commit.get_prepare_time() <= in_doubt_time;
   });
 }
 
 void ShardParticipant::abort_unprepared_transactions() {
   std::vector<ShardTransactionPointer> transactions;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (transaction->can_abort_locally()) transactions.push_back(transaction);
+    if (transaction->commit.can_abort_locally()) transactions.push_back(transaction);
   }
-  for (const auto& transaction : transactions) finish_transaction(*transaction, 0);
+  for (const auto& transaction : transactions) abort_transaction(*transaction);
 }
 
 void ShardParticipant::detach_from_replica(std::shared_ptr<ShardSnapshot> rows) {

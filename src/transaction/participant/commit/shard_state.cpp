@@ -15,8 +15,9 @@ void ShardState::apply_entry(std::string_view payload) {
                 "malformed log entry on shard {}", shard_id_);
   const TransactionId id = entry.transaction_id();
   observe_timestamp(entry.timestamp());
-  // A fence can name any id that a client typed, so it does not prove that the id was allocated.
-  if (entry.kind() != proto::ShardEntry::FENCE) {
+  // A commit barrier can name any id that a client typed, so it does not prove that the id was
+  // allocated.
+  if (entry.kind() != proto::ShardEntry::COMMIT_BARRIER) {
     max_id_block_ = std::max(max_id_block_, get_id_block(id));
   }
   switch (entry.kind()) {
@@ -32,10 +33,10 @@ void ShardState::apply_entry(std::string_view payload) {
       break;
     case proto::ShardEntry::ABORT_PREPARED:
       if (entry.has_increments()) abort_increments(id);
-      remove_prepared(id, 0);
+      remove_prepared(id, TransactionOutcome::make_abort());
       break;
-    case proto::ShardEntry::FENCE:
-      decisions_.record_fence(id);
+    case proto::ShardEntry::COMMIT_BARRIER:
+      decisions_.record_commit_barrier(id);
       break;
     case proto::ShardEntry::EXPIRE:
       for (const TransactionId batch_id : entry.expired_batch_ids())
@@ -92,20 +93,20 @@ void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timest
   if (!prepared.write_sets.empty()) return;
   // The home shard of a parallel commit can still ask for this shard's vote.
   if (prepared.vote_timestamp != 0) decisions_.record_commit({id, commit_timestamp});
-  remove_prepared(id, commit_timestamp);
+  remove_prepared(id, TransactionOutcome::make_commit(commit_timestamp));
 }
 
-void ShardState::remove_prepared(TransactionId id, Timestamp commit_timestamp) {
+void ShardState::remove_prepared(TransactionId id, TransactionOutcome outcome) {
   prepared_transactions_.erase(id);
   const auto [first, last] = successor_ids_.equal_range(id);
   for (auto link = first; link != last; ++link) {
     const auto found = prepared_transactions_.find(link->second);
     if (found == prepared_transactions_.end() || found->second.vote_timestamp == 0) continue;
     PreparedTransaction& successor = found->second;
-    if (commit_timestamp == 0) {
+    if (!outcome.is_commit()) {
       successor.vote_timestamp = 0;
     } else {
-      successor.vote_timestamp = std::max(successor.vote_timestamp, commit_timestamp);
+      successor.vote_timestamp = std::max(successor.vote_timestamp, outcome.get_commit_timestamp());
       std::erase(successor.predecessor_ids, id);
     }
   }

@@ -11,6 +11,7 @@
 #include "runtime/wait_queue.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/increment_merger.h"
+#include "transaction/transaction_outcome.h"
 
 namespace tessera {
 
@@ -49,8 +50,8 @@ class ShardState {
     Timestamp prepare_timestamp = 0;
     // Serialized WriteSets that have not been applied.
     std::list<std::string> write_sets;
-    // The timestamp of the PREPARE entry that has a Vote, or of a later commit of a predecessor. 0
-    // without a vote, or with a void one.
+    // The timestamp of the PREPARE entry that has a CommitVote, or of a later commit of a
+    // predecessor. 0 without a vote, or with a void one.
     Timestamp vote_timestamp = 0;
     std::vector<ShardId> participant_shard_ids;
     // Those of the vote that have not committed.
@@ -67,8 +68,9 @@ class ShardState {
 
   void apply_entry(std::string_view payload);
   // Makes the writes of a prepared transaction with one WriteSet and no increments visible before
-  // its COMMIT_PREPARED entry is applied. The decision must be durable on the home shard, which
-  // makes these writes part of every future of this shard.
+  // its COMMIT_PREPARED entry is applied. The commit must be final: the home shard's COMMIT
+  // entry, or the commit vote of every shard, is durable. That makes these writes part of every
+  // future of this shard.
   void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
   [[nodiscard]] std::string save_state() const;
   [[nodiscard]] size_t count_prepared_bytes() const;
@@ -96,8 +98,7 @@ class ShardState {
   const proto::WriteSet& parse_write_set(const std::string& bytes);
   void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
   void apply_prepare(const proto::ShardEntry& entry);
-  // `commit_timestamp` is 0 for an abort.
-  void remove_prepared(TransactionId id, Timestamp commit_timestamp);
+  void remove_prepared(TransactionId id, TransactionOutcome outcome);
   void abort_increments(TransactionId id);
   void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
 

@@ -88,7 +88,7 @@ void DeadlockDetector::confirm_cycle(proto::DeadlockProbe probe, LockWaiter& wai
 
 void DeadlockDetector::forward_probe(proto::DeadlockProbe& probe, const ShardTransaction& blocker) {
   // A transaction that has started to commit waits for no lock.
-  if (blocker.state != ShardTransaction::State::kActive) return;
+  if (!blocker.commit.is_active()) return;
   probe.set_target_transaction_id(blocker.id);
   rpc_node_.send_to_connection(blocker.connection_id, probe);
 }

@@ -9,7 +9,7 @@ namespace tessera {
 
 bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& right) const {
   return &left == &right ||
-         (is_advisory_ && left.lock_group_id != 0 && left.lock_group_id == right.lock_group_id);
+         (is_advisory_ && left.locks.group_id != 0 && left.locks.group_id == right.locks.group_id);
 }
 
 bool Lock::is_upgrade(const ShardTransaction& transaction) const {
@@ -117,7 +117,7 @@ bool Lock::can_overtake(const LockWaiter& waiter) const {
   if (waiter.mode != LockMode::kRowExclusive) return false;
   bool has_tentative_blocker = false;
   for (const auto& [holder, modes] : holders_) {
-    const ShardTransaction::TentativeLock& tentative = holder->tentative_lock;
+    const LockSet::TentativeLock& tentative = holder->locks.tentative_lock;
     const LockModes conflicts =
         holder == &waiter.transaction ? 0 : modes & get_conflicting_modes(waiter.mode);
     if ((conflicts & ~(tentative.lock == this ? tentative.modes : 0)) != 0) return false;
@@ -125,7 +125,7 @@ bool Lock::can_overtake(const LockWaiter& waiter) const {
   }
   const LockWaiter* earlier = find_conflicting_waiter(waiter.mode);
   return has_tentative_blocker ||
-         (earlier != nullptr && earlier->transaction.tentative_lock.lock == this);
+         (earlier != nullptr && earlier->transaction.locks.tentative_lock.lock == this);
 }
 
 void Lock::overtake_blockers(LockWaiter& waiter) {

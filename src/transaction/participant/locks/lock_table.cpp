@@ -18,28 +18,27 @@ ShardTransactionPointer LockTable::add_transaction(TransactionId id, ConnectionI
 }
 
 void LockTable::remove_transaction(ShardTransaction& transaction) {
-  transaction.state = ShardTransaction::State::kEnded;
-  transaction.ended.notify_all();
-  for (WaitQueue* queue : transaction.awaited_queues) queue->notify_all();
-  for (LockWaiter* waiter : transaction.waiters) {
+  transaction.progress.notify_all();
+  for (WaitQueue* queue : transaction.requests.awaited_queues) queue->notify_all();
+  for (LockWaiter* waiter : transaction.requests.waiters) {
     if (waiter->is_linked()) waiter->lock.remove_waiter(*waiter);
   }
   transactions_.erase(transaction.id);
 }
 
 bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_count) {
-  for (; max_row_count > 0 && !transaction.rows.empty(); --max_row_count) {
-    const auto row = transaction.rows.back();
-    transaction.rows.pop_back();
+  for (; max_row_count > 0 && !transaction.locks.rows.empty(); --max_row_count) {
+    const auto row = transaction.locks.rows.back();
+    transaction.locks.rows.pop_back();
     unlock_row(transaction, row);
   }
-  if (!transaction.rows.empty()) return false;
+  if (!transaction.locks.rows.empty()) return false;
   release_relation_locks(transaction, 0);
   return true;
 }
 
 void LockTable::release_relation_locks(ShardTransaction& transaction, size_t kept_count) {
-  for (auto& held = transaction.relation_locks; held.size() > kept_count; held.pop_back()) {
+  for (auto& held = transaction.locks.relations; held.size() > kept_count; held.pop_back()) {
     const auto lock = relation_locks_.find(held.back().relation_id);
     lock->second.release_lock(transaction);
     if (lock->second.is_free()) relation_locks_.erase(lock);
@@ -47,7 +46,7 @@ void LockTable::release_relation_locks(ShardTransaction& transaction, size_t kep
 }
 
 void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterator row) {
-  auto& rows = transaction.rows;
+  auto& rows = transaction.locks.rows;
   rows.erase(std::prev(std::find(rows.rbegin(), rows.rend(), row).base()));
   unlock_row(transaction, row);
 }
@@ -56,18 +55,6 @@ void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterat
                                  LockModes modes) {
   if (modes == 0) return release_row_lock(transaction, row);
   row->second.lock.downgrade_lock(transaction, modes);
-}
-
-void LockTable::release_row_early(RowEntry& row) {
-  ShardTransaction* writer = row.lock.find_holder(RowEntry::kWriteModes);
-  if (writer != nullptr && writer->can_release_early && row.is_overwritten_by(*writer))
-    make_write_provisional(row, *writer);
-}
-
-void LockTable::make_write_provisional(RowEntry& row, ShardTransaction& writer) {
-  row.provisional_versions.push_back({&writer, std::move(row.writes.back().value).value_or("")});
-  row.writes.clear();
-  row.lock.downgrade_lock(writer, get_mode_bit(kKeyShareLock));
 }
 
 void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
@@ -103,11 +90,12 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
          range.contains_key(row->first.second);
          ++row) {
       for (const auto& [writer, value] : row->second.provisional_versions) {
-        if (writer->timestamp <= timestamp) undecided.push_back(writer->shared_from_this());
+        if (writer->commit.get_timestamp() <= timestamp)
+          undecided.push_back(writer->shared_from_this());
       }
       if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
       for (const auto& [writer, modes] : row->second.lock.get_holders()) {
-        if (writer->is_undecided() && writer->timestamp <= timestamp &&
+        if (writer->commit.is_undecided() && writer->commit.get_timestamp() <= timestamp &&
             row->second.is_changed_under(modes, includes_increments) &&
             (undecided.empty() || undecided.back().get() != writer)) {
           undecided.push_back(writer->shared_from_this());
@@ -122,13 +110,13 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_relations(
     std::span<const RelationId> relation_ids) const {
   std::vector<ShardTransactionPointer> undecided;
   for (const auto& [id, transaction] : transactions_) {
-    if (!transaction->is_undecided() || !transaction->has_writes) continue;
+    if (!transaction->commit.is_undecided() || !transaction->writes.has_changes()) continue;
     // Only the last PREPARE entry has the relation locks, and a failover can precede it.
     const bool has_unknown_relations =
-        transaction->is_restored && transaction->relation_locks.empty();
+        transaction->commit.is_restored() && transaction->locks.relations.empty();
     if (relation_ids.empty() || has_unknown_relations ||
         std::ranges::any_of(relation_ids, [&](RelationId relation_id) {
-          return transaction->find_relation_lock(relation_id) != nullptr;
+          return transaction->locks.find_relation_lock(relation_id) != nullptr;
         })) {
       undecided.push_back(transaction);
     }
@@ -141,8 +129,7 @@ std::vector<ShardTransactionPointer> LockTable::find_active_transactions(
   std::vector<ShardTransactionPointer> active;
   for (const TransactionId id : ids) {
     ShardTransactionPointer transaction = find_transaction(id);
-    if (transaction && transaction->state == ShardTransaction::State::kActive)
-      active.push_back(std::move(transaction));
+    if (transaction && transaction->commit.is_active()) active.push_back(std::move(transaction));
   }
   return active;
 }
@@ -152,7 +139,7 @@ ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,
   const auto lock = relation_locks_.find(relation_id);
   if (lock == relation_locks_.end()) return nullptr;
   ShardTransaction* holder = lock->second.find_holder(get_mode_bit(mode));
-  return holder != nullptr && holder->is_undecided() ? holder->shared_from_this() : nullptr;
+  return holder != nullptr && holder->commit.is_undecided() ? holder->shared_from_this() : nullptr;
 }
 
 }  // namespace tessera

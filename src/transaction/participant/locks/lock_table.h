@@ -24,7 +24,7 @@ class LockTable {
   [[nodiscard]] const Transactions& get_transactions() const { return transactions_; }
   [[nodiscard]] ShardTransactionPointer find_transaction(TransactionId id) const;
   ShardTransactionPointer add_transaction(TransactionId id, ConnectionId connection_id);
-  // Sets the state to kEnded and cancels the transaction's lock waits. Its locks stay held until
+  // Cancels the waits of and for a transaction that has ended. Its locks stay held until
   // release_locks.
   void remove_transaction(ShardTransaction& transaction);
   // Releases up to `max_row_count` row locks, and the relation locks after the last one. Returns
@@ -35,10 +35,6 @@ class LockTable {
   void release_row_lock(ShardTransaction& transaction, RowTable::iterator row);
   // Returns such a lock to the `modes` that the transaction had before, which can be none.
   void restore_row_lock(ShardTransaction& transaction, RowTable::iterator row, LockModes modes);
-  // If the row's writer allows it, turns its write into a provisional version and lets others lock
-  // the row.
-  static void release_row_early(RowEntry& row);
-  static void make_write_provisional(RowEntry& row, ShardTransaction& writer);
   // Releases the relation locks after the first `kept_count`.
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 

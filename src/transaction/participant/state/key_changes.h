@@ -31,6 +31,10 @@ class PendingKeyChanges {
   // A new row takes the key of a deleted one.
   void record_reinsertion(RelationId relation_id, std::string_view key);
   void record_deletion(RelationId relation_id, std::string_view key);
+  // For a transaction of the log, which records only that there were changes.
+  void mark_unknown() { is_unknown_ = true; }
+  [[nodiscard]] bool is_unknown() const { return is_unknown_; }
+  [[nodiscard]] bool is_empty() const { return operations_.empty() && !is_unknown_; }
   [[nodiscard]] const Successors& get_successors() const { return successors_; }
   [[nodiscard]] size_t get_operation_count() const { return operations_.size(); }
   // Undoes the operations after the first `operation_count`.
@@ -43,6 +47,7 @@ class PendingKeyChanges {
   Successors successors_;
   // The inverse of `successors_`.
   std::map<Key, std::string> original_keys_;
+  bool is_unknown_ = false;
 };
 
 // The most recent committed key changes of one primary, in memory.

@@ -1,4 +1,4 @@
-#include "transaction/participant/access/key_changes.h"
+#include "transaction/participant/state/key_changes.h"
 
 #include <algorithm>
 #include <utility>
@@ -63,6 +63,7 @@ size_t KeyChangeHistory::get_entry_size(const Changes::value_type& entry) {
 }
 
 void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp) {
+  if (changes.is_unknown()) mark_incomplete(commit_timestamp);
   if (changes.get_successors().size() > kMaxHistorySize / kEntryOverheadSize) {
     for (const auto& [key, new_key] : changes.get_successors())
       mark_relation_incomplete(key.first, commit_timestamp);

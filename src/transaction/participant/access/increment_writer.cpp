@@ -1,8 +1,7 @@
-// The part of Execution that increments escrow columns.
+#include "transaction/participant/access/increment_writer.h"
 
 #include <algorithm>
 
-#include "transaction/participant/access/execution.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -22,27 +21,25 @@ size_t sum_value_sizes(const Row& row) {
 
 }  // namespace
 
-void Execution::ignore_pending_increments() {
-  ignores_pending_increments_ = !request_.is_repeatable_read();
-}
-
-Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                    const Row& missing_values, IncrementCallback decide_increment) {
-  const Target& target = get_target(shard_id);
+Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_id,
+                                          std::string_view key, const Row& missing_values,
+                                          IncrementCallback decide_increment) {
+  const RequestTarget& target = context_.get_target(shard_id);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
   for (int wait_count = 0;; ++wait_count) {
-    check_target(target);
+    context_.check_target(target);
     const auto row = locks.open_row(relation_id, key);
     RowEntry& entry = row->second;
     const LockModes held_modes = entry.lock.get_modes(transaction);
-    const auto record_lock = [&] { transaction.rows.push_back(row); };
-    co_await acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
+    const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
+    co_await locker_.acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) co_return false;
-    if (!entry.provisional_versions.empty()) co_await wait_for_provisional_versions(target, entry);
+    if (!entry.provisional_versions.empty())
+      co_await provisional_.wait_for_provisional_versions(target, entry);
     if (!entry.escrow) {
       // Without an EscrowRow no increment is pending, so the store has every committed one.
-      const RowVersion newest = co_await read_newest_version(target, relation_id, key);
+      const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
       if (!entry.escrow && newest.value) {
         entry.escrow = std::make_unique<EscrowRow>(decode_row(*newest.value));
       }
@@ -50,7 +47,7 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     const IncrementAction action = try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
       entry.escrow->set_missing_values(missing_values);
-      record_increment(target, relation_id, key);
+      validator_.record_increment(target, relation_id, key);
       co_return true;
     }
 
@@ -62,24 +59,25 @@ Task<bool> Execution::increment_row(ShardId shard_id, RelationId relation_id, st
     // Another transaction's increment keeps `entry` alive. The mode makes all increments blockers.
     LockWaiter waiter(transaction, entry.lock, kShareLock, record_lock);
     entry.escrow->enqueue_waiter(waiter);
-    co_await wait_for_lock(target, waiter);
+    co_await locker_.wait_for_lock(target, waiter);
   }
 }
 
-IncrementAction Execution::try_increment(const Target& target, RowTable::iterator row,
-                                         IncrementCallback decide_increment) {
+IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowTable::iterator row,
+                                               IncrementCallback decide_increment) {
   ShardTransaction& transaction = *target.transaction;
   const auto& [relation_id, key] = row->first;
   EscrowRow* escrow = row->second.escrow.get();
   const KeyChangeHistory& history = target.primary->get_key_changes();
-  if (escrow == nullptr || escrow->is_incremented_since(transaction.id, request_.command_id()) ||
-      !history.is_complete_after(relation_id, snapshot_) ||
-      history.find_change(relation_id, key, snapshot_) ||
+  if (escrow == nullptr ||
+      escrow->is_incremented_since(transaction.id, context_.request.command_id()) ||
+      !history.is_complete_after(relation_id, context_.get_snapshot()) ||
+      history.find_change(relation_id, key, context_.get_snapshot()) ||
       target.primary->get_state().get_increments().count_unmerged_increments(relation_id, key) >=
           kMaxUnmergedIncrementCount) {
     return IncrementAction::kLockExclusively;
   }
-  EscrowOutcomes outcomes{.is_snapshot_retained = request_.is_repeatable_read()};
+  EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};
   outcomes.current = escrow->compute_outcomes(transaction.id, outcomes.lowest, outcomes.highest);
   Increment increment;
   const IncrementAction action = decide_increment(outcomes, increment);
@@ -93,12 +91,12 @@ IncrementAction Execution::try_increment(const Target& target, RowTable::iterato
       kMaxRowSize / 2) {
     return IncrementAction::kLockExclusively;
   }
-  count_written_bytes(target, 2 * row_size);
-  if (!escrow->add_pending_increment(transaction.id, request_.command_id(), increment)) {
+  context_.count_written_bytes(target, 2 * row_size);
+  if (!escrow->add_pending_increment(transaction.id, context_.request.command_id(), increment)) {
     return IncrementAction::kLockExclusively;
   }
   if (transaction.undo_log) transaction.undo_log->changed_rows.push_back(&row->second);
-  transaction.has_increments = true;
+  transaction.writes.record_increment();
   return IncrementAction::kApply;
 }
 

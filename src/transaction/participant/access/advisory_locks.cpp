@@ -1,0 +1,50 @@
+#include "transaction/participant/access/advisory_locks.h"
+
+#include "types/row_codec.h"
+
+namespace tessera {
+
+Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
+  const RequestTarget& target = context.get_targets().front();
+  target.transaction->locks.group_id = context.request.locking().lock_group_id();
+  const std::string_view input = context.request.shards(0).input();
+  if (input.size() < 2 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
+    throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
+  }
+  const LockPolicy policy{static_cast<LockMode>(input[0]), static_cast<LockWaitPolicy>(input[1])};
+  co_return co_await locker.acquire_row_lock(target, kAdvisoryLockRelationId, input.substr(2),
+                                             policy) != nullptr;
+}
+
+void inherit_advisory_locks(RequestContext& context) {
+  for (size_t index = 0; index < context.get_targets().size(); ++index) {
+    const RequestTarget& target = context.get_targets()[index];
+    context.check_target(target);
+    ShardTransaction& new_holder = *target.transaction;
+    new_holder.locks.group_id = context.request.locking().lock_group_id();
+    for (std::string_view input = context.request.shards(static_cast<int>(index)).input();
+         !input.empty();) {
+      const auto holder_id = static_cast<TransactionId>(decode_value(input).get_integer());
+      const ShardTransactionPointer holder =
+          target.primary->get_locks().find_transaction(holder_id);
+      if (!holder) {
+        throw SqlError(
+            SqlState::kSerializationFailure,
+            "could not commit: shard {} lost a session-level advisory lock of the session",
+            context.get_shard_ids()[index]);
+      }
+      for (const RowTable::iterator& row : holder->locks.rows) {
+        Lock& lock = row->second.lock;
+        if (!lock.is_held_by(new_holder)) new_holder.locks.rows.push_back(row);
+        lock.restore_holder(new_holder, lock.get_modes(*holder));
+      }
+    }
+  }
+}
+
+Task<> watch_transaction(RequestContext& context) {
+  const RequestTarget& target = context.get_targets().front();
+  if (target.transaction) co_await context.wait_until_ended(target, {target.transaction});
+}
+
+}  // namespace tessera

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "transaction/participant/access/locker.h"
+#include "transaction/participant/access/read_validator.h"
+#include "transaction/participant/access/request_context.h"
+#include "transaction/participant/early_release/provisional_reader.h"
+
+namespace tessera {
+
+// Increments escrow columns (docs/escrow.md).
+class IncrementWriter {
+ public:
+  IncrementWriter(RequestContext& context, Locker& locker, ReadValidator& validator,
+                  ProvisionalReader& provisional)
+      : context_(context), locker_(locker), validator_(validator), provisional_(provisional) {}
+
+  Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                           const Row& missing_values, IncrementCallback decide_increment);
+
+ private:
+  // The transaction holds the escrow lock of `row`.
+  IncrementAction try_increment(const RequestTarget& target, RowTable::iterator row,
+                                IncrementCallback decide_increment);
+
+  RequestContext& context_;
+  Locker& locker_;
+  ReadValidator& validator_;
+  ProvisionalReader& provisional_;
+};
+
+}  // namespace tessera

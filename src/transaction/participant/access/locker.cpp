@@ -1,0 +1,157 @@
+#include "transaction/participant/access/locker.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "transaction/participant/early_release/provisional_versions.h"
+
+namespace tessera {
+namespace {
+
+// The last wait of a cycle finds it with its first probe, which it sends at once. Later probes, at
+// doubling intervals, cover lost messages and transactions that wait on several shards at once.
+constexpr Duration kFirstProbeInterval = 4ms;
+constexpr Duration kMaxProbeInterval = 256ms;
+
+}  // namespace
+
+Task<> Locker::lock_relation(const RequestTarget& target) {
+  const RelationId relation_id = context_.request.relation_id();
+  const LockPolicy policy{
+      context_.request.locking().has_relation_lock_mode()
+          ? static_cast<LockMode>(context_.request.locking().relation_lock_mode())
+      : context_.request.open_relation().has_new_version() ? LockMode::kAccessExclusive
+                                                           : LockMode::kRowExclusive,
+      context_.request.locking().is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
+  Lock& lock = target.primary->get_locks().open_relation_lock(relation_id);
+  const auto record_lock = [&] {
+    target.transaction->locks.relations.push_back({.relation_id = relation_id, .lock = &lock});
+  };
+  target.transaction->locks.tentative_lock = {};
+  if (context_.request.open_relation().is_tentative()) {
+    const auto new_modes =
+        static_cast<LockModes>(get_mode_bit(policy.mode) & ~lock.get_modes(*target.transaction));
+    target.transaction->locks.tentative_lock = {&lock, new_modes};
+  }
+  co_await acquire_lock(target, lock, policy, record_lock);
+  target.transaction->locks.has_explicit_lock |= policy.mode > LockMode::kRowExclusive;
+}
+
+Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, LockPolicy policy,
+                                absl::FunctionRef<void()> on_grant, bool ignores_queue) {
+  ShardTransaction& transaction = *target.transaction;
+  const LockModes held_modes = lock.get_modes(transaction);
+  // Writers can have overtaken a tentative exclusive lock.
+  const bool is_overtaken =
+      policy.mode == LockMode::kAccessExclusive && lock.get_holders().size() > 1;
+  if ((held_modes & get_mode_bit(policy.mode)) != 0 && !is_overtaken) co_return true;
+  if (held_modes != 0 && transaction.undo_log) {
+    transaction.undo_log->upgrades.emplace_back(&lock, held_modes);
+  }
+  if (lock.try_acquire(transaction, policy.mode, ignores_queue)) {
+    if (held_modes == 0) on_grant();
+    co_return true;
+  }
+  if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
+  if (policy.wait_policy == LockWaitPolicy::kNoWait) {
+    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
+  }
+
+  LockWaiter waiter(transaction, lock, policy.mode, on_grant);
+  // A relation's queue stays in order, so that DDL is not starved.
+  waiter.holds_other_locks =
+      (context_.request.locking().holds_other_locks() || !transaction.locks.rows.empty()) &&
+      transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
+  lock.enqueue_waiter(waiter);
+  co_await wait_for_lock(target, waiter);
+  co_return true;
+}
+
+Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
+  ShardTransaction& transaction = *target.transaction;
+  ++lock_wait_count_;
+  waiter.victim_rank = context_.request.locking().victim_rank();
+  transaction.requests.waiters.push_back(&waiter);
+  deadlock_detector_.add_waiter(waiter);
+  const absl::Cleanup unregister_waiter = [&] {
+    if (waiter.is_linked()) waiter.lock.remove_waiter(waiter);
+    transaction.requests.waiters.erase(std::ranges::find(transaction.requests.waiters, &waiter));
+    deadlock_detector_.remove_waiter(waiter);
+  };
+  EventLoop& loop = context_.environment.loop;
+  const TimePoint start_time = waiter.start_time = loop.get_time();
+  const TimePoint timeout_time =
+      context_.request.locking().lock_timeout_nanoseconds() == 0
+          ? TimePoint::max()
+          : start_time + Duration(context_.request.locking().lock_timeout_nanoseconds());
+  // A transaction without row locks can only block DDL and LOCK TABLE, whose own probes find that
+  // cycle.
+  const bool sends_probes = context_.request.locking().holds_other_locks() ||
+                            context_.request.open_relation().has_new_version() ||
+                            context_.request.locking().relation_lock_mode() >
+                                static_cast<uint32_t>(LockMode::kRowExclusive) ||
+                            !target.transaction->locks.rows.empty();
+  Duration probe_interval = kFirstProbeInterval;
+  if (sends_probes) deadlock_detector_.start_probe(waiter);
+  TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
+  while (true) {
+    context_.check_draining(target);
+    co_await context_.wait_on_queue(waiter.wakeup, std::min(probe_time, timeout_time));
+    context_.check_target(target);
+    if (waiter.is_granted) {
+      // The time in a hot row's queue says nothing about how long a drain would have to wait.
+      if (target.transaction->requests.accepted_count == 1)
+        target.transaction->start_time = loop.get_time();
+      co_return;
+    }
+    if (waiter.is_deadlock_victim) {
+      throw SqlError(SqlState::kDeadlockDetected, "deadlock detected")
+          .with_detail(fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
+                                   target.transaction->id, target.primary->get_shard_id()));
+    }
+    const TimePoint now = loop.get_time();
+    if (now >= timeout_time) {
+      throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    if (now >= probe_time) {
+      deadlock_detector_.start_probe(waiter);
+      probe_interval = std::min(2 * probe_interval, kMaxProbeInterval);
+      probe_time = now + probe_interval;
+    }
+  }
+}
+
+Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId relation_id,
+                                         std::string_view key, LockPolicy policy,
+                                         bool accepts_provisional_version) {
+  TESSERA_CHECK(context_.request.has_locking(), "a request without takes_locks locked a row");
+  context_.check_target(target);
+  while (target.transaction->memory_charge.should_pause(context_.environment.loop)) {
+    co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
+    context_.check_target(target);
+  }
+  target.transaction->charge_memory(context_.environment.store.get_transaction_memory());
+  const auto row = target.primary->get_locks().open_row(relation_id, key);
+  const auto record_lock = [&] { target.transaction->locks.rows.push_back(row); };
+  // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
+  const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
+  if (accepts_provisional_version) release_row_early(row->second);
+  // The writer of a provisional version counts as a holder.
+  if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&
+      !row->second.provisional_versions.empty() && !row->second.is_writer(*target.transaction)) {
+    if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return nullptr;
+    throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
+  }
+  const bool is_locked =
+      co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
+  const auto& versions = row->second.provisional_versions;
+  if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
+      (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {
+    co_await provisional_.wait_for_provisional_versions(target, row->second);
+  }
+  co_return is_locked ? &row->second : nullptr;
+}
+
+}  // namespace tessera

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "transaction/participant/access/request_context.h"
+#include "transaction/participant/early_release/provisional_reader.h"
+#include "transaction/participant/locks/deadlock_detector.h"
+
+namespace tessera {
+
+// Acquires the relation and row locks of a request, and waits for them.
+class Locker {
+ public:
+  Locker(RequestContext& context, DeadlockDetector& deadlock_detector,
+         ProvisionalReader& provisional)
+      : context_(context), deadlock_detector_(deadlock_detector), provisional_(provisional) {}
+
+  Task<> lock_relation(const RequestTarget& target);
+  // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
+  // was skipped.
+  Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, LockPolicy policy,
+                          absl::FunctionRef<void()> on_grant, bool ignores_queue = false);
+  // `waiter` is in a queue. Returns when it has been granted.
+  Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter);
+  Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
+                                   std::string_view key, LockPolicy policy,
+                                   bool accepts_provisional_version = false);
+  [[nodiscard]] uint64_t get_wait_count() const { return lock_wait_count_; }
+
+ private:
+  RequestContext& context_;
+  DeadlockDetector& deadlock_detector_;
+  ProvisionalReader& provisional_;
+  uint64_t lock_wait_count_ = 0;
+};
+
+}  // namespace tessera

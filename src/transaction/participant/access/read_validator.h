@@ -1,0 +1,35 @@
+#pragma once
+
+#include "transaction/participant/access/request_context.h"
+
+namespace tessera {
+
+// Records and validates the reads of a SERIALIZABLE transaction (docs/serializable.md).
+//
+// Invariant: between its validation on a shard and its end there, no other validated transaction
+// has a write in its read ranges. A later writer therefore commits at a higher timestamp.
+class ReadValidator {
+ public:
+  explicit ReadValidator(RequestContext& context) : context_(context) {}
+
+  // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
+  void record_read(const RequestTarget& target, RelationId relation_id, const KeyRange& range);
+  // Takes back the read of a row: its escrow lock protects the columns that an increment uses.
+  void record_increment(const RequestTarget& target, RelationId relation_id, std::string_view key);
+  // Moves the ranges that have been read since the last call to `response`.
+  void report_reads(proto::ExecuteResponse& response);
+  // These two implement the operations of the same names.
+  Task<> validate_reads();
+  Task<> check_reads();
+
+ private:
+  Task<> compare_reads(const RequestTarget& target, std::span<const RelationRanges> reads);
+  Task<> protect_reads(const RequestTarget& target, std::vector<RelationRanges> reads);
+  Task<bool> is_range_unchanged(const RequestTarget& target, RelationId relation_id,
+                                KeyRange range);
+
+  RequestContext& context_;
+  std::vector<proto::ReadRange> read_ranges_;
+};
+
+}  // namespace tessera

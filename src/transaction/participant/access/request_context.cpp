@@ -1,0 +1,145 @@
+#include "transaction/participant/access/request_context.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace tessera {
+namespace {
+
+// The outcome of an acknowledged commit can still be on its way, so lock_timeout and NOWAIT end a
+// wait for an outcome only after this long.
+constexpr Duration kMinCommitWaitTimeout = 200ms;
+
+// A prepared transaction is part of the shard's saved state, which is one protobuf message.
+constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
+
+}  // namespace
+
+RequestContext::RequestContext(ShardEnvironment& shard_environment,
+                               const proto::ExecuteRequest& execute_request, RequestTargets targets)
+    : environment(shard_environment),
+      request(execute_request),
+      targets_(std::move(targets)),
+      snapshot_(request.snapshot()),
+      commit_wait_timeout_(request.locking().lock_timeout_nanoseconds()),
+      time_slice_(environment.loop) {
+  for (const auto& shard : request.shards()) shard_ids_.push_back(shard.shard_id());
+  environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
+}
+
+RequestTarget& RequestContext::get_target(ShardId shard_id) {
+  const auto found = std::ranges::lower_bound(shard_ids_, shard_id);
+  TESSERA_CHECK(found != shard_ids_.end() && *found == shard_id, "shard {} is not in the request",
+                shard_id);
+  return targets_[found - shard_ids_.begin()];
+}
+
+void RequestContext::cancel_execution() {
+  is_canceled_ = true;
+  if (current_queue_ != nullptr) current_queue_->notify_all();
+}
+
+Task<> RequestContext::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
+  current_queue_ = &queue;
+  co_await queue.wait_for_notification(environment.loop, deadline);
+  current_queue_ = nullptr;
+  time_slice_.restart_slice();
+}
+
+void RequestContext::check_target(const RequestTarget& target) const {
+  if (is_canceled_) throw SqlError(SqlState::kQueryCanceled, "canceling statement");
+  if (target.transaction) {
+    if (target.transaction->requests.failure) throw SqlError(*target.transaction->requests.failure);
+    if (target.primary->is_stopped() || !target.transaction->commit.is_active()) {
+      throw make_unavailable_error(target.primary->get_shard_id());
+    }
+    if (target.transaction->dependencies.has_aborted_predecessor()) {
+      throw make_predecessor_error(target.primary->get_shard_id());
+    }
+  } else if (target.primary->is_stopped() && !target.is_stable) {
+    throw SqlError(SqlState::kNotPrimary, "shard {} lost its primary",
+                   target.primary->get_shard_id());
+  }
+}
+
+void RequestContext::check_draining(const RequestTarget& target) const {
+  if (target.primary->is_draining() && !has_sent_batch_ && targets_.size() == 1 &&
+      target.transaction->can_restart()) {
+    throw make_draining_error(target.primary->get_shard_id());
+  }
+}
+
+Task<> RequestContext::yield_if_needed() {
+  co_await time_slice_.yield_if_expired();
+  check_target(targets_.front());
+}
+
+Task<> RequestContext::confirm_lease(const RequestTarget& target) {
+  try {
+    co_await target.primary->wait_for_lease(snapshot_);
+  } catch (SqlError& error) {
+    if (!target.transaction) error.sqlstate = SqlState::kNotPrimary;
+    throw;
+  }
+}
+
+Task<> RequestContext::confirm_leases() {
+  for (const RequestTarget& target : targets_) {
+    if (!target.is_stable && !target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
+  }
+}
+
+Task<> RequestContext::wait_for_transaction(const RequestTarget& target, ShardTransaction& other,
+                                            TimePoint deadline) {
+  // An abort can arrive without a CancelRequest, which is lost with the request's connection.
+  if (target.transaction) target.transaction->requests.awaited_queues.push_back(&other.progress);
+  co_await wait_on_queue(other.progress, deadline);
+  if (target.transaction) {
+    auto& queues = target.transaction->requests.awaited_queues;
+    queues.erase(std::ranges::find(queues, &other.progress));
+  }
+  check_target(target);
+}
+
+Task<> RequestContext::wait_until_ended(const RequestTarget& target,
+                                        std::vector<ShardTransactionPointer> transactions) {
+  const Duration timeout = commit_wait_timeout_;
+  const TimePoint deadline =
+      timeout == Duration::zero()
+          ? TimePoint::max()
+          : environment.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
+  for (const ShardTransactionPointer& transaction : transactions) {
+    while (!transaction->commit.has_ended()) {
+      if (environment.loop.get_time() >= deadline) {
+        throw SqlError(SqlState::kLockNotAvailable,
+                       "could not obtain lock: transaction {} has not ended on shard {}",
+                       transaction->id, target.primary->get_shard_id());
+      }
+      co_await wait_for_transaction(target, *transaction, deadline);
+    }
+  }
+  check_target(target);
+}
+
+Task<RowVersion> RequestContext::read_version(const RequestTarget& target, RelationId relation_id,
+                                              std::string_view key, Timestamp timestamp) {
+  RowVersion version = co_await environment.store.read_row(
+      {relation_id, target.primary->get_shard_id()}, key, timestamp);
+  check_target(target);
+  co_return version;
+}
+
+void RequestContext::count_written_bytes(const RequestTarget& target, size_t byte_count) {
+  ShardTransaction& transaction = *target.transaction;
+  transaction.writes.record_write(byte_count);
+  if (transaction.writes.get_byte_count() > kMaxShardWriteSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "transaction writes more than {} bytes to shard {}", kMaxShardWriteSize,
+                   target.primary->get_shard_id())
+        .with_hint("Distribute the table before loading it, or use several transactions.");
+  }
+  transaction.charge_memory(environment.store.get_transaction_memory());
+}
+
+}  // namespace tessera

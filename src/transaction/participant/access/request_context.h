@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <span>
+
+#include "sql/plan/shard_access.h"
+#include "transaction/participant/commit/shard_participant.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+
+// One shard of a request.
+struct RequestTarget {
+  std::shared_ptr<ShardParticipant> primary;
+  // Null if the transaction has taken no lock on this shard.
+  ShardTransactionPointer transaction;
+  // Only without `transaction`: the lease has covered the snapshot, and the store has every
+  // version at or below it that this request reads. The primary is no longer needed.
+  bool is_stable = false;
+};
+using RequestTargets = absl::InlinedVector<RequestTarget, 1>;
+
+// What all parts of one ExecuteRequest share: its shards, its snapshot, and waits that end when it
+// cannot continue.
+class RequestContext {
+ public:
+  // `targets` is parallel to the request's shards, which are sorted.
+  RequestContext(ShardEnvironment& shard_environment, const proto::ExecuteRequest& execute_request,
+                 RequestTargets targets);
+
+  RequestTargets& get_targets() { return targets_; }
+  [[nodiscard]] std::span<const ShardId> get_shard_ids() const { return shard_ids_; }
+  RequestTarget& get_target(ShardId shard_id);
+
+  // Returns 0 until a snapshot has been given or taken.
+  [[nodiscard]] Timestamp get_snapshot() const { return snapshot_; }
+  void take_snapshot() { snapshot_ = environment.generate_snapshot(); }
+  [[nodiscard]] bool is_repeatable_read() const {
+    return request.run_program().is_repeatable_read();
+  }
+  Task<RowVersion> read_version(const RequestTarget& target, RelationId relation_id,
+                                std::string_view key, Timestamp timestamp);
+  Task<RowVersion> read_newest_version(const RequestTarget& target, RelationId relation_id,
+                                       std::string_view key) {
+    return read_version(target, relation_id, key, kMaxTimestamp);
+  }
+  // Throws 54000 or 53200 if the transaction becomes too large.
+  void count_written_bytes(const RequestTarget& target, size_t byte_count);
+
+  // Throws if the request cannot continue. Required after every suspension.
+  void check_target(const RequestTarget& target) const;
+  // Throws kShardDraining if the shard is draining and this request can start again elsewhere.
+  void check_draining(const RequestTarget& target) const;
+  Task<> confirm_lease(const RequestTarget& target);
+  // Returns when no shard can have had another primary while this request read from it.
+  Task<> confirm_leases();
+  void cancel_execution();
+  [[nodiscard]] bool is_canceled() const { return is_canceled_; }
+  // A request that has sent a batch cannot start again on another primary.
+  void record_sent_batch() { has_sent_batch_ = true; }
+  [[nodiscard]] bool has_sent_batch() const { return has_sent_batch_; }
+
+  Task<> yield_if_needed();
+  // Waits for a notification of `queue`, or for cancel_execution.
+  Task<> wait_on_queue(WaitQueue& queue, TimePoint deadline = TimePoint::max());
+  // Waits for one notification of `other.progress`. Throws as soon as the request's transaction
+  // ends.
+  Task<> wait_for_transaction(const RequestTarget& target, ShardTransaction& other,
+                              TimePoint deadline = TimePoint::max());
+  // Throws 55P03 after the lock timeout.
+  Task<> wait_until_ended(const RequestTarget& target,
+                          std::vector<ShardTransactionPointer> transactions);
+  // Replaces the lock timeout for wait_until_ended.
+  void limit_commit_waits(Duration timeout) { commit_wait_timeout_ = timeout; }
+
+  ShardEnvironment& environment;
+  const proto::ExecuteRequest& request;
+
+ private:
+  RequestTargets targets_;
+  absl::InlinedVector<ShardId, 1> shard_ids_;
+  Timestamp snapshot_;
+  // 0 is no timeout.
+  Duration commit_wait_timeout_;
+  TimeSlice time_slice_;
+  WaitQueue* current_queue_ = nullptr;
+  bool is_canceled_ = false;
+  bool has_sent_batch_ = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,198 @@
+#include "transaction/participant/access/row_writer.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace tessera {
+
+void RowWriter::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                          std::optional<std::string> value) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
+  TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
+  if (!value) target.transaction->writes.get_key_changes().record_deletion(relation_id, key);
+  buffer_write(target, row, {relation_id, key}, std::move(value));
+}
+
+Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                 std::string value) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  RowEntry& row = *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
+  if (row.writes.empty()) {
+    const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+    if (newest.value) co_return false;
+    if (newest.commit_timestamp != 0)
+      co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
+  }
+  // A pipelined request of the same transaction can have written the row during the read.
+  if (!row.writes.empty() && row.writes.back().value) co_return false;
+  buffer_write(target, row, {relation_id, key}, std::move(value));
+  co_return true;
+}
+
+Task<bool> RowWriter::move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
+                               std::string_view new_key, std::string value) {
+  if (!co_await insert_row(shard_id, relation_id, new_key, std::move(value))) co_return false;
+  context_.get_target(shard_id).transaction->writes.get_key_changes().record_move(relation_id,
+                                                                                  old_key, new_key);
+  write_row(shard_id, relation_id, old_key, std::nullopt);
+  co_return true;
+}
+
+void RowWriter::delete_relocated_row(ShardId shard_id, RelationId relation_id,
+                                     std::string_view key) {
+  context_.get_target(shard_id).transaction->writes.get_key_changes().record_move(relation_id, key,
+                                                                                  kRelocatedKey);
+  write_row(shard_id, relation_id, key, std::nullopt);
+}
+
+Task<> RowWriter::overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                std::optional<std::string> value) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  RowEntry& row = *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
+  buffer_write(target, row, {relation_id, key}, std::move(value));
+}
+
+Task<std::optional<std::string>> RowWriter::lock_newest_row(ShardId shard_id,
+                                                            RelationId relation_id,
+                                                            std::string_view key) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  const RowEntry& row =
+      *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
+  if (!row.writes.empty()) co_return row.writes.back().value;
+  RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+  co_return std::move(newest.value);
+}
+
+Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shard_id,
+                                                                    RelationId relation_id,
+                                                                    std::string_view key,
+                                                                    bool locks_existing_row) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  ShardTransaction& transaction = *target.transaction;
+  LockTable& locks = target.primary->get_locks();
+
+  const auto check_visibility = [&](const RowVersion& version) {
+    if (context_.is_repeatable_read() && version.commit_timestamp > context_.get_snapshot()) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access due to concurrent update");
+    }
+  };
+
+  const auto known = locks.get_rows().find(RowIdView(relation_id, key));
+  const bool is_locked = known != locks.get_rows().end();
+  const LockModes held_modes = is_locked ? known->second.lock.get_modes(transaction) : 0;
+  // A rollback reports only the locks that it releases, and not those that it downgrades.
+  if (context_.request.reports_reads() && (!locks_existing_row || held_modes != 0)) {
+    validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  }
+  const bool can_have_changed =
+      (held_modes & (RowEntry::kWriteModes | get_mode_bit(kEscrowLock))) != 0;
+  if (!locks_existing_row && is_locked && !can_have_changed && known->second.writes.empty()) {
+    // The holders have not deleted the row, so skipping it does not depend on their outcome.
+    RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+    if (newest.value) {
+      check_visibility(newest);
+      co_return ConflictingRow{std::move(*newest.value)};
+    }
+  }
+
+  // An upgrade of the transaction's escrow lock would wait for increments, which delete no row.
+  if (locks_existing_row || !can_have_changed || !known->second.escrow) {
+    co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
+  }
+  const auto entry = locks.open_row(relation_id, key);
+  RowEntry& row = entry->second;
+  const uint32_t command_id = context_.request.command_id();
+  if (!row.writes.empty()) {
+    const RowEntry::Write& write = row.writes.back();
+    if (!write.value) co_return std::nullopt;
+    co_return ConflictingRow{*write.value, write.command_id >= command_id};
+  }
+  RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+  if (!newest.value) {
+    if (newest.commit_timestamp != 0)
+      co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
+    co_return std::nullopt;
+  }
+  check_visibility(newest);
+  ConflictingRow conflict{std::move(*newest.value)};
+  if (row.escrow) {
+    conflict.is_written_by_statement = row.escrow->is_incremented_since(transaction.id, command_id);
+    if (const Increment* total = row.escrow->find_total_before(transaction.id, command_id)) {
+      conflict.value = row.escrow->add_to_version(conflict.value, *total);
+    }
+  }
+  if (!locks_existing_row) locks.restore_row_lock(transaction, entry, held_modes);
+  co_return conflict;
+}
+
+void RowWriter::release_unused_lock(ShardId shard_id, RelationId relation_id,
+                                    std::string_view key) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  ShardTransaction& transaction = *target.transaction;
+  LockTable& locks = target.primary->get_locks();
+  const auto row = locks.get_rows().find(RowIdView(relation_id, key));
+  if (row == locks.get_rows().end() || !row->second.writes.empty()) return;
+  validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  // A savepoint refers to the locks that precede it by their number.
+  const auto& log = transaction.undo_log;
+  const size_t kept_count = log ? log->count_marked_rows() : 0;
+  const auto end = transaction.locks.rows.rend() - static_cast<ptrdiff_t>(kept_count);
+  if (std::find(transaction.locks.rows.rbegin(), end, row) != end) {
+    if (log) log->remove_upgrades(row->second.lock);
+    locks.release_row_lock(transaction, row);
+  }
+}
+
+std::string RowWriter::generate_row_key(ShardId shard_id) {
+  ShardTransaction& transaction = *context_.get_target(shard_id).transaction;
+  std::string key(2 * sizeof(uint64_t), '\0');
+  auto* bytes = reinterpret_cast<unsigned char*>(key.data());
+  boost::endian::store_big_u64(bytes, transaction.id);
+  boost::endian::store_big_u64(bytes + sizeof(uint64_t), transaction.writes.generate_row_number());
+  return key;
+}
+
+Task<> RowWriter::classify_deletion(const RequestTarget& target, RelationId relation_id,
+                                    std::string_view key, Timestamp deletion_timestamp,
+                                    RowEntry& row) {
+  if (deletion_timestamp <= context_.environment.store.get_garbage_collection_horizon()) co_return;
+  row.prior_deletion = RowEntry::Deletion::kRecent;
+  if (!context_.is_repeatable_read() || deletion_timestamp <= context_.get_snapshot()) co_return;
+  const RowVersion seen =
+      co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
+  if (!seen.value) co_return;
+  row.prior_deletion = RowEntry::Deletion::kAfterSnapshot;
+  target.transaction->writes.record_reused_key();
+}
+
+void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdView row_id,
+                             std::optional<std::string> value) {
+  const auto& [relation_id, key] = row_id;
+  const size_t row_size = key.size() + (value ? value->size() : 0);
+  if (row_size > kMaxRowSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                   row_size, kMaxRowSize);
+  }
+  context_.count_written_bytes(target, row_size);
+  // Nobody follows index entries.
+  if (value && relation_id == context_.request.relation_id() &&
+      (row.writes.empty() ? row.prior_deletion != RowEntry::Deletion::kNone
+                          : !row.writes.back().value)) {
+    target.transaction->writes.get_key_changes().record_reinsertion(relation_id, key);
+  }
+  if (row.writes.empty() || row.writes.back().command_id != context_.request.command_id()) {
+    row.writes.push_back({.command_id = context_.request.command_id()});
+    if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
+  }
+  row.writes.back().value = std::move(value);
+}
+
+}  // namespace tessera

@@ -1,0 +1,84 @@
+#include "transaction/participant/access/savepoints.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr size_t kRowCountPerYield = 1024;
+
+// Writes are removed before the locks that protect them are downgraded or released.
+Task<> undo_changes(RequestContext& context, ReadValidator& validator, const RequestTarget& target,
+                    const UndoLog::Mark& mark) {
+  ShardTransaction& transaction = *target.transaction;
+  UndoLog& log = *transaction.undo_log;
+  LockTable& locks = target.primary->get_locks();
+  const uint32_t command_id = context.request.locking().savepoint_id();
+  while (log.changed_rows.size() > mark.changed_row_count) {
+    RowEntry& row = *log.changed_rows.back();
+    log.changed_rows.pop_back();
+    while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
+    if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
+    if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
+    co_await context.yield_if_needed();
+    context.check_target(target);
+  }
+  for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
+    log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
+  }
+  while (transaction.locks.rows.size() > mark.row_count) {
+    // The client keeps what it has learned under the lock.
+    const auto& [relation_id, key] = transaction.locks.rows.back()->first;
+    if (context.request.reports_reads() && target.primary->get_relation(relation_id).version != 0) {
+      validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
+    }
+    locks.release_row_lock(transaction, transaction.locks.rows.back());
+    if (transaction.locks.rows.size() % kRowCountPerYield != 0) continue;
+    co_await context.yield_if_needed();
+    context.check_target(target);
+  }
+  locks.release_relation_locks(transaction, mark.relations.size());
+  transaction.locks.relations = mark.relations;
+  transaction.writes.restore_mark(mark.writes);
+}
+
+}  // namespace
+
+// A mark with a higher id belongs to a released savepoint, and also serves the enclosing ones.
+void mark_savepoint(RequestContext& context) {
+  for (const RequestTarget& target : context.get_targets()) {
+    ShardTransaction& transaction = *target.transaction;
+    if (!transaction.undo_log) transaction.undo_log = std::make_unique<UndoLog>();
+    UndoLog& log = *transaction.undo_log;
+    if (!log.marks.empty() &&
+        log.marks.back().savepoint_id >= context.request.locking().savepoint_id())
+      continue;
+    log.marks.push_back({.savepoint_id = context.request.locking().savepoint_id(),
+                         .row_count = transaction.locks.rows.size(),
+                         .changed_row_count = log.changed_rows.size(),
+                         .upgrade_count = log.upgrades.size(),
+                         .writes = transaction.writes.create_mark(),
+                         .relations = transaction.locks.relations});
+  }
+}
+
+Task<> roll_back_to_savepoint(RequestContext& context, ReadValidator& validator) {
+  for (const RequestTarget& target : context.get_targets()) {
+    ShardTransaction& transaction = *target.transaction;
+    context.check_target(target);
+    // The coordinator has canceled the other requests of a failed statement.
+    while (transaction.requests.running_count > 1) {
+      co_await context.wait_on_queue(transaction.progress);
+      context.check_target(target);
+    }
+    // mark_savepoint has run for this request too, so the mark exists.
+    std::vector<UndoLog::Mark>& marks = transaction.undo_log->marks;
+    const auto first = std::ranges::lower_bound(marks, context.request.locking().savepoint_id(), {},
+                                                &UndoLog::Mark::savepoint_id);
+    const UndoLog::Mark mark = std::move(*first);
+    marks.erase(first, marks.end());
+    co_await undo_changes(context, validator, target, mark);
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,91 @@
+#include "transaction/participant/access/snapshot_reader.h"
+
+#include <algorithm>
+
+#include "transaction/participant/access/snapshot_cursor.h"
+
+namespace tessera {
+
+std::unique_ptr<RowCursor> SnapshotReader::open_cursor(ShardId shard_id, RelationId relation_id,
+                                                       std::vector<KeyRange> ranges) {
+  return std::make_unique<SnapshotCursor>(*this, context_.get_target(shard_id), relation_id,
+                                          std::move(ranges));
+}
+
+// A cursor waits only for the prepared writers of its own ranges before it takes the snapshot. A
+// transaction that is prepared on other rows can be acknowledged too, with a commit timestamp above
+// this clock. One that has not voted, or that commits here, gets its timestamp from this clock.
+// A predecessor must be seen although it is not acknowledged.
+Task<> SnapshotReader::fix_snapshot(ShardId shard_id, RelationId relation_id) {
+  if (context_.get_snapshot() != 0) co_return;
+  const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  auto undecided = target.primary->get_locks().find_undecided_in_relations({&relation_id, 1});
+  std::erase_if(undecided, [this](const ShardTransactionPointer& other) {
+    return (other->commit.get_phase() == CommitPhase::kPreparing &&
+            std::ranges::count(context_.request.predecessor_ids(), other->id) == 0) ||
+           other->commit.get_phase() == CommitPhase::kCommitting;
+  });
+  co_await context_.wait_until_ended(target, std::move(undecided));
+  context_.take_snapshot();
+}
+
+void SnapshotReader::ignore_pending_increments() {
+  ignores_pending_increments_ = !context_.is_repeatable_read();
+}
+
+Task<> SnapshotReader::stabilize_targets() {
+  absl::InlinedVector<RelationId, 2> relation_ids{context_.request.relation_id()};
+  for (const auto& relation : context_.request.joined_relations())
+    relation_ids.push_back(relation.id());
+  for (RequestTarget& target : context_.get_targets()) {
+    if (target.transaction) continue;
+    context_.check_target(target);
+    auto undecided = target.primary->get_locks().find_undecided_in_relations(relation_ids);
+    std::erase_if(undecided, [&](const auto& other) {
+      return other->commit.get_timestamp() > context_.get_snapshot();
+    });
+    if (!undecided.empty()) co_await context_.wait_until_ended(target, std::move(undecided));
+    if (!target.primary->has_lease(context_.get_snapshot()))
+      co_await context_.confirm_lease(target);
+    target.is_stable = true;
+  }
+}
+
+Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relation_id,
+                                        std::span<const KeyRange> ranges) {
+  // Only stabilize_targets covers ranges that were unknown when the target became stable.
+  if (context_.get_targets().size() == 1 && !context_.has_sent_batch()) target.is_stable = false;
+  context_.check_target(target);
+  if (target.is_stable) co_return;
+  const LockTable& locks = target.primary->get_locks();
+  bool must_wait = true;
+  if (context_.get_snapshot() == 0) {
+    // A transaction that is prepared here can already be acknowledged, with a commit timestamp
+    // above this clock. Applying its commit advances the clock.
+    auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
+                                                    !ignores_pending_increments_);
+    must_wait = !undecided.empty();
+    if (must_wait &&
+        co_await provisional_.take_snapshot_before_updates(target, relation_id, ranges))
+      co_return;
+    if (must_wait) co_await context_.wait_until_ended(target, std::move(undecided));
+    context_.take_snapshot();
+  }
+  if (must_wait) {
+    co_await context_.wait_until_ended(
+        target, locks.find_undecided_in_ranges(relation_id, ranges, context_.get_snapshot(),
+                                               !ignores_pending_increments_));
+  }
+  if (target.transaction || context_.get_targets().size() > 1) co_return;
+  if (!target.primary->has_lease(context_.get_snapshot())) co_await context_.confirm_lease(target);
+  target.is_stable = true;
+}
+
+Task<> SnapshotReader::prepare_streaming() {
+  if (context_.get_targets().size() > 1 || context_.get_snapshot() == 0) co_return;
+  context_.get_targets().front().is_stable = false;
+  co_await stabilize_targets();
+}
+
+}  // namespace tessera

@@ -1,0 +1,90 @@
+// The parts of ShardParticipant that report transaction statuses, and expire decisions.
+
+#include <algorithm>
+
+#include "transaction/parallel_commit.h"
+#include "transaction/participant/commit/shard_participant.h"
+
+namespace tessera {
+namespace {
+
+proto::TransactionStatus make_status(proto::TransactionStatus::Code code,
+                                     Timestamp commit_timestamp = 0) {
+  proto::TransactionStatus status;
+  status.set_code(code);
+  status.set_commit_timestamp(commit_timestamp);
+  return status;
+}
+
+}  // namespace
+
+Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(TransactionId id,
+                                                                     bool force_abort) {
+  const auto self = shared_from_this();
+  // The second pass runs once the commit barrier is applied, and with it any earlier COMMIT or
+  // vote.
+  while (!is_stopped_) {
+    if (const auto* vote = state_.find_vote(id)) {
+      if (!vote->predecessor_ids.empty()) break;
+      co_return make_status(proto::TransactionStatus::VOTED,
+                            compute_commit_timestamp(vote->vote_timestamp));
+    }
+    const bool had_barrier = state_.get_decisions().has_commit_barrier(id);
+    const auto is_in_progress = [&] {
+      const ShardTransactionPointer transaction = locks_.find_transaction(id);
+      if (force_abort || had_barrier || !transaction) return false;
+      // Its predecessor's abort has voided the vote, and its coordinator can have stopped asking.
+      if (transaction->commit.has_commit_vote() && transaction->commit.is_prepared()) return false;
+      return transaction->connection_id != 0 &&
+             transaction->commit.get_phase() != CommitPhase::kApplying;
+    };
+    if (!is_in_progress()) {
+      if (const auto timestamp = co_await state_.get_decisions().find_commit(id)) {
+        co_return make_status(proto::TransactionStatus::COMMITTED, *timestamp);
+      }
+      if (is_stopped_) break;
+    }
+    if (is_in_progress()) {
+      if (!has_lease(0)) break;
+      co_return make_status(proto::TransactionStatus::IN_PROGRESS);
+    }
+    if (had_barrier) {
+      if (const auto transaction = locks_.find_transaction(id)) abort_transaction(*transaction);
+      co_return make_status(state_.get_decisions().is_expired(id)
+                                ? proto::TransactionStatus::EXPIRED
+                                : proto::TransactionStatus::ABORTED);
+    }
+    pending_barrier_ids_.insert(id);
+    co_await wait_until_applied(append_entry(proto::ShardEntry::COMMIT_BARRIER, id, 0));
+    pending_barrier_ids_.erase(id);
+  }
+  co_return make_status(proto::TransactionStatus::UNAVAILABLE);
+}
+
+Task<Timestamp> ShardParticipant::find_prepare_watermark() {
+  const auto self = shared_from_this();
+  const Timestamp now = environment_.clock.generate_timestamp();
+  co_await wait_for_lease(now);
+  Timestamp watermark = now;
+  // The replicated state keeps a transaction until its last entry is durable.
+  for (const auto& [id, prepared] : state_.get_prepared_transactions()) {
+    watermark = std::min(watermark, prepared.prepare_timestamp);
+  }
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (transaction->commit.is_undecided())
+      watermark = std::min(watermark, transaction->commit.get_timestamp());
+  }
+  co_return watermark;
+}
+
+Task<> ShardParticipant::expire_decisions(Timestamp cutoff) {
+  const auto self = shared_from_this();
+  const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
+  if (batch_ids.empty() || is_stopped_) co_return;
+  proto::ShardEntry entry;
+  entry.set_kind(proto::ShardEntry::EXPIRE);
+  entry.mutable_expired_batch_ids()->Assign(batch_ids.begin(), batch_ids.end());
+  replica_.append_entry(entry.SerializeAsString());
+}
+
+}  // namespace tessera

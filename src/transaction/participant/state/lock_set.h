@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "transaction/participant/locks/row_entry.h"
+
+namespace tessera {
+
+// The locks that a transaction holds on one shard, in order of acquisition.
+struct LockSet {
+  // A relation lock that the last request has asked for tentatively. It is only compared.
+  struct TentativeLock {
+    const Lock* lock = nullptr;
+    LockModes modes = 0;
+  };
+
+  struct RelationLock {
+    RelationId relation_id = 0;
+    const Lock* lock = nullptr;
+    // Set by DDL, under an exclusive lock.
+    std::optional<uint64_t> new_version;
+  };
+
+  using RelationLocks = absl::InlinedVector<RelationLock, 1>;
+
+  [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
+    for (RelationLock& lock : relations) {
+      if (lock.relation_id == relation_id) return &lock;
+    }
+    return nullptr;
+  }
+
+  std::vector<RowTable::iterator> rows;
+  RelationLocks relations;
+  TentativeLock tentative_lock;
+  // If not 0, its advisory locks do not conflict with those of transactions that have the same
+  // value.
+  uint64_t group_id = 0;
+  // LOCK TABLE has given it a mode that excludes others.
+  bool has_explicit_lock = false;
+};
+
+}  // namespace tessera
