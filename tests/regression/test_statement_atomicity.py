@@ -2,8 +2,7 @@
 
 import time
 
-import psycopg
-import pytest
+from psycopg import pq
 
 from servers import locate_keys
 
@@ -14,29 +13,36 @@ DEFERRED_SCHEMA = """
     INSERT INTO parents VALUES (1)"""
 
 
-def run_pipeline(session, statements):
-    """Sends `statements` before one Sync. Returns the cursor of the last one."""
-    with session.connection.pipeline():
-        cursors = [session.connection.execute(statement) for statement in statements]
-    return cursors[-1]
+def execute_pipeline(session, statements):
+    """Sends `statements` before one Sync. Returns the last result before that of the Sync."""
+    connection = session.connection.pgconn
+    connection.enter_pipeline_mode()
+    for statement in statements:
+        connection.send_query_params(statement.encode(), [])
+    connection.pipeline_sync()
+    results = []
+    while not results or results[-1].status != pq.ExecStatus.PIPELINE_SYNC:
+        if (result := connection.get_result()) is not None:
+            results.append(result)
+    connection.exit_pipeline_mode()
+    return results[-2]
 
 
-def run_query_string(session, statements):
-    session.run_query("; ".join(statements))
+def execute_query_string(session, statements):
+    return session.connection.pgconn.exec_("; ".join(statements).encode())
 
 
 def test_implicit_transaction_commits_after_its_deferred_checks(server):
     session, observer = server.open_sessions(2)
     session.run_query(DEFERRED_SCHEMA)
-    for run_statements in (run_query_string, run_pipeline):
-        for table, violation in [
-            ("children", psycopg.errors.ForeignKeyViolation),
-            ("seats", psycopg.errors.UniqueViolation),
-        ]:
-            update = f"UPDATE {table} SET note = 'x'"
-            with pytest.raises(violation):
-                run_statements(session, [f"INSERT INTO {table} VALUES (7), (7)", update])
-            run_statements(session, [f"INSERT INTO {table} VALUES (1)", update])
+    for execute_statements in (execute_query_string, execute_pipeline):
+        for table, violation in [("children", b"23503"), ("seats", b"23505")]:
+            for rows, expected_sqlstate in [("(7), (7)", violation), ("(1)", None)]:
+                result = execute_statements(
+                    session,
+                    [f"INSERT INTO {table} VALUES {rows}", f"UPDATE {table} SET note = 'x'"],
+                )
+                assert result.error_field(pq.DiagnosticField.SQLSTATE) == expected_sqlstate
             assert observer.run_query("SELECT id FROM parents FOR UPDATE NOWAIT") == [(1,)]
             assert observer.run_query(f"DELETE FROM {table} RETURNING *") == [(1, "x")]
 
@@ -96,7 +102,7 @@ def test_timeout_while_sending_rows_does_not_hide_a_commit(server):
     connection.send_query(b"UPDATE documents SET revision = 1 RETURNING body")
     time.sleep(2)
     *_, result = iter(connection.get_result, None)
-    sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+    sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
     revision = observer.fetch_value("SELECT revision FROM documents")
     assert (sqlstate, revision) in [(None, 1), (b"57014", 0)]
 
@@ -125,6 +131,24 @@ def test_create_index_lowers_only_its_own_isolation_level(server):
     statements = [
         "CREATE INDEX ON items (id)",
         "INSERT INTO items VALUES (1)",
-        "SELECT id, current_setting('transaction_isolation') FROM items WHERE id = 1",
+        "SELECT current_setting('transaction_isolation') FROM items WHERE id = 1",
     ]
-    assert run_pipeline(session, statements).fetchall() == [(1, "serializable")]
+    assert execute_pipeline(session, statements).get_value(0, 0) == b"serializable"
+
+
+def test_side_effects_beside_an_oversized_broadcast_happen_once(cluster):
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE orders (id int PRIMARY KEY, code text);
+        SELECT create_distributed_table('orders', 'id');
+        CREATE TABLE codes (code text);
+        SELECT create_reference_table('codes');
+        INSERT INTO codes SELECT repeat('x', 1000) FROM generate_series(1, 2000);
+        CREATE TABLE reports (id int)""")
+    join = "SELECT count(*) FROM orders JOIN codes USING (code)"
+    assert "Broadcast" in str(session.run_query(f"EXPLAIN {join}"))
+    for columns in (f"(TABLE added), ({join})", f"({join}), (TABLE added)"):
+        session.run_query(
+            f"WITH added AS (INSERT INTO reports VALUES (1) RETURNING id) SELECT {columns}"
+        )
+        assert session.run_query("DELETE FROM reports RETURNING id") == [(1,)]

@@ -58,7 +58,7 @@ void RequestStream::choose_undo_mark() {
     return;
   }
   is_unmarked_ = shard_count_ == 1 && request_.is_whole_statement &&
-                 session_.statement.options.savepoint_id == 0;
+                 session_.statement.options.savepoint_id == 0 && !policy.is_attempt_unordered();
   if (is_unmarked_) return policy.record_unmarked_request(command_id_);
   savepoint_id_ = command_id_;
   if (shard_count_ == 1) return;
@@ -345,7 +345,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   }
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
-    if (is_unmarked_ && !call.has_received_batch) {
+    if (is_unmarked_ && !call.has_received_batch && error.sqlstate == SqlState::kStalePlan) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
     if (reports_reads_ && error.sqlstate != SqlState::kStalePlan) {

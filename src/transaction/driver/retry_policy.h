@@ -21,8 +21,8 @@ class RetryPolicy {
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
   }
-  // The shard has responded to that request with an error, so it either has not run the program or
-  // has aborted the transaction.
+  // The shard has responded to that request with kStalePlan, so it either has not run the program
+  // or has aborted the transaction.
   void record_unmarked_failure() { unmarked_command_id_ = previous_unmarked_command_id_; }
   // For a locking request to several shards, which acquires its locks in no defined order.
   void record_unordered_request(uint32_t command_id) { unordered_command_id_ = command_id; }
@@ -46,6 +46,10 @@ class RetryPolicy {
   // Whether a deadlock would make the command run again, with its rows in order for the first time.
   [[nodiscard]] bool has_ordered_retry(uint32_t command_id) const {
     return command_id == attempt_command_id_ && !follows_deadlock(command_id);
+  }
+  // Whether a deadlock in any later request of the current attempt would make it run again.
+  [[nodiscard]] bool is_attempt_unordered() const {
+    return attempt_command_id_ != 0 && unordered_command_id_ >= attempt_command_id_;
   }
   [[nodiscard]] bool allows_retry(uint32_t savepoint_id, SqlState cause) const {
     if (unmarked_command_id_ >= savepoint_id) return false;
