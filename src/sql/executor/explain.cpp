@@ -8,7 +8,6 @@
 
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/restrictions.h"
-#include "sql/plan/escrow_update.h"
 #include "sql/plan/plan_traversal.h"
 
 namespace tessera {
@@ -282,7 +281,7 @@ class NodeDescriber {
                                         format_expression(*assignment.value, columns_)));
     }
     add_property("Set", assignments);
-    if (analyze_escrow_update(node, *find_scan(node_))) add_property("Lock", {"escrow"});
+    if (node.strategy == UpdateNode::Strategy::kEscrow) add_property("Lock", {"escrow"});
     return describe_write("Update", *find_scan(node_)->relation, node.returning);
   }
   std::string operator()(const DeleteNode& node) {

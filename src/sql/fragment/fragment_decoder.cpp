@@ -79,11 +79,15 @@ class FragmentDecoder {
     check_field(stack.size() == 1, "operation count");
     PlanNodePtr root = std::move(stack[0]);
     select_scan_columns(*root);
+    std::optional<ProvisionalUpdate> provisional_update;
     if (auto* update = std::get_if<UpdateNode>(&root->operation)) {
       const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
-      if (scan != nullptr) update->escrow = analyze_escrow_update(*update, *scan);
+      if (update->strategy == UpdateNode::Strategy::kProvisional) {
+        provisional_update = analyze_provisional_update(*root);
+      } else if (update->strategy == UpdateNode::Strategy::kEscrow && scan != nullptr) {
+        update->escrow = analyze_escrow_update(*update, *scan);
+      }
     }
-    auto provisional_update = analyze_provisional_update(*root);
     return {std::move(root), program_.parameter_count(), program_.subquery_count(),
             std::move(provisional_update)};
   }
@@ -311,7 +315,8 @@ class FragmentDecoder {
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
             .returning = get_expressions(write.returning()),
-            .indexes = decode_indexes(write)};
+            .indexes = decode_indexes(write),
+            .strategy = static_cast<UpdateNode::Strategy>(write.update_strategy())};
   }
 
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {

@@ -274,6 +274,7 @@ class FragmentEncoder {
 
   void encode_operation(const UpdateNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_update_rows();
+    write.set_update_strategy(static_cast<uint32_t>(node.strategy));
     encode_assignments(node.assignments, write);
     encode_indexes(node.indexes, write);
     encode_write(node.check_constraints, node.returning, write);

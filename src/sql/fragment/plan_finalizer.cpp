@@ -7,6 +7,7 @@
 #include "sql/fragment/fragment_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
+#include "sql/plan/update_strategy.h"
 
 namespace tessera {
 
@@ -61,6 +62,9 @@ class PlanFinalizer {
       }
     });
 
+    if (auto* update = std::get_if<UpdateNode>(&operation)) {
+      update->strategy = choose_update_strategy(node);
+    }
     plan_.changes_references |= can_change_references(node);
     if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
     if (gather != nullptr) {

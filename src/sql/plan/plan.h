@@ -260,12 +260,23 @@ struct EscrowUpdate;
 // The root of a fragment. The input is a Scan, whose rows it locks. A row whose new value belongs
 // to another shard is only deleted, which requires a RelocateNode.
 struct UpdateNode {
+  // How the rows are locked. The numbers are part of the plan format.
+  enum class Strategy : uint8_t {
+    // It waits until the previous writer has ended.
+    kExclusive,
+    // It can start from the provisional version of a writer that is committing.
+    kProvisional,
+    // It adds to escrow columns under a shared lock.
+    kEscrow,
+  };
+
   std::vector<Assignment> assignments;
   ExpressionList check_constraints;
   ExpressionList returning;
-  // The worker sets it to the result of analyze_escrow_update.
+  // For kEscrow, the worker sets it to the result of analyze_escrow_update.
   std::shared_ptr<const EscrowUpdate> escrow = nullptr;
   IndexList indexes{};
+  Strategy strategy = Strategy::kExclusive;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.

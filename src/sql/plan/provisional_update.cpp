@@ -18,7 +18,7 @@ void add_used_columns(const Expression& root, std::vector<uint32_t>& columns) {
 std::optional<ProvisionalUpdate> analyze_provisional_update(const PlanNode& root) {
   const auto* update = std::get_if<UpdateNode>(&root.operation);
   // Index entries and unique violations would reveal provisional values.
-  if (update == nullptr || update->escrow || !update->indexes.empty()) return std::nullopt;
+  if (update == nullptr || !update->indexes.empty()) return std::nullopt;
   const auto* scan = std::get_if<ScanNode>(&root.inputs[0]->operation);
   if (scan == nullptr || scan->reads_input_keys || can_change_references(root)) return std::nullopt;
   const RelationDescriptor& relation = *scan->relation;
@@ -38,7 +38,9 @@ std::optional<ProvisionalUpdate> analyze_provisional_update(const PlanNode& root
       add_used_columns(*assignment.value, result.revealed_columns);
     }
   }
-  result.filters_by_key = std::ranges::all_of(scan->filter_columns, [&](uint32_t index) {
+  std::vector<uint32_t> filter_columns;
+  if (scan->filter) add_used_columns(*scan->filter, filter_columns);
+  result.filters_by_key = std::ranges::all_of(filter_columns, [&](uint32_t index) {
     return std::ranges::count(relation.primary_key, index) > 0;
   });
   return result;

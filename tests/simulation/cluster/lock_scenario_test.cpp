@@ -94,6 +94,43 @@ TEST(LockScenario, PreparedTransactionKeepsItsLockModeThroughARestart) {
   EXPECT_EQ(cluster.run_with_retries(query + "UPDATE NOWAIT"), "error 55P03");
 }
 
+TEST(LockScenario, NowaitAndLockTimeoutEndTheWaitForAWriteInDoubt) {
+  ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  const std::string query =
+      fmt::format("SELECT balance FROM accounts WHERE id = {} FOR UPDATE NOWAIT", participant.id);
+  ASSERT_EQ(cluster.run_with_retries(query), "0");
+  leave_in_doubt(cluster, home, participant,
+                 "BEGIN;" + make_deposit(home) + make_deposit(participant) + "SELECT 0");
+  EXPECT_EQ(cluster.run_with_retries(query), "error 55P03");
+  EXPECT_EQ(cluster.run_with_retries("SET lock_timeout = 10;" + make_deposit(participant)),
+            "error 55P03");
+}
+
+// The UPDATE waits for row 1 while row 2 is replaced.
+TEST(LockScenario, UpdateSkipsARowThatWasReinsertedAfterItsSnapshot) {
+  for (const std::string separator : {"", "COMMIT;"}) {
+    ScenarioCluster cluster;
+    SqlClient& blocker = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(blocker,
+                                "CREATE TABLE items (id int PRIMARY KEY, amount int);"
+                                "INSERT INTO items VALUES (1, 0), (2, 0)"),
+              "");
+    ASSERT_EQ(cluster.run_query(blocker, "BEGIN; SELECT id FROM items WHERE id = 1 FOR UPDATE"),
+              "1");
+    const auto reply =
+        ScenarioCluster::start_query(open_client(cluster), "UPDATE items SET amount = 5");
+    cluster.simulator.run_for(100ms);
+    ASSERT_EQ(cluster.run_with_retries("BEGIN; DELETE FROM items WHERE id = 2;" + separator +
+                                       "INSERT INTO items VALUES (2, 0); COMMIT"),
+              "");
+    ASSERT_EQ(cluster.run_query(blocker, "COMMIT"), "");
+    EXPECT_EQ(cluster.wait_for_reply(reply), "");
+    EXPECT_EQ(cluster.run_with_retries("SELECT sum(amount) FROM items"), "5") << separator;
+  }
+}
+
 TEST(LockScenario, PreparedTransactionKeepsItsSessionLockThroughARestart) {
   ScenarioCluster cluster({.worker_count = 3, .replica_count = 1});
   const Account& home = cluster.accounts[0];

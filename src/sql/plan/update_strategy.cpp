@@ -1,0 +1,16 @@
+#include "sql/plan/update_strategy.h"
+
+#include "sql/plan/escrow_update.h"
+#include "sql/plan/provisional_update.h"
+
+namespace tessera {
+
+UpdateNode::Strategy choose_update_strategy(const PlanNode& node) {
+  using enum UpdateNode::Strategy;
+  const auto* scan = std::get_if<ScanNode>(&node.inputs[0]->operation);
+  if (scan == nullptr) return kExclusive;
+  if (analyze_escrow_update(std::get<UpdateNode>(node.operation), *scan)) return kEscrow;
+  return analyze_provisional_update(node) ? kProvisional : kExclusive;
+}
+
+}  // namespace tessera
