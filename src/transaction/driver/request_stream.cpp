@@ -134,8 +134,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
     if (!input.data.empty()) shard.set_input(std::move(input.data));
     if (request_.takes_locks) {
       ++participant.request_count;
-      participant.last_command_id =
-          is_rollback_ ? savepoint_id_ - 1 : std::max(participant.last_command_id, command_id_);
+      participant.last_command_id = std::max(participant.last_command_id, command_id_);
       transaction.participants[input.shard_id] = participant;
     }
   }
@@ -233,6 +232,13 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
       if (--participants.at(shard.shard_id()).request_count == 0) {
         participants.erase(shard.shard_id());
       }
+    }
+  }
+  // A rollback that fails leaves the shard to the rollback of an enclosing savepoint.
+  if (is_rollback_ && result.status == RpcStatus::kOk &&
+      transaction_number_ == session_.transaction_number) {
+    for (const auto& shard : call.request.shards()) {
+      session_.transaction.participants.at(shard.shard_id()).last_command_id = savepoint_id_ - 1;
     }
   }
   if (request_.operation == ShardOperation::kWatchTransaction)

@@ -84,8 +84,8 @@ IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowT
   if (action != IncrementAction::kApply) return action;
 
   // The log and the IncrementMerger each hold a copy of the row and of the increment.
-  const size_t row_size =
-      key.size() + sum_value_sizes(outcomes.current) + sum_value_sizes(increment);
+  const size_t row_size = key.size() + sum_value_sizes(outcomes.current) +
+                          sum_value_sizes(increment) - increment.size() * sizeof(Value);
   // The logged row and the transaction's total can each be as large as the bounds.
   if (row_size + sum_value_sizes(outcomes.lowest) + sum_value_sizes(outcomes.highest) >
       kMaxRowSize / 2) {
