@@ -39,11 +39,11 @@ function(add_tessera_test name directory)
   endif()
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE
-    ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main rapidcheck)
+    ${test_UNPARSED_ARGUMENTS} tessera_test_main rapidcheck)
   math(EXPR last_index "${test_PARTS} - 1")
   foreach(index RANGE ${last_index})
     add_test(NAME ${name}_test.${index} COMMAND ${name}_test)
     set_tests_properties(${name}_test.${index} PROPERTIES
-      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_PARTS};GTEST_SHARD_INDEX=${index}")
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_PARTS};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()

@@ -1,5 +1,6 @@
 include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
+add_tessera_library(test_main main GTest::gmock)
 add_tessera_library(simulated_runtime simulation/runtime tessera_runtime)
 add_tessera_library(simulated_storage simulation/storage tessera_storage)
 add_tessera_library(simulated_metadata simulation/metadata tessera_metadata)
@@ -33,6 +34,15 @@ add_tessera_test(simulation simulation/cluster PARTS 32
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
+add_tessera_test(model simulation/model
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+foreach(name fault_injector faulted_workload message_replayer message_tap move_workload
+    recovery_check simulated_cluster sql_client traffic_monitor)
+  target_sources(model_test PRIVATE simulation/cluster/${name}.cpp)
+endforeach()
+if(NOT TESSERA_SANITIZERS)
+  target_link_libraries(model_test PRIVATE jemalloc)
+endif()
 
 # Without the fuzzer instrumentation, the fuzz targets are only compiled.
 add_custom_target(fuzzers)

@@ -9,6 +9,9 @@ from faults.history import COMMITTED, read_history
 from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
 from local_cluster import LocalCluster
+from seeds import list_seeds
+
+SEED = list_seeds().start
 
 
 def check_faults(
@@ -26,7 +29,7 @@ def check_faults(
 
 
 def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
-    check_faults(cluster, seed=1, fault_names=[
+    check_faults(cluster, seed=SEED, fault_names=[
         "back_up:worker:brief",
         "kill:coordinator:brief",
         "pause:worker",
@@ -42,7 +45,7 @@ def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
 
 
 def test_moves_with_crashes(cluster: LocalCluster) -> None:
-    runner = check_faults(cluster, seed=3, fault_names=[
+    runner = check_faults(cluster, seed=SEED + 2, fault_names=[
         "move:shards",
         "move:shards+kill:worker_and_coordinator+kill:all_controllers",
         "move:shards+wipe:all_etcd+pause:worker",
@@ -51,7 +54,7 @@ def test_moves_with_crashes(cluster: LocalCluster) -> None:
 
 
 def test_extended_workload(cluster: LocalCluster) -> None:
-    runner = check_faults(cluster, seed=4, recorder_flags=["--extended=8"], fault_names=[
+    runner = check_faults(cluster, seed=SEED + 3, recorder_flags=["--extended=8"], fault_names=[
         "kill:worker_and_coordinator",
         "pause:two_workers",
         "move:shards+wipe:worker",
@@ -61,9 +64,9 @@ def test_extended_workload(cluster: LocalCluster) -> None:
 
 
 def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:
-    cluster = NamespaceCluster(tmp_path, seed=2, clock_skew_ms=5000, threads=1)
+    cluster = NamespaceCluster(tmp_path, seed=SEED + 1, clock_skew_ms=5000, threads=1)
     with run_cluster(cluster):
-        check_faults(cluster, seed=2, fault_names=[
+        check_faults(cluster, seed=SEED + 1, fault_names=[
             "isolate:worker",
             "drop_inbound:worker",
             "drop_outbound:coordinator",

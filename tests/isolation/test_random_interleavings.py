@@ -1,10 +1,9 @@
 """Generates interleavings of two sessions on PostgreSQL, and replays them on a cluster.
 
-TESSERA_INTERLEAVING_COUNT sets the scenarios per distribution, and TESSERA_TEST_SEED the first
-seed. They avoid deadlocks, whose victim is unspecified, and the differences that docs/sql.md lists.
+TESSERA_SEED_COUNT sets the number of scenarios per distribution.
+They avoid deadlocks, whose victim is unspecified, and the differences that docs/sql.md lists.
 """
 
-import os
 import random
 from concurrent.futures import wait
 from contextlib import ExitStack
@@ -15,10 +14,10 @@ import pytest
 from client_session import CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, Session
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from seeds import list_seeds
 from test_scenarios import CLUSTER_WAITER_QUERY, POSTGRES_WAITER_QUERY, run_scenario
 
-SCENARIO_COUNT = int(os.environ.get("TESSERA_INTERLEAVING_COUNT", "15"))
-FIRST_SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
+SEEDS = list_seeds(15)
 STEP_COUNT = 30
 READS = ["SELECT * FROM items WHERE owner <= 3 ORDER BY 1, 2", "SELECT sum(value) FROM items"]
 # No key is both inserted and deleted. The key of a plain INSERT is locked only by a write.
@@ -95,8 +94,8 @@ def test_random_interleavings_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, is_distributed: bool
 ) -> None:
     parameters = [shared_cluster.get_connection_parameters(index) for index in range(2)]
-    first_seed = FIRST_SEED + SCENARIO_COUNT * is_distributed
-    for seed in range(first_seed, first_seed + SCENARIO_COUNT):
+    first_seed = SEEDS.start + len(SEEDS) * is_distributed
+    for seed in range(first_seed, first_seed + len(SEEDS)):
         steps = generate_steps(seed, postgres)
         print(f"# seed {seed}", *steps, sep="\n")
         expected = run_scenario(steps, lambda _: postgres.open_connection(),

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <cstdlib>
+#include <numeric>
 #include <string>
+#include <vector>
 
 namespace tessera {
 
@@ -10,6 +12,13 @@ namespace tessera {
 inline uint64_t read_variable(const char* name, uint64_t default_value) {
   const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   return text == nullptr ? default_value : std::stoull(text);
+}
+
+// Returns TESSERA_SEED_COUNT seeds, or `default_count`, from TESSERA_FIRST_SEED or from 1.
+inline std::vector<uint64_t> list_seeds(uint64_t default_count) {
+  std::vector<uint64_t> seeds(read_variable("TESSERA_SEED_COUNT", default_count));
+  std::iota(seeds.begin(), seeds.end(), read_variable("TESSERA_FIRST_SEED", 1));
+  return seeds;
 }
 
 }  // namespace tessera

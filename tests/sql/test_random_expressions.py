@@ -1,9 +1,8 @@
 """Compares generated expressions on arrays, JSON, times, addresses and formats with PostgreSQL.
 
-TESSERA_EXPRESSION_COUNT and TESSERA_EXPRESSION_SEED select a longer or another run.
+TESSERA_FIRST_SEED and TESSERA_SEED_COUNT select another or a longer run.
 """
 
-import os
 from typing import Any
 
 import psycopg
@@ -12,9 +11,9 @@ from psycopg import pq
 
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from seeds import list_seeds
 
-EXPRESSION_COUNT = int(os.environ.get("TESSERA_EXPRESSION_COUNT", "4000"))
-SEED = int(os.environ.get("TESSERA_EXPRESSION_SEED", "1"))
+EXPRESSION_COUNT = 4000
 Connection = psycopg.Connection[Any]
 
 
@@ -80,5 +79,8 @@ def find_differences(tessera: Connection, oracle: Connection, seed: int, count: 
 
 def test_expressions_equal_postgres(shared_cluster: LocalCluster, postgres: PostgresServer) -> None:
     with shared_cluster.open_connection() as tessera, postgres.open_connection() as oracle:
-        differences = find_differences(tessera, oracle, SEED, EXPRESSION_COUNT)
+        differences = [
+            difference for seed in list_seeds()
+            for difference in find_differences(tessera, oracle, seed, EXPRESSION_COUNT)
+        ]
     assert not differences, "\n".join(differences[:20])

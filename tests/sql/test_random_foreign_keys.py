@@ -1,9 +1,8 @@
 """Compares random foreign keys and transactions with PostgreSQL.
 
-TESSERA_SCHEMA_COUNT sets the number of schemas, and TESSERA_TEST_SEED the first seed.
+Each seed gives one schema.
 """
 
-import os
 import random
 from typing import Any
 
@@ -12,9 +11,8 @@ import pytest
 
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from seeds import list_seeds
 
-SCHEMA_COUNT = int(os.environ.get("TESSERA_SCHEMA_COUNT", "20"))
-FIRST_SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
 STATEMENT_COUNT = 60
 TABLES = ["keyed_a", "keyed_b", "keyed_c"]
 REFERENCING_COLUMNS = ["x", "y"]
@@ -77,7 +75,7 @@ def run_statement(connection: psycopg.Connection[Any], statement: str) -> Any:
     return cursor.fetchall() if cursor.description else cursor.statusmessage
 
 
-@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SCHEMA_COUNT))
+@pytest.mark.parametrize("seed", list_seeds(20))
 def test_results_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, seed: int
 ) -> None:

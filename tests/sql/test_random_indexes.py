@@ -1,9 +1,8 @@
 """Runs generated statements on a table with random indexes, and compares them with PostgreSQL.
 
-TESSERA_INDEX_SEED_COUNT=200 makes the run longer.
+TESSERA_SEED_COUNT=200 makes the run longer.
 """
 
-import os
 import random
 from typing import Any
 
@@ -12,8 +11,8 @@ import pytest
 
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from seeds import list_seeds
 
-SEED_COUNT = int(os.environ.get("TESSERA_INDEX_SEED_COUNT", "6"))
 STATEMENT_COUNT = 150
 ID_LIMIT = 600
 VALUES_BY_KEY = {
@@ -122,7 +121,7 @@ def run_statement(connection: psycopg.Connection, statement: str) -> Any:
     return cursor.fetchall() if cursor.description else cursor.statusmessage
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", list_seeds(6))
 def test_results_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, seed: int
 ) -> None:

@@ -1,9 +1,8 @@
 """Compares random schemas and statements on a cluster with PostgreSQL, for several distributions.
 
-TESSERA_QUERY_COUNT sets the statements per distribution, and TESSERA_TEST_SEED the first seed.
+Each seed gives one statement, and TESSERA_SEED_COUNT sets their number per distribution.
 """
 
-import os
 from collections import Counter
 from contextlib import closing
 from typing import Any
@@ -16,9 +15,10 @@ from local_cluster import LocalCluster
 from postgres_server import PostgresServer
 from query_generator import QueryGenerator, Statement
 from schema_generator import DISTRIBUTIONS, TABLE_NAMES, VIEW_NAMES, generate_schema
+from seeds import list_seeds
 
-QUERY_COUNT = int(os.environ.get("TESSERA_QUERY_COUNT", "600"))
-FIRST_SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
+SEEDS = list_seeds(600)
+QUERY_COUNT = len(SEEDS)
 QUERY_COUNT_PER_SCHEMA = 300
 # The only unsupported construct that the generator produces.
 UNSUPPORTED_MESSAGE = "several references to the correlated WITH query"
@@ -100,7 +100,7 @@ def open_cursor(**parameters: Any) -> Cursor:
 def test_random_statements_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, distribution: str
 ) -> None:
-    seed = FIRST_SEED + QUERY_COUNT * DISTRIBUTIONS.index(distribution)
+    seed = SEEDS.start + QUERY_COUNT * DISTRIBUTIONS.index(distribution)
     counts: Counter[str] = Counter()
     mismatches: list[str] = []
     oracle = open_cursor(dsn=postgres.uri, options="-c jit=off")

@@ -3,7 +3,6 @@
 Names come from small sets, so statements often collide. TESSERA_SEED_COUNT makes the run longer.
 """
 
-import os
 import random
 from typing import Any
 
@@ -12,6 +11,7 @@ import pytest
 
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from seeds import list_seeds
 
 STATEMENT_COUNT = 250
 CHOICES = {
@@ -92,7 +92,7 @@ def run_statement(connection: psycopg.Connection[Any], text: str) -> object:
     return [column.name for column in cursor.description], cursor.fetchall()
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("TESSERA_SEED_COUNT", "3"))))
+@pytest.mark.parametrize("seed", list_seeds(3))
 def test_outcomes_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, seed: int
 ) -> None:

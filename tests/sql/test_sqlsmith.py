@@ -1,9 +1,8 @@
 """Runs sqlsmith, which generates statements from pg_catalog. No node may stop or fail internally.
 
-TESSERA_QUERY_COUNT sets the number of statements, and TESSERA_TEST_SEED the seed.
+TESSERA_FIRST_SEED is sqlsmith's seed, and TESSERA_SEED_COUNT sets the number of statements.
 """
 
-import os
 import re
 import subprocess
 from collections import Counter
@@ -12,9 +11,10 @@ import psycopg
 
 from local_cluster import LocalCluster
 from schema_generator import generate_schema
+from seeds import list_seeds
 
-QUERY_COUNT = int(os.environ.get("TESSERA_QUERY_COUNT", "300"))
-SEED = int(os.environ.get("TESSERA_TEST_SEED", "1"))
+SEEDS = list_seeds(300)
+QUERY_COUNT = len(SEEDS)
 
 
 def test_generated_statements_cause_no_internal_error(shared_cluster: LocalCluster) -> None:
@@ -22,13 +22,13 @@ def test_generated_statements_cause_no_internal_error(shared_cluster: LocalClust
     outcomes: Counter[str] = Counter()
     failures = []
     with shared_cluster.open_connection() as connection:
-        schema = generate_schema(SEED, "mixed")
+        schema = generate_schema(SEEDS.start, "mixed")
         for text in schema.table_statements + schema.distribution_calls + schema.final_statements:
             connection.execute(text)
         # With --dry-run it only prints the statements, so that their SQLSTATEs can be checked here.
         script = subprocess.run(
             ["sqlsmith", "--target=", "--dry-run", "--exclude-catalog",
-             f"--seed={SEED}", f"--max-queries={QUERY_COUNT}"],
+             f"--seed={SEEDS.start}", f"--max-queries={QUERY_COUNT}"],
             env=shared_cluster.get_environment(), stdout=subprocess.PIPE, text=True, check=True,
         ).stdout
         connection.execute("SET statement_timeout = 300")

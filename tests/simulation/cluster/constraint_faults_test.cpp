@@ -58,16 +58,15 @@ std::vector<std::string> run_seed(uint64_t seed, PathCounts& totals) {
 }
 
 TEST(ConstraintFaults, KeepEveryInvariant) {
-  const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", kDefaultSeedCount);
+  const std::vector<uint64_t> seeds = list_seeds(kDefaultSeedCount);
   PathCounts totals;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : seeds) {
     EXPECT_THAT(run_seed(seed, totals), testing::IsEmpty())
         << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
     if (HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
   }
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
-  if (seed_count < kDefaultSeedCount) return;
+  if (seeds.size() < kDefaultSeedCount) return;
   for (const char* name : {"phantom", "write skew", "escrow", "advisory lock", "receipt", "report",
                            "insert child", "delete parent", "error 23503", "error 40001"}) {
     EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';

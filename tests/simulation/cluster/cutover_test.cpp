@@ -132,9 +132,8 @@ void start_mixed_clients(CutoverCluster& cluster, ClientGroup& clients) {
 }
 
 TEST(Cutover, RandomMovesCauseNoClientError) {
-  const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", 10);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (const uint64_t seed : list_seeds(10)) {
+    if (HasFailure()) return;
     SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
     CutoverCluster cluster(seed, 1 + seed % 2);
     Simulator& simulator = cluster.simulator;
@@ -309,7 +308,7 @@ TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
     CutoverCluster cluster;
     ASSERT_EQ(cluster.run_with_retries(kInsertLargeRows), "");
     SqlClient& client = open_client(cluster);
-    client.set_output_full(true);
+    client.block_output_for(24h);
     TextRows rows;
     const auto store_rows = [](Task<TextRows> query, TextRows& result) -> Task<> {
       try {
@@ -326,7 +325,7 @@ TEST(Cutover, SuspendedScanSurvivesTheDeletionAndReturnOfItsShards) {
       ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts WHERE id % 2 = 1"), "");
     }
     ASSERT_THAT(rows, IsEmpty());
-    client.set_output_full(false);
+    client.block_output_for(0s);
     cluster.simulator.run_for(1s);
     std::set<int> ids;
     for (const auto& row : rows) ids.insert(std::stoi(row[0]));
@@ -363,7 +362,7 @@ TEST(Cutover, AutocommitInsertIntoTwoMovingShardsIsAtomic) {
 
 // The statement has several chunks in flight, each for all shards.
 TEST(Cutover, PipelinedInsertStartsDuringADrain) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (const uint64_t seed : list_seeds(3)) {
     CutoverCluster cluster(seed);
     const Account& account = cluster.accounts[0];
     SqlClient& client = open_client(cluster);

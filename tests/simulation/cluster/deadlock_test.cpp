@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/cluster/sql_client.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
@@ -57,7 +58,7 @@ class LockChain {
 
 TEST(Deadlock, AbortsOnlyTheYoungestMemberOfACycle) {
   for (int member_count = 2; member_count <= 5; ++member_count) {
-    for (uint64_t seed = 1; seed <= 10; ++seed) {
+    for (const uint64_t seed : list_seeds(10)) {
       SCOPED_TRACE(fmt::format("member_count={} seed={}", member_count, seed));
       LockChain chain(seed, member_count);
       for (int index = 0; index < member_count; ++index) {

@@ -1,7 +1,7 @@
 #include "simulation/cluster/faulted_workload.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <gmock/gmock.h>
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +12,8 @@
 
 namespace tessera {
 namespace {
+
+constexpr size_t kMaxViolationCount = 5;
 
 // Clock skew makes commit timestamps arrive far out of order.
 ClusterShape draw_shape(std::mt19937_64& random) {
@@ -24,6 +26,19 @@ ClusterShape draw_shape(std::mt19937_64& random) {
                         .max_wall_clock_skew = random() % 2 == 0 ? 0ms : 10000ms}};
 }
 
+std::string describe_lock_waits(SimulatedCluster& cluster) {
+  SqlClient& client = open_client(cluster);
+  std::string text;
+  for (const std::string view : {"tessera_prepared_xacts", "tessera_lock_waits"}) {
+    const std::string query = fmt::format("SELECT to_json(v) FROM {} v", view);
+    for (const auto& row :
+         cluster.simulator.run_task(client.get_loop(), client.execute_with_retries(query))) {
+      text += fmt::format("\n  {}: {}", view, row[0]);
+    }
+  }
+  return text;
+}
+
 // Heals the cluster, and returns the violations once it has recovered.
 std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorkload& workload,
                                         const std::string& progress_path) {
@@ -32,12 +47,12 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorklo
   const auto& commit_count = workload.get_path_counts()[progress_path];
   const auto expected_count = commit_count + 5;
   if (!simulator.run_until([&] { return commit_count >= expected_count; }, kRecoveryTimeout)) {
-    return {"the workload did not resume within kRecoveryTimeout"};
+    return {"the workload did not resume within kRecoveryTimeout" + describe_lock_waits(cluster)};
   }
   workload.stop_clients();
   if (!simulator.run_until([&] { return workload.get_running_client_count() == 0; },
                            kRecoveryTimeout)) {
-    return {"a client is still waiting after kRecoveryTimeout"};
+    return {"a client is still waiting after kRecoveryTimeout" + describe_lock_waits(cluster)};
   }
   SqlClient& client = open_client(cluster);
   return simulator.run_task(client.get_loop(), workload.check_final_state(client),
@@ -76,6 +91,9 @@ std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_w
   } catch (const std::exception& error) {
     violations.emplace_back(error.what());
   }
+  if (violations.size() > kMaxViolationCount) violations.resize(kMaxViolationCount);
+  for (std::string& violation : violations) violation.insert(0, "violation: ");
+  if (!violations.empty()) violations.push_back(workload.describe_state());
   for (const PathCounts& counts :
        {monitor.get_path_counts(), workload.get_path_counts(), moves.get_outcome_counts()}) {
     for (const auto& [name, count] : counts) totals[name] += count;
@@ -130,18 +148,19 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
 void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
                           const std::string& progress_path,
                           std::initializer_list<const char*> required_paths) {
-  const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", default_seed_count);
+  const std::vector<uint64_t> seeds = list_seeds(default_seed_count);
   PathCounts totals;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : seeds) {
     fmt::print(stderr, "seed {}\n", seed);
-    EXPECT_THAT(run_seed(seed, create_workload, progress_path, totals), testing::IsEmpty())
-        << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
+    const auto violations = run_seed(seed, create_workload, progress_path, totals);
+    EXPECT_TRUE(violations.empty())
+        << fmt::format("{}\nreplay with TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1",
+                       fmt::join(violations, "\n"), seed);
     if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
   }
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
 
-  if (seed_count < default_seed_count) return;
+  if (seeds.size() < default_seed_count) return;
   for (const char* name : required_paths) {
     EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';
   }

@@ -27,6 +27,8 @@ class FaultedWorkload {
   void stop_clients() { is_stopping_ = true; }
   // Returns all violations. The clients must have ended.
   virtual Task<std::vector<std::string>> check_final_state(SqlClient& client) = 0;
+  // Returns text that helps to diagnose a violation.
+  [[nodiscard]] virtual std::string describe_state() const { return ""; }
 
   [[nodiscard]] int get_running_client_count() const { return running_client_count_; }
   [[nodiscard]] PathCounts& get_path_counts() { return path_counts_; }

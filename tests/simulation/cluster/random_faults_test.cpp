@@ -138,11 +138,10 @@ RunResult run_seed(uint64_t seed, bool has_moves = false) {
 
 // The default number of seeds, or more, must take each of `expected_paths`.
 void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths) {
-  const uint64_t first_seed = read_variable("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = read_variable("TESSERA_SEED_COUNT", kDefaultSeedCount);
+  const std::vector<uint64_t> seeds = list_seeds(kDefaultSeedCount);
   PathCounts totals;
   Duration max_recovery_time{};
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : seeds) {
     fmt::print(stderr, "seed {}\n", seed);
     const RunResult result = run_seed(seed, has_moves);
     EXPECT_THAT(result.violations, testing::IsEmpty())
@@ -151,10 +150,10 @@ void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths
     add_counts(result.path_counts, "", totals);
     max_recovery_time = std::max(max_recovery_time, result.recovery_time);
   }
-  fmt::print("{} seeds, longest recovery {} ms\n", seed_count, max_recovery_time / 1ms);
+  fmt::print("{} seeds, longest recovery {} ms\n", seeds.size(), max_recovery_time / 1ms);
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
 
-  if (seed_count < kDefaultSeedCount) return;
+  if (seeds.size() < kDefaultSeedCount) return;
   for (const char* name : expected_paths) {
     EXPECT_GT(totals[name], 0) << "no seed took the path \"" << name << '"';
   }

@@ -5,6 +5,7 @@
 
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "simulation/environment.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -361,7 +362,7 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
 }
 
 TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
+  for (const uint64_t seed : list_seeds(10)) {
     ScenarioCluster cluster({}, seed);
     SqlClient& client = open_client(cluster);
     EXPECT_EQ(cluster.run_query(client, "BEGIN; SELECT balance FROM accounts LIMIT 1 FOR UPDATE"),

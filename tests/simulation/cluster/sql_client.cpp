@@ -4,7 +4,7 @@
 
 namespace tessera {
 
-Task<> SqlClient::open_session() {
+Task<> SqlClient::begin_request() {
   while (!session_) {
     co_await get_loop().sleep_for(10ms);
     try {
@@ -13,19 +13,55 @@ Task<> SqlClient::open_session() {
       if (error.sqlstate != SqlState::kCannotConnectNow) throw;
     }
   }
+  results_.clear();
+  rows_.clear();
+  session_->enter_idle_state();
+}
+
+void SqlClient::close_session() {
+  session_.reset();
+  statement_names_.clear();
 }
 
 Task<TextRows> SqlClient::execute_query(std::string text) {
-  co_await open_session();
-  rows_.clear();
-  session_->enter_idle_state();
+  co_await begin_request();
   try {
     co_await session_->execute_query(text);
   } catch (const SqlError&) {
     session_->fail_transaction();
     throw;
   }
-  co_return std::move(rows_);
+  TextRows rows;
+  for (const StatementResult& result : results_) {
+    rows.insert(rows.end(), result.rows.begin(), result.rows.end());
+  }
+  co_return rows;
+}
+
+Task<std::string> SqlClient::prepare_statement(std::string text) {
+  if (!statement_names_.contains(text)) {
+    const std::string name = fmt::format("statement{}", statement_names_.size());
+    co_await session_->parse_statement(name, text, {});
+    statement_names_[text] = name;
+  }
+  co_return statement_names_[text];
+}
+
+Task<> SqlClient::execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {
+  co_await begin_request();
+  try {
+    for (const BoundStatement& statement : statements) {
+      const std::string name = co_await prepare_statement(statement.text);
+      const std::vector<WireValue> values(statement.parameters.begin(), statement.parameters.end());
+      session_->bind_portal({.statement_name = name, .parameters = values});
+      co_await session_->execute_portal("", 0,
+                                        is_sync_buffered && &statement == &statements.back());
+    }
+    co_await session_->synchronize_pipeline();
+  } catch (const SqlError&) {
+    session_->fail_transaction();
+    throw;
+  }
 }
 
 Task<std::string> SqlClient::query_value(std::string text) {
@@ -52,6 +88,17 @@ Task<TextRows> SqlClient::execute_with_retries(std::string text) {
 void SqlClient::send_data_row(std::span<const WireValue> values) {
   auto& row = rows_.emplace_back();
   for (const WireValue& value : values) row.emplace_back(value.value_or(""));
+}
+
+void SqlClient::send_command_complete(std::string_view command_tag) {
+  results_.push_back({std::string(command_tag), std::exchange(rows_, {})});
+}
+
+Task<> SqlClient::flush_output() {
+  while (is_output_full()) {
+    if (interruption_ != nullptr) throw SqlError(*interruption_);
+    co_await get_loop().sleep_for(10ms);
+  }
 }
 
 SqlClient& open_client(SimulatedCluster& cluster, size_t coordinator_index) {

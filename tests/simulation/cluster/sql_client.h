@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,6 +16,15 @@ using TextRows = std::vector<std::vector<std::string>>;
 // A client that runs inside a coordinator's process, and so ends when it crashes.
 class SqlClient final : private SessionClient {
  public:
+  struct BoundStatement {
+    std::string text;
+    std::vector<std::string> parameters;
+  };
+  struct StatementResult {
+    std::string command_tag;
+    TextRows rows;
+  };
+
   explicit SqlClient(SimulatedCluster::CoordinatorNode& node, size_t loop_index = 0)
       : node_(node), loop_index_(loop_index) {}
 
@@ -24,27 +34,42 @@ class SqlClient final : private SessionClient {
   Task<std::string> query_value(std::string text);
   // Repeats the query after 40001, 40P01 and 08007.
   Task<TextRows> execute_with_retries(std::string text);
+  // Runs `statements` in the extended protocol, followed by one Sync. The session prepares each
+  // text once. `is_sync_buffered` says that the Sync arrives with the last Execute. Throws
+  // SqlError.
+  Task<> execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered);
+  // Returns the result of each completed statement of the last query or pipeline.
+  [[nodiscard]] const std::vector<StatementResult>& get_results() const { return results_; }
+  // Disconnects. The next query opens a new session.
+  void close_session();
   void cancel_statement() { session_->cancel_statement(); }
-  // Models a client that stops reading after the first row.
-  void set_output_full(bool is_full) { is_output_full_ = is_full; }
-  EventLoop& get_loop() { return node_.process.get_loop(loop_index_); }
+  // Models a client that reads no more than the first row until `duration` has passed.
+  void block_output_for(Duration duration) {
+    output_resume_time_ = get_loop().get_time() + duration;
+  }
+  [[nodiscard]] const std::string& get_coordinator_name() const { return node_.process.get_name(); }
+  [[nodiscard]] EventLoop& get_loop() const { return node_.process.get_loop(loop_index_); }
 
  private:
-  Task<> open_session();
+  // Opens the session if necessary, and discards the previous results.
+  Task<> begin_request();
+  // Returns the name of the prepared statement.
+  Task<std::string> prepare_statement(std::string text);
 
   void send_data_row(std::span<const WireValue> values) override;
   void send_parameter_description(std::span<const uint32_t> /*type_oids*/) override {}
   void send_row_description(std::span<const FieldDescription> /*fields*/) override {}
   void send_no_data() override {}
-  void send_command_complete(std::string_view /*command_tag*/) override {}
+  void send_command_complete(std::string_view command_tag) override;
   void send_empty_query_response() override {}
   void send_portal_suspended() override {}
   void send_parameter_status(std::string_view /*name*/, std::string_view /*value*/) override {}
   void send_notice(NoticeSeverity /*severity*/, const SqlError& /*notice*/) override {}
-  [[nodiscard]] bool is_output_full() const override { return is_output_full_ && !rows_.empty(); }
-  Task<> flush_output() override {
-    while (is_output_full()) co_await get_loop().sleep_for(10ms);
+  [[nodiscard]] bool is_output_full() const override {
+    return !rows_.empty() && get_loop().get_time() < output_resume_time_;
   }
+  Task<> flush_output() override;
+  void set_interruption(const SqlError* error) override { interruption_ = error; }
   void send_copy_in_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   Task<std::optional<std::string_view>> read_copy_data() override { co_return std::nullopt; }
   void send_copy_out_response(WireFormat /*format*/, size_t /*column_count*/) override {}
@@ -54,9 +79,14 @@ class SqlClient final : private SessionClient {
 
   SimulatedCluster::CoordinatorNode& node_;
   size_t loop_index_;
-  std::unique_ptr<Session> session_;
+  // By statement text.
+  std::map<std::string, std::string> statement_names_;
+  std::vector<StatementResult> results_;
+  // Of the running statement.
   TextRows rows_;
-  bool is_output_full_ = false;
+  TimePoint output_resume_time_ = TimePoint::min();
+  const SqlError* interruption_ = nullptr;
+  std::unique_ptr<Session> session_;
 };
 
 // Returns a new client, which is destroyed when its coordinator crashes.

@@ -5,6 +5,7 @@
 
 #include "controller/leader_election.h"
 #include "simulation/controller/controller_test_cluster.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
@@ -395,7 +396,8 @@ uint64_t run_random_faults(uint64_t seed) {
 }
 
 TEST(ControllerSimulation, ConvergesAfterRandomFaults) {
-  for (uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+  for (const uint64_t seed : list_seeds(100)) {
+    if (HasFailure()) return;
     SCOPED_TRACE(fmt::format("seed={}", seed));
     run_random_faults(seed);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/environment.h"
 #include "simulation/replication/replication_cluster.h"
 
 namespace tessera {
@@ -76,7 +77,7 @@ class MoveRun {
 };
 
 TEST(Move, RetainsTheLogDuringARateLimitedCopyWithoutSlowingWriters) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (const uint64_t seed : list_seeds(3)) {
     MoveRun run(seed, 4000, {.copy_bytes_per_second = 2 << 20});
     EXPECT_FALSE(run.run_load(3s));
     ASSERT_TRUE(run.run_load(3s));
@@ -99,7 +100,7 @@ TEST(Move, SlowsWritersWhoseBacklogWouldExceedTheMemoryLimit) {
 }
 
 TEST(Move, ResumesACopyAfterBrokenConnections) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (const uint64_t seed : list_seeds(3)) {
     MoveRun run(seed, 4000, {.copy_bytes_per_second = 2 << 20});
     uint64_t copied_byte_count = 0;
     for (int count = 0; !run.run_load(330ms); ++count) {

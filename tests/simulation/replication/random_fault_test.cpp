@@ -1,4 +1,4 @@
-// Replays one seed with: TESSERA_FIRST_SEED=N TESSERA_SEED_COUNT=1 replication_test
+// Replays one seed with: TESSERA_FIRST_SEED=N TESSERA_SEED_COUNT=1 replication_simulation_test
 // --gtest_filter='RandomFaults.*'
 
 #include <fmt/format.h>
@@ -6,20 +6,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <random>
 
+#include "simulation/environment.h"
 #include "simulation/replication/replication_cluster.h"
 
 namespace tessera {
 namespace {
 
 constexpr int kRoundCount = 3;
-
-uint64_t get_environment_number(const char* name, uint64_t default_value) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? default_value : std::stoull(value);
-}
 
 ReplicationClusterOptions generate_options(uint64_t seed) {
   std::mt19937_64 random(seed);
@@ -269,10 +264,9 @@ class RandomFaultRun {
 };
 
 TEST(RandomFaults, KeepsCommittedEntriesAndExclusiveLeases) {
-  const uint64_t first_seed = get_environment_number("TESSERA_FIRST_SEED", 1);
-  const uint64_t seed_count = get_environment_number("TESSERA_SEED_COUNT", 100);
-  spdlog::set_level(seed_count == 1 ? spdlog::level::debug : spdlog::level::off);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  const std::vector<uint64_t> seeds = list_seeds(100);
+  spdlog::set_level(seeds.size() == 1 ? spdlog::level::debug : spdlog::level::off);
+  for (const uint64_t seed : seeds) {
     SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
     RandomFaultRun(seed).run_rounds();
     if (HasFailure()) return;

@@ -10,6 +10,7 @@
 
 #include "controller/move_creation.h"
 #include "controller/placement.h"
+#include "simulation/environment.h"
 
 namespace tessera {
 namespace {
@@ -108,7 +109,7 @@ TEST(Balancer, FillsAddedWorkersWithFewCopies) {
 }
 
 TEST(Balancer, EvensOutSizeAndLoad) {
-  for (uint64_t seed = 1; seed <= 5; ++seed) {
+  for (const uint64_t seed : list_seeds(5)) {
     Model model(4, 8);
     model.add_uneven_load(seed);
     EXPECT_LE(model.rebalance_shards(), 3 * 2048 / 2 * 1.05);

@@ -1,0 +1,11 @@
+#include <gmock/gmock.h>
+
+#include "simulation/environment.h"
+
+int main(int argument_count, char** arguments) {
+  // RapidCheck reads its seed only from RC_PARAMS. A value that is already set takes precedence.
+  const std::string parameters = "seed=" + std::to_string(tessera::list_seeds(1).at(0));
+  setenv("RC_PARAMS", parameters.c_str(), 0);  // NOLINT(concurrency-mt-unsafe)
+  testing::InitGoogleMock(&argument_count, arguments);
+  return RUN_ALL_TESTS();
+}
