@@ -20,6 +20,9 @@ CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) / 5)))
 FUZZ_SECONDS ?= 15
 # A simulation seed takes about 15 times as long under the sanitizers.
 SANITIZER_SEED_COUNT ?= 10
+# One protection each of statements, commits, snapshots and leases. Empty selects all of them.
+MUTATIONS ?= statement_repeated_without_undo commit_ignores_precommit_work \
+  worker_snapshot_from_clock_alone result_without_lease
 # The test programs that start threads of their own.
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
@@ -31,7 +34,7 @@ TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutation
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build build-tests build-asan build-tsan demo packages test test-asan test-tsan fuzz \
-  lint format clean
+  test-mutations lint format clean
 .NOTPARALLEL:
 
 build:
@@ -73,6 +76,10 @@ test-asan: build-asan
 
 test-tsan: build-tsan
 	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))\.'
+
+# The copy of the tree takes its objects from the compiler cache that build-tests fills.
+test-mutations: build-tests
+	scripts/check-mutations --jobs $(JOBS) $(MUTATIONS)
 
 fuzz: build-asan
 	scripts/run-fuzzers $(FUZZ_SECONDS) $(JOBS)
