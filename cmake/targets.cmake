@@ -35,7 +35,7 @@ function(add_tessera_test name directory)
   endif()
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   if(NOT sources)
-    return()
+    message(FATAL_ERROR "${name}_test: the directory ${directory} has no .cpp file")
   endif()
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE
