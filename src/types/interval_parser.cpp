@@ -192,8 +192,14 @@ class IntervalParser {
       const std::string_view digits = input_.substr(0, input_.find_first_not_of("0123456789"));
       const Quantity quantity = consume_signed_quantity();
       if (is_first && (is_at_end() || input_[0] == separator)) {
-        // The alternative format without separators, P00010203T040506, is not accepted.
-        if (digits.size() >= 6) throw_syntax_error();
+        // The alternative format can omit its separators: P00010203T040506.
+        if (digits.size() == (separator == '-' ? 8 : 6)) {
+          add_quantity({quantity.whole / 10000}, units[0]);
+          add_quantity({quantity.whole / 100 % 100}, units[1]);
+          add_quantity({quantity.whole % 100}, units[2]);
+          add_fraction(quantity.fraction, separator == '-' ? kMicrosecondsPerDay : 1);
+          return;
+        }
         add_quantity(quantity, units[0]);
         for (size_t index = 1; index < 3 && consume_character(input_, separator); ++index) {
           add_quantity(consume_signed_quantity(), units[index]);

@@ -105,6 +105,13 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
       !is_record_type(arguments[0]->type.id)) {
     if (auto cast = builder_.try_coerce(arguments[0], *type, CastContext::kExplicit)) return cast;
   }
+  // field(record) is (record).field.
+  if (arguments.size() == 1 && is_record_type(arguments[0]->type.id) && call.call == nullptr &&
+      get_function_overloads(call.text).empty()) {
+    const std::span<const RecordField> fields = get_record_fields(arguments[0]->type.id);
+    const auto field = std::ranges::find(fields, call.text, &RecordField::name);
+    if (field != fields.end()) return builder_.build_field(arguments[0], field - fields.begin());
+  }
   ResolvedFunction function = resolve_function(call.text, list_types(arguments));
   if (function.result_type == TypeId::kRecord) {
     if (rules_.record_type == TypeId::kRecord) {

@@ -172,7 +172,10 @@ ExpressionPtr ExpressionBinder::bind_connective(const ast::Expression& expressio
   is_in_disjunction_ |= kind == ExpressionKind::kOr;
   for (const ast::Expression& argument : expression.arguments) {
     operands.push_back(bind_condition(argument, kind == ExpressionKind::kAnd ? "AND" : "OR"));
-    if (!region && operands.back()->is_row_independent()) region.emplace(builder_);
+    const Expression& operand = *operands.back();
+    const bool is_neutral = operand.kind == ExpressionKind::kConstant &&
+                            operand.value == Value::from_bool(kind == ExpressionKind::kAnd);
+    if (!region && !is_neutral && operand.is_row_independent()) region.emplace(builder_);
   }
   is_in_disjunction_ = was_in_disjunction;
   return make_connective(kind, std::move(operands));

@@ -9,6 +9,7 @@
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry_builder.h"
 #include "types/array.h"
+#include "types/numeric.h"
 
 namespace tessera {
 namespace {
@@ -19,16 +20,19 @@ constexpr int64_t kUtf8Encoding = 6;
 
 // Chooses the unit that gives less than five digits, or little more, and rounds half away from
 // zero.
-std::string format_size(int64_t size) {
-  constexpr int64_t kLimit = int64_t{10} * 1024;
-  constexpr std::string_view kUnits[] = {"kB", "MB", "GB", "TB", "PB"};
-  if (size > -kLimit && size < kLimit) return fmt::format("{} bytes", size);
-  int64_t half_unit_count = size / 512;
-  size_t unit = 0;
-  for (; std::abs(half_unit_count) >= 2 * kLimit - 1 && unit + 1 < std::size(kUnits); ++unit) {
-    half_unit_count /= 1024;
+std::string format_size(const Value& byte_count) {
+  constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
+  const Value limit = Value::from_numeric(10240);
+  Value size = byte_count;
+  size_t unit_index = 0;
+  while (unit_index + 1 < std::size(kUnits) &&
+         compare_numerics(get_numeric_sign(size) < 0 ? negate_numeric(size) : size, limit) >= 0) {
+    const Value half_unit = Value::from_numeric(int64_t{512} << (10 * unit_index++));
+    size = round_numeric(multiply_numerics(compute_numeric_quotient(byte_count, half_unit),
+                                           Value::from_numeric(5, 1)),
+                         0);
   }
-  return fmt::format("{} {}", (half_unit_count + (size < 0 ? -1 : 1)) / 2, kUnits[unit]);
+  return fmt::format("{} {}", format_value(size, kNumeric), kUnits[unit_index]);
 }
 
 std::string_view describe_category(Keyword::Category category) {
@@ -83,13 +87,9 @@ void register_introspection_functions(RegistryBuilder& builder) {
   builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
     return XXH3_64bits(bytes.data(), bytes.size());
   });
-  builder.add_function("pg_size_pretty", {kInt8}, kText, kFunction<format_size>);
-  builder.add_function(
-      "pg_size_pretty", {kNumeric}, kText, [](const Value& size, FunctionContext& context) {
-        return format_size(
-            apply_cast(*find_cast(kNumeric, kInt8, CastContext::kExplicit), size, context)
-                .get_integer());
-      });
+  builder.add_function("pg_size_pretty", {kInt8}, kText,
+                       [](int64_t size) { return format_size(Value::from_numeric(size)); });
+  builder.add_function("pg_size_pretty", {kNumeric}, kText, kFunction<format_size>);
   builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](int64_t encoding) {
     return encoding == kUtf8Encoding ? "UTF8" : encoding == 0 ? "SQL_ASCII" : "";
   });

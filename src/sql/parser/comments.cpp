@@ -18,9 +18,15 @@ bool erase_comments(std::string& text) {
       nullptr, scan.pbuf.len, reinterpret_cast<const uint8_t*>(scan.pbuf.data));
   if (result == nullptr) return false;
   bool has_comment = false;
+  bool follows_string = false;
   for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
-    if (token->token != PG_QUERY__TOKEN__SQL_COMMENT && token->token != PG_QUERY__TOKEN__C_COMMENT)
+    if (token->token != PG_QUERY__TOKEN__SQL_COMMENT &&
+        token->token != PG_QUERY__TOKEN__C_COMMENT) {
+      follows_string = token->token == PG_QUERY__TOKEN__SCONST;
       continue;
+    }
+    // Without it, a string on the next line would continue that string.
+    if (follows_string && token->token == PG_QUERY__TOKEN__C_COMMENT) continue;
     std::fill(text.begin() + token->start, text.begin() + token->end, ' ');
     has_comment = true;
   }

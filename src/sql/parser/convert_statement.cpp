@@ -340,6 +340,9 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
   if (node.whereClause != nullptr) throw_unsupported("COPY with WHERE");
   ast::CopyStatement copy{.is_from = node.is_from, .options = convert_options(node.options)};
   if (node.query != nullptr) {
+    if (const auto* select = get_if_tagged<SelectStmt>(node.query, T_SelectStmt);
+        select != nullptr && select->intoClause != nullptr)
+      throw_unsupported("COPY (SELECT INTO)");
     copy.query = convert_nested_statement(node.query);
     return copy;
   }

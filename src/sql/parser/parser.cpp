@@ -27,6 +27,9 @@ SqlState classify_grammar_error(std::string_view message) {
       {"out of memory", SqlState::kOutOfMemory},
       {"implemented", SqlState::kFeatureNotSupported},
       {"no longer supported", SqlState::kFeatureNotSupported},
+      {"cannot include schema elements", SqlState::kFeatureNotSupported},
+      {"is only supported for", SqlState::kFeatureNotSupported},
+      {"column number must be in range", SqlState::kInvalidParameterValue},
       {"cannot be marked", SqlState::kFeatureNotSupported},
   };
   if (message == "invalid Unicode escape") return SqlState::kInvalidEscapeSequence;

@@ -108,6 +108,7 @@ class SelectPlanner {
     } else {
       plan_order();
     }
+    if (select_.offset) compute_skipped_outputs();
     if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
     select_.outputs.resize(select_.columns.size());
     pipeline_.project_rows(std::move(select_.outputs));
@@ -331,6 +332,20 @@ class SelectPlanner {
       for (SortKey& key : list_sort_keys()) limit.tie_keys.push_back(std::move(key.expression));
     }
     return limit;
+  }
+
+  // As in PostgreSQL, a function with side effects also runs for the rows that OFFSET skips.
+  void compute_skipped_outputs() {
+    if (absl::c_none_of(select_.outputs, [](const ExpressionPtr& output) {
+          return output->volatility == Volatility::kVolatile &&
+                 output->contains_kind(ExpressionKind::kSessionCall);
+        })) {
+      return;
+    }
+    if (select_.limit && select_.limit->is_row_independent() &&
+        select_.offset->is_row_independent())
+      pipeline_.add_operator(make_limit(/*is_partial=*/true));
+    pipeline_.compute_uses(list_uses(select_.outputs));
   }
 
   // Whether a sort key has to be computed once, in a Project, instead of by each operator.

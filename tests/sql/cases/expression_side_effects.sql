@@ -19,5 +19,8 @@ SELECT nextval('effect_numbers');
 SELECT CASE WHEN id > 1 THEN (SELECT nextval('effect_numbers')) END FROM effect_items ORDER BY id;
 UPDATE effect_items SET code = (SELECT nextval('effect_numbers')) RETURNING code;
 SELECT nextval('effect_numbers');
+SELECT id, nextval('effect_numbers') FROM effect_items ORDER BY id LIMIT 1 OFFSET 2;
+SELECT nextval('effect_numbers') FROM effect_items OFFSET 4;
+SELECT DISTINCT ON (name) name, nextval('effect_numbers') FROM effect_items ORDER BY name;
 DROP TABLE effect_items;
 DROP SEQUENCE effect_numbers;
