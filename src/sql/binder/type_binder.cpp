@@ -137,6 +137,7 @@ DataType bind_stored_type(const StatementState& state, const Scope& scope,
           "a cast to enum {} is not supported in an expression without a column of that type",
           type_name.name);
     }
+    if (type == TypeId::kNone) reject_row_type(state.context, type_name);
     return type;
   });
 }

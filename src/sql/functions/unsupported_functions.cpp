@@ -313,6 +313,7 @@ constexpr const char* kFunctionNames =
     "xmlagg xmlcomment xmlconcat2 xmlexists xmlvalidate xpath xpath_exists ";
 
 constexpr const char* kOverloads =
+    "json_populate_record(anyelement,json,bool) json_populate_recordset(anyelement,json,bool) "
     "&(inet,inet) *<(record,record) *<=(record,record) *<>(record,record) *=(record,record) "
     "*>(record,record) *>=(record,record) +(_aclitem,aclitem) -(_aclitem,aclitem) "
     "@>(_aclitem,aclitem) @@(text,text) age(xid) bpchar(bpchar,int4,bool) btrim(bytea,bytea) "
