@@ -21,7 +21,7 @@ add_tessera_library(pgwire pgwire tessera_runtime tessera_types OpenSSL::Crypto)
 add_tessera_library(worker worker tessera_transaction tessera_sql_executor)
 add_tessera_library(coordinator coordinator tessera_transaction tessera_sql_planner tessera_pgwire)
 add_tessera_library(controller controller tessera_transaction)
-add_tessera_library(bench cli/bench tessera_common pq)
+add_tessera_library(bench cli/bench tessera_runtime pq)
 include(${PROJECT_SOURCE_DIR}/cmake/embed_workload.cmake)
 embed_workload(tessera_bench)
 

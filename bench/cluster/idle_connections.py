@@ -13,8 +13,7 @@ import psycopg
 from psycopg import pq
 from psycopg.conninfo import make_conninfo
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import LocalCluster  # noqa: E402
+from harness import LocalCluster
 
 
 def read_resident_megabytes(pid: int) -> float:

@@ -19,8 +19,7 @@ from pathlib import Path
 
 import psycopg
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera  # noqa: E402
+from harness import TESSERA_BINARY, LocalCluster, run_tessera
 
 MIB = 1 << 20
 REPLICA_COUNT = 3

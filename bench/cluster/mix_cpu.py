@@ -3,24 +3,17 @@
 
 import argparse
 import json
-import os
 import subprocess
-import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera  # noqa: E402
+from harness import (
+    TESSERA_BINARY, LocalCluster, add_core_arguments, run_default_cluster, run_tessera,
+)
 
 WARMUP_SECONDS = 3
 THREAD_GROUPS = ["coordinator", "worker", "pool-log"]
-
-
-def parse_cores(text: str) -> set[int]:
-    first, last = text.split("-")
-    return set(range(int(first), int(last) + 1))
 
 
 def read_thread_counters(pids: list[int]) -> Counter[str]:
@@ -70,8 +63,7 @@ def main() -> None:
         epilog="CPU is in microseconds: coordinator loops + worker loops + log threads + others."
         " Queued is the time for which the first three were runnable without a core.",
     )
-    parser.add_argument("--server-cores", type=parse_cores, default="0-15")
-    parser.add_argument("--client-cores", type=parse_cores, default="16-31")
+    add_core_arguments(parser)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--buyers", type=int, default=1000000)
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE",
@@ -79,21 +71,12 @@ def main() -> None:
     parser.add_argument("runs", nargs="+", metavar="FLAGS",
                         help='flags of one `bench run`, such as " -c 512 -j 6 --uniform"')
     arguments = parser.parse_args()
-    settings: dict[str, int | None] = {"shards": None, "threads": None, "cache_mib": None}
-    settings.update((name, int(value)) for name, value in (x.split("=") for x in arguments.set))
-    with tempfile.TemporaryDirectory(prefix="tessera-mix-") as directory:
-        cluster = LocalCluster(Path(directory), **settings)
-        try:
-            os.sched_setaffinity(0, arguments.server_cores)
-            cluster.start_nodes()
-            os.sched_setaffinity(0, arguments.client_cores)
-            run_tessera("bench", "load", "--buyers", arguments.buyers,
-                        env=cluster.get_environment())
-            for flags in arguments.runs:
-                print(f"{flags.strip()}: {measure_run(cluster, arguments.seconds, flags.split())}",
-                      flush=True)
-        finally:
-            cluster.stop_nodes()
+    settings = {name: int(value) for name, value in (text.split("=") for text in arguments.set)}
+    with run_default_cluster(arguments, **settings) as cluster:
+        run_tessera("bench", "load", "--buyers", arguments.buyers, env=cluster.get_environment())
+        for flags in arguments.runs:
+            print(f"{flags.strip()}: {measure_run(cluster, arguments.seconds, flags.split())}",
+                  flush=True)
 
 
 if __name__ == "__main__":

@@ -4,25 +4,14 @@
 import argparse
 import itertools
 import json
-import os
-import random
-import sys
-import tempfile
 import threading
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from pathlib import Path
 from typing import Any
 
-import psycopg
-
-from mix_cpu import parse_cores
-from shard_move import get_endpoints, list_workers, move_to_new_replica
-
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import REPOSITORY_ROOT, LocalCluster, run_tessera  # noqa: E402
-from postgres_server import run_postgres_server  # noqa: E402
+from harness import (
+    REPOSITORY_ROOT, LocalCluster, add_core_arguments, get_endpoints, move_shards_continuously,
+    run_default_cluster, run_tessera, use_cores,
+)
+from postgres_server import run_postgres_server
 
 SECTIONS = ["mix", "variants", "faults", "escrow", "postgres"]
 PEAK_FLAGS = "--uniform -c 512"
@@ -34,17 +23,6 @@ POSTGRES_SETTINGS = {
     "fsync": "on", "shared_buffers": "16GB", "max_wal_size": "12GB", "jit": "off",
     "max_connections": "300",
 }
-
-
-@contextmanager
-def use_cores(cores: set[int]) -> Iterator[None]:
-    """Restricts the processes that the calling thread starts to `cores`."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
 
 
 def run_mix(endpoints: list[str], label: str, flags: str, seconds: int) -> Any:
@@ -66,34 +44,6 @@ def get_longest_stall(timeline: list[Any], offered_rate: int) -> float:
     return SAMPLE_SECONDS * max(
         (len(list(samples)) for is_stalled, samples in groups if is_stalled), default=0
     )
-
-
-@contextmanager
-def move_shards_continuously(endpoint: str) -> Iterator[None]:
-    """Moves one random shard after another. A move to a killed worker is refused."""
-    is_finished = threading.Event()
-    workers = list_workers(endpoint)
-
-    def move_shards() -> str:
-        move_count = refused_count = 0
-        with psycopg.connect(endpoint, autocommit=True) as connection:
-            shard_ids = connection.execute("SELECT shard_id FROM tessera_shards").fetchall()
-            while not is_finished.is_set():
-                try:
-                    move_to_new_replica(connection, random.choice(shard_ids)[0], workers)
-                    move_count += 1
-                except psycopg.Error:
-                    refused_count += 1
-                    is_finished.wait(0.1)
-        return f"  {move_count} moves, {refused_count} refused"
-
-    with ThreadPoolExecutor(1) as pool:
-        mover = pool.submit(move_shards)
-        try:
-            yield
-        finally:
-            is_finished.set()
-    print(mover.result(), flush=True)
 
 
 def measure_fault(cluster: LocalCluster, role: str, rate: int, server_cores: set[int]) -> None:
@@ -171,22 +121,14 @@ def main() -> None:
         description=__doc__, epilog="Latencies are in ms. The last one is checkout's p99."
     )
     parser.add_argument("--sections", nargs="+", choices=SECTIONS, default=SECTIONS)
-    parser.add_argument("--server-cores", type=parse_cores, default="0-15")
-    parser.add_argument("--client-cores", type=parse_cores, default="16-31")
+    add_core_arguments(parser)
     parser.add_argument("--seconds", type=int, default=7)
     parser.add_argument("--buyers", type=int, default=1000000)
     parser.add_argument("--uniform-clients", type=int, nargs="+", default=[64, 256, 1024, 512])
     parser.add_argument("--skewed-clients", type=int, nargs="+", default=[72, 96])
     arguments = parser.parse_args()
-    os.sched_setaffinity(0, arguments.client_cores)
-    with tempfile.TemporaryDirectory(prefix="tessera-mix-") as directory:
-        cluster = LocalCluster(Path(directory), shards=None, threads=None, cache_mib=None)
-        try:
-            with use_cores(arguments.server_cores):
-                cluster.start_nodes()
-            measure_cluster(cluster, arguments)
-        finally:
-            cluster.kill_nodes()
+    with run_default_cluster(arguments) as cluster:
+        measure_cluster(cluster, arguments)
     if "postgres" in arguments.sections:
         measure_postgres(arguments)
 

@@ -12,13 +12,11 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 from typing import Any
 
 import psycopg
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import run_tessera  # noqa: E402
+from harness import run_tessera
 
 HOT_ROW_SCRIPT = """
 BEGIN;

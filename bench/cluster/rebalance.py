@@ -15,8 +15,7 @@ from typing import Any
 import psycopg
 from psycopg.conninfo import make_conninfo
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera  # noqa: E402
+from harness import TESSERA_BINARY, LocalCluster, run_tessera
 
 # The rates in tessera_shards are averages over about 10 s.
 RATE_SETTLING_SECONDS = 20

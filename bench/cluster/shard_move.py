@@ -10,23 +10,20 @@ import random
 import signal
 import statistics
 import subprocess
-import sys
 import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import psycopg
-from psycopg.conninfo import make_conninfo
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
-from faults.relay import Relay  # noqa: E402
-from local_cluster import (  # noqa: E402
+from harness import Move, get_endpoints, list_workers, move_to_new_replica
+from faults.relay import Relay
+from local_cluster import (
     TESSERA_BINARY, LocalCluster, reserve_ports, run_tessera, wait_until,
 )
 
@@ -59,13 +56,6 @@ SCRIPTS = {
 }
 
 
-@dataclass
-class Move:
-    target: str
-    start_time: float
-    end_time: float
-
-
 def copy_rows(endpoint: str, tenants: range, ids: range) -> None:
     lines = []
     for tenant, row_id in itertools.product(tenants, ids):
@@ -81,27 +71,6 @@ def copy_rows(endpoint: str, tenants: range, ids: range) -> None:
             except psycopg.errors.SerializationFailure as error:
                 print(f"loading ids {ids} again: {error.diag.message_primary}", flush=True)
     raise RuntimeError(f"could not load ids {ids} in {MAX_COPY_TRY_COUNT} tries")
-
-
-def get_endpoints(cluster: LocalCluster) -> list[str]:
-    return [make_conninfo(**cluster.get_connection_parameters(index)) for index in (0, 1)]
-
-
-def move_to_new_replica(connection: psycopg.Connection[Any], shard_id: int,
-                        workers: list[str]) -> Move:
-    """Moves the shard to the first of `workers` that has no replica of it."""
-    deadline = time.monotonic() + 60
-    while True:
-        replicas = connection.execute(
-            "SELECT replica_workers::text FROM tessera_shards WHERE shard_id = %s", [shard_id]
-        ).fetchall()[0][0]
-        if target := next((worker for worker in workers if worker not in replicas), None):
-            break
-        assert time.monotonic() < deadline, f"all of {workers} have a replica of shard {shard_id}"
-        time.sleep(0.01)
-    start_time = time.time()
-    connection.execute("SELECT tessera_move_shard(%s, %s)", [shard_id, target])
-    return Move(target, start_time, time.time())
 
 
 class HotShardBenchmark:
@@ -252,12 +221,6 @@ def run_slow_worker(cluster: LocalCluster, mib_per_second: int) -> Iterator[None
         finally:
             worker.kill()
             relay.close()
-
-
-def list_workers(endpoint: str) -> list[str]:
-    with psycopg.connect(endpoint) as connection:
-        return [name for (name,) in connection.execute(
-            "SELECT name FROM tessera_nodes WHERE role = 'worker' ORDER BY name")]
 
 
 def get_write_weights(transfer_percent: int) -> dict[str, int]:

@@ -8,12 +8,15 @@
 #include <charconv>
 #include <utility>
 
+#include "runtime/thread_priority.h"
+
 namespace tessera::bench {
 namespace {
 
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
 constexpr Clock::duration kReconnectDelay = 100ms;
+constexpr Clock::duration kConnectPollInterval = 1ms;
 constexpr Clock::duration kMaxRetryDelay = 100ms;
 // A deadlock victim can run again at once. An unavailable shard needs time.
 constexpr int kImmediateRetryCount = 3;
@@ -39,27 +42,27 @@ void Client::set_state(State state, Clock::duration timeout) {
   owner_.request_timer(deadline_);
 }
 
+// A SCRAM login takes several milliseconds of CPU, for which the thread's other clients would wait.
 void Client::start_connecting() {
-  connection_ = open_connection(PQconnectStartParams,
-                                options_.endpoints[endpoint_index_++ % options_.endpoints.size()]);
-  set_state(State::kConnecting, to_duration(options_.timeout));
-  if (PQstatus(connection_.get()) == CONNECTION_BAD) {
-    handle_connection_failure(get_statement_error(connection_.get(), nullptr).message);
-    return;
-  }
-  owner_.watch_socket(*this, PQsocket(connection_.get()), EPOLLOUT);
+  const std::string& endpoint = options_.endpoints[endpoint_index_++ % options_.endpoints.size()];
+  pending_connection_ = std::async(std::launch::async, [&endpoint] {
+    set_current_thread_priority(ThreadPriority::kBackground);
+    return open_connection(endpoint);
+  });
+  set_state(State::kConnecting, kConnectPollInterval);
 }
 
 void Client::continue_connecting() {
-  const PostgresPollingStatusType status = PQconnectPoll(connection_.get());
-  if (status == PGRES_POLLING_FAILED) {
+  if (pending_connection_.wait_for(0s) != std::future_status::ready) {
+    set_state(State::kConnecting, kConnectPollInterval);
+    return;
+  }
+  connection_ = pending_connection_.get();
+  if (PQstatus(connection_.get()) != CONNECTION_OK) {
     handle_connection_failure(get_statement_error(connection_.get(), nullptr).message);
     return;
   }
-  // Each step can replace the socket.
-  owner_.watch_socket(*this, PQsocket(connection_.get()),
-                      status == PGRES_POLLING_WRITING ? EPOLLOUT : EPOLLIN);
-  if (status != PGRES_POLLING_OK) return;
+  owner_.watch_socket(*this, PQsocket(connection_.get()), EPOLLIN);
   PQsetnonblocking(connection_.get(), 1);
   // A server that shuts down would otherwise print one notice per connection.
   PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
@@ -98,6 +101,8 @@ void Client::handle_timer(Clock::time_point now) {
     owner_.request_timer(deadline_);
   } else if (state_ == State::kDisconnected) {
     start_connecting();
+  } else if (state_ == State::kConnecting) {
+    continue_connecting();
   } else if (state_ == State::kDelayingRetry) {
     resume_work();
   } else {
@@ -172,10 +177,6 @@ void Client::flush_output() {
 }
 
 void Client::handle_socket() {
-  if (state_ == State::kConnecting) {
-    continue_connecting();
-    return;
-  }
   if (has_unsent_output_) flush_output();
   if (state_ == State::kDisconnected) return;
   if (PQconsumeInput(connection_.get()) == 0) {

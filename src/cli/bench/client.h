@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <future>
 #include <optional>
 
 #include "cli/bench/libpq_support.h"
@@ -95,6 +96,7 @@ class Client {
   const bool uses_simple_protocol_;
   const bool uses_prepared_statements_;
   size_t endpoint_index_;
+  std::future<ConnectionHandle> pending_connection_;
   ConnectionHandle connection_;
   State state_ = State::kDisconnected;
   Clock::time_point deadline_ = Clock::time_point::max();

@@ -27,8 +27,7 @@ ControlSession::ControlSession(std::vector<std::string> endpoints, size_t endpoi
 
 bool ControlSession::connect_to_any_endpoint() {
   for (size_t attempt_count = 0; attempt_count < endpoints_.size(); ++attempt_count) {
-    connection_ =
-        open_connection(PQconnectdbParams, endpoints_[endpoint_index_++ % endpoints_.size()]);
+    connection_ = open_connection(endpoints_[endpoint_index_++ % endpoints_.size()]);
     if (PQstatus(connection_.get()) == CONNECTION_OK) return true;
   }
   return false;

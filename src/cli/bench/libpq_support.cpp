@@ -10,12 +10,12 @@
 
 namespace tessera::bench {
 
-ConnectionHandle open_connection(decltype(PQconnectdbParams)& connect,
-                                 const std::string& endpoint) {
+ConnectionHandle open_connection(const std::string& endpoint) {
   const std::array<const char*, 4> keywords{"fallback_application_name", "connect_timeout",
                                             "dbname", nullptr};
   const std::array<const char*, 4> values{"tessera bench", "10", endpoint.c_str(), nullptr};
-  ConnectionHandle connection(connect(keywords.data(), values.data(), /*expand_dbname=*/1));
+  ConnectionHandle connection(
+      PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1));
   if (!connection) throw std::bad_alloc();
   return connection;
 }

@@ -16,9 +16,9 @@ struct LibpqDeleter {
 using ConnectionHandle = std::unique_ptr<PGconn, LibpqDeleter>;
 using ResultHandle = std::unique_ptr<PGresult, LibpqDeleter>;
 
-// Calls `connect` (PQconnectdbParams or PQconnectStartParams) with a connection string or URI. The
+// Blocks until it has connected to a connection string or URI, or failed; see PQstatus. The
 // PG* variables supply whatever `endpoint` omits.
-ConnectionHandle open_connection(decltype(PQconnectdbParams)& connect, const std::string& endpoint);
+ConnectionHandle open_connection(const std::string& endpoint);
 
 enum class ErrorKind : uint8_t {
   // The transaction did not commit and can be run again.
