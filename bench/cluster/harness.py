@@ -47,7 +47,10 @@ def use_cores(cores: set[int]) -> Iterator[None]:
 
 
 def get_endpoints(cluster: LocalCluster) -> list[str]:
-    return [make_conninfo(**cluster.get_connection_parameters(index)) for index in (0, 1)]
+    return [
+        make_conninfo(sslmode="disable", **cluster.get_connection_parameters(index))
+        for index in (0, 1)
+    ]
 
 
 def list_workers(endpoint: str) -> list[str]:
