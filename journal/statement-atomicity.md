@@ -67,8 +67,9 @@ coordinator that owns an id's block knows whether it has been assigned, so a loo
 coordinators first. An id in a block that nobody owns yet is still fenced. That can cause one 40001,
 but no wrong result.
 
-## Another repetition
+## A wrong guess
 
-A plan whose broadcast exceeds 1 MiB switches to a fallback plan, which evaluates the subqueries
-again, including a data-modifying `WITH` query. Statements with side effects now get the fallback
-from the start.
+A plan whose broadcast exceeds 1 MiB switches to a fallback plan, which seemed to repeat a
+data-modifying `WITH` query. Six such statements each had their effect once in release 0.1, because
+broadcasts are evaluated before all other subqueries. A planner restriction against it was removed
+again, and a test now covers that order.

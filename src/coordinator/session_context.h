@@ -26,22 +26,6 @@ struct SessionContext final : SessionServices {
   // The result refers to `tables`.
   [[nodiscard]] BindingContext create_binding_context(std::span<const DescriptorPtr> tables) const;
 
-  Task<Value> call_function(const SessionFunction& function,
-                            std::span<const Value> arguments) override;
-  std::optional<Value> try_call_function(const SessionFunction& function,
-                                         std::span<const Value> arguments) override;
-  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
-                                                std::vector<ColumnLookup> lookups) override {
-    return system_catalog.open_table(relation, std::move(lookups));
-  }
-  std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
-  Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
-                                 std::string_view operations) override {
-    return deferrable_keys.enforce_keys(tables, operations);
-  }
-  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
-    return foreign_keys.enforce_changes(std::move(changes));
-  }
   [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
   // Counts the calls of functions whose effects the undo of a statement does not remove.
   [[nodiscard]] uint64_t get_irreversible_call_count() const { return irreversible_call_count_; }
@@ -67,6 +51,24 @@ struct SessionContext final : SessionServices {
   bool statement_uses_tables = false;
 
  private:
+  // Only the executor calls these, through SessionServices.
+  Task<Value> call_function(const SessionFunction& function,
+                            std::span<const Value> arguments) override;
+  std::optional<Value> try_call_function(const SessionFunction& function,
+                                         std::span<const Value> arguments) override;
+  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
+                                                std::vector<ColumnLookup> lookups) override {
+    return system_catalog.open_table(relation, std::move(lookups));
+  }
+  std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
+                                 std::string_view operations) override {
+    return deferrable_keys.enforce_keys(tables, operations);
+  }
+  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
+    return foreign_keys.enforce_changes(std::move(changes));
+  }
+
   uint64_t irreversible_call_count_ = 0;
 };
 

@@ -175,10 +175,6 @@ std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition d
   auto plan = std::make_shared<StatementPlan>();
   static_cast<StatementDefinition&>(*plan) = std::move(definition);
   PlanFinalizer(*plan).finalize_plan();
-  // A switch to the fallback during execution evaluates the subqueries and their CTEs again.
-  const bool has_side_effects =
-      plan->has_session_calls || std::ranges::any_of(plan->ctes, &CtePlan::is_modifying);
-  if (plan->fallback && has_side_effects) return plan->fallback;
   return plan;
 }
 
