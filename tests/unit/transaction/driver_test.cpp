@@ -137,6 +137,16 @@ TEST_F(DriverTest, UndoWithoutAnAcknowledgementFailsTheTransaction) {
   EXPECT_EQ(poll_outcome(undo), "40001");
 }
 
+TEST_F(DriverTest, RollbackAfterAFailedUndoReachesTheShardAgain) {
+  fail_write_halfway();
+  const Outcome undo = start_undo();
+  accept_request(1);
+  take_call(0).send_error(SqlState::kConnectionFailure, RpcStatus::kOutcomeUnknown);
+  ASSERT_EQ(poll_outcome(undo), "40001");
+  transaction_->start_rollback(savepoint_id_);
+  EXPECT_EQ(get_primary(0).count_calls<proto::ExecuteRequest>(), 1);
+}
+
 TEST_F(DriverTest, CancellationDoesNotInterruptAnUndo) {
   fail_write_halfway();
   const Outcome undo = start_undo();
