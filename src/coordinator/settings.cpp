@@ -122,7 +122,10 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
     if (!RE2::FullMatch({name.data(), name.size()}, kCustomName))
       throw SqlError(SqlState::kInvalidName, R"(invalid configuration parameter name "{}")", name);
   } else if (definition->parse_value == nullptr) {
-    if (!value && definition->name == "session_authorization") return;
+    if (definition->name == "session_authorization") {
+      if (!value) return;
+      throw SqlError(SqlState::kFeatureNotSupported, "SET SESSION AUTHORIZATION is not supported");
+    }
     throw SqlError(SqlState::kCannotChangeRuntimeParameter, R"(parameter "{}" cannot be changed)",
                    definition->name);
   } else if ((definition->flags & SettingDefinition::kTransactionMode) != 0) {

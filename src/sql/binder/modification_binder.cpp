@@ -167,6 +167,10 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
   return project_source(std::move(values), std::move(outputs));
 }
 
+bool has_field_expansion(const std::vector<ast::Expression>& row) {
+  return std::ranges::any_of(row, is_field_expansion);
+}
+
 BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement& insert,
                                const ModificationTarget& target, const StoredExpressions& stored) {
   const RelationDescriptor& relation = *target.get_table();
@@ -176,7 +180,8 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
   }
   const ast::SelectStatement& source = *insert.source;
   if (!source.values.empty() && source.order_by.empty() && !source.limit && !source.offset &&
-      !source.locking && source.with.tables.empty()) {
+      !source.locking && source.with.tables.empty() &&
+      std::ranges::none_of(source.values, has_field_expansion)) {
     const std::vector<uint32_t> targets =
         target.resolve_columns(insert.columns, source.values[0].size());
     RowBuilder row_builder(state, relation, stored, targets, &insert);
