@@ -1,0 +1,63 @@
+# Conformance with PostgreSQL 15
+
+Release 0.1 gave wrong results that its random queries never generated, and reported valid SQL as
+misspelled.
+
+## Subqueries with side effects
+
+Uncorrelated subqueries ran before the statement, so `setval` in an untaken `CASE` branch reset its
+sequence.
+
+- Running every subquery at its first use is PostgreSQL's rule. Here it would move each filter with a
+  subquery to the coordinator, and `WHERE id = (SELECT ... FOR UPDATE SKIP LOCKED)` would scan the table.
+- We defer only a subquery that has a side effect and might not be reached. It becomes a subplan
+  without arguments, whose result is cached. Clauses that cannot suspend, such as `LIMIT` and
+  `ON CONFLICT`, refuse it.
+
+The first version counted everything after `1 = 1 AND` as conditional, which would have made such
+queue statements scan. Neutral constants are now ignored.
+
+## currval in RETURNING
+
+Writing one row at a time would be exact, but costs a round trip per row. The binder instead replaces
+`currval` with the column that stores the row's `nextval`, and refuses statements without one.
+
+## gen_random_uuid
+
+It shared a SplitMix64 state with `random()`. A cipher keyed by the statement's seed would be only as
+secret as the event loop's generator, so it calls OpenSSL's `RAND_bytes`. That is outside the runtime's
+interfaces: a simulation that calls the function does not replay.
+
+## Missing built-in objects
+
+A list written by hand had about 100 names and 10 prefixes. `tests/sql/test_builtin_objects.py` now
+prepares a statement for each function, operator, cast, type and catalog column of PostgreSQL. The lists
+come from that comparison, and are consulted only after resolution has failed.
+
+## PostgreSQL's regression tests
+
+We ran `src/test/regress` of REL_15_STABLE statement by statement on Tessera (one worker, 8 shards) and
+on Debian's PostgreSQL 15, and compared command tags, unordered rows and SQLSTATEs. A statement that
+Tessera refused with 0A000 was not sent to PostgreSQL, which keeps the states equal. Many equal errors are
+therefore about an object that neither has. The distributed runs distribute each table by its first
+column. We omitted `EXPLAIN`, statements with psql variables, writes to catalogs, and the files
+`privileges`, `password`, `subscription`, `tablespace`, `stats`, `infinite_recurse`, `psql*` and
+`collate.*`. That leaves 38,864 statements.
+
+| Version | Tables | Equal result | Equal error | 0A000 | Other rows | Only Tessera fails | Only PostgreSQL fails | Other SQLSTATE |
+|---|---|---|---|---|---|---|---|---|
+| 0.1 | Plain | 17,216 | 9,585 | 10,432 | 295 | 758 | 93 | 485 |
+| Fixed | Plain | 17,297 | 9,873 | 11,061 | 246 | 223 | 57 | 107 |
+| 0.1 | Distributed | 17,169 | 9,565 | 10,463 | 331 | 758 | 93 | 485 |
+| Fixed | Distributed | 17,247 | 9,853 | 11,092 | 285 | 223 | 57 | 107 |
+
+Neither version crashed. Most other rows are catalog contents, printed definitions, or results that
+depend on an unspecified row order. Three `FULL JOIN` results looked like a bug in our planner, but
+the extra rows satisfy the `WHERE` clause.
+
+These differences remain:
+
+- A column with `COLLATE "C"` still folds letters beyond ASCII. Expressions would have to carry collations.
+- A `FOR UPDATE` cursor reads at `DECLARE`, so it returns a row that its own transaction then updates.
+- Comparing a date beyond the range of `timestamp` with a timestamp gives 22008.
+- A read-only transaction cannot write temporary tables.
