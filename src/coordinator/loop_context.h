@@ -5,6 +5,7 @@
 
 #include "coordinator/catalog/catalog_plans.h"
 #include "coordinator/catalog/descriptor_cache.h"
+#include "coordinator/catalog/name_scope.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/plan_cache.h"
 #include "coordinator/row_encoder.h"
@@ -27,6 +28,7 @@ struct CatalogState {
   uint32_t end_oid = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
+  NameScopeRegistry name_scopes;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

@@ -12,7 +12,8 @@ constexpr size_t kMissedHashCount = 4096;
 constexpr size_t kMinEntryCount = 16;
 
 uint64_t hash_key(const PlanCache::Key& key) {
-  return key.scope_hash ^ XXH3_64bits(key.text.data(), key.text.size()) ^
+  return XXH3_64bits_withSeed(key.text.data(), key.text.size(),
+                              2 * key.scope_id + key.is_template) ^
          XXH3_64bits(key.parameter_type_oids.data(), key.parameter_type_oids.size_bytes());
 }
 
@@ -31,7 +32,8 @@ std::shared_ptr<const CompiledStatement> PlanCache::find_statement(const Key& ke
   const auto found = entries_by_hash_.find(hash_key(key));
   if (found == entries_by_hash_.end()) return nullptr;
   const Entry& entry = *found->second;
-  if (entry.statement->source->text != key.text ||
+  if (entry.scope_id != key.scope_id || entry.is_template != key.is_template ||
+      entry.statement->source->text != key.text ||
       !std::ranges::equal(entry.parameter_type_oids, key.parameter_type_oids)) {
     return nullptr;
   }
@@ -53,6 +55,8 @@ void PlanCache::insert_statement(const Key& key, uint64_t catalog_generation,
     return;
   }
   entries_.push_front({hash,
+                       key.scope_id,
+                       key.is_template,
                        {key.parameter_type_oids.begin(), key.parameter_type_oids.end()},
                        std::move(statement)});
   entries_by_hash_.emplace(hash, entries_.begin());

@@ -23,8 +23,10 @@ class PlanCache {
     std::string_view text;
     // As declared in Parse.
     std::span<const uint32_t> parameter_type_oids;
-    // SessionCatalog::get_scope_hash.
-    uint64_t scope_hash = 0;
+    // The text is that of a LiteralStatement, and not of a client.
+    bool is_template = false;
+    // SessionCatalog::get_scope_id.
+    uint64_t scope_id = 0;
   };
 
   // An entry weighs the size of its text, which the size of its plan is proportional to, plus
@@ -46,6 +48,8 @@ class PlanCache {
  private:
   struct Entry {
     uint64_t hash = 0;
+    uint64_t scope_id = 0;
+    bool is_template = false;
     std::vector<uint32_t> parameter_type_oids;
     std::shared_ptr<const CompiledStatement> statement;
   };

@@ -116,8 +116,10 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,
-                                                      Row parameters) {
-  return read_first_row(start_plan(std::move(plan), std::move(parameters)));
+                                                      Row parameters,
+                                                      std::optional<IsolationLevel> level) {
+  return read_first_row(
+      start_plan(std::move(plan), std::move(parameters), /*is_last_statement=*/false, level));
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan_separately(

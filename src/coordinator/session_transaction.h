@@ -61,7 +61,8 @@ class SessionTransaction {
       std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
       std::optional<IsolationLevel> level = std::nullopt);
   // Runs `plan` to its end and returns its first row, if any.
-  Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {});
+  Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {},
+                                    std::optional<IsolationLevel> level = std::nullopt);
   // Like run_plan, but in a separate transaction that sees all committed data.
   Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/charconv.h>
 #include <absl/strings/numbers.h>
-#include <xxhash.h>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
@@ -247,7 +246,6 @@ std::string parse_search_path(const SettingDefinition& definition, std::string_v
   if (!schemas) throw make_invalid_value_error(definition, text);
   values.search_path = *schemas;
   std::erase(values.search_path, "");
-  values.search_path_hash = XXH3_64bits(text.data(), text.size());
   return std::string(text);
 }
 

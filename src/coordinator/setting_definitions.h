@@ -42,7 +42,6 @@ struct SettingValues {
   bool sends_warnings = true;
   bool allows_parallel_commit = true;
   std::vector<std::string> search_path;
-  uint64_t search_path_hash = 0;
   TransactionModes default_modes;
 };
 

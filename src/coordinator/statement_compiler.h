@@ -77,7 +77,7 @@ class StatementCompiler {
                                     std::span<const DataType> declared_types,
                                     ParameterPolicy policy, std::vector<DescriptorPtr>& tables);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
-    key.scope_hash ^= session_.catalog.get_scope_hash();
+    key.scope_id = session_.catalog.get_scope_id();
     return key;
   }
   void describe_result(CompiledStatement& compiled) const;

@@ -1,6 +1,7 @@
 #include "coordinator/catalog/catalog_store.h"
 
 #include "coordinator/catalog/invalidation.h"
+#include "sql/binder/type_binder.h"
 
 namespace tessera {
 namespace {
@@ -13,6 +14,9 @@ constexpr int64_t kOidCounterId = 1;
 // The system catalogs derive higher OIDs for objects that have none.
 constexpr int64_t kMaxOid = int64_t{1} << 30;
 constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
+// The low bits of a version count the online changes since it was allocated: see
+// kAcceptsPreviousVersion. No statement is planned for one of those before it has committed.
+constexpr int kOnlineChangeBitCount = 13;
 
 Row make_key_parameters(const CatalogKey& key) {
   return {Value::from_integer(key.database_oid), Value::from_string(key.schema),
@@ -176,6 +180,44 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oi
   co_return descriptors;
 }
 
+Task<std::vector<DescriptorPtr>> CatalogStore::lock_entries(
+    uint32_t database_oid, absl::FunctionRef<bool(const RelationDescriptor&)> predicate) {
+  // A listing is final once all of its entries were locked before it started.
+  std::set<CatalogKey> locked_keys;
+  while (true) {
+    std::vector<DescriptorPtr> entries = co_await list_entries(database_oid);
+    std::erase_if(entries, [&](const DescriptorPtr& entry) { return !predicate(*entry); });
+    bool is_final = true;
+    for (const DescriptorPtr& entry : entries) {
+      const CatalogKey key = get_catalog_key(*entry);
+      if (locked_keys.contains(key)) continue;
+      is_final = false;
+      if (co_await lock_entry(key)) locked_keys.insert(key);
+    }
+    if (is_final) co_return entries;
+  }
+}
+
+uint64_t CatalogStore::allocate_version() {
+  return loop_.id_allocator.allocate_unique_id() << kOnlineChangeBitCount;
+}
+
+Task<> CatalogStore::lock_column_enums(const RelationDescriptor& entry) {
+  std::set<TypeId> locked_types{TypeId::kNone};
+  for (const ColumnDescriptor& column : entry.columns) {
+    const TypeId type = find_base_enum(column.type.id);
+    if (column.is_dropped || !locked_types.insert(type).second) continue;
+    const EnumDefinition& definition = get_enum_definition(type);
+    const CatalogKey key{entry.database_oid, definition.schema, definition.name};
+    const DescriptorPtr current = co_await lock_entry(key);
+    if (!current || current->enum_type != type) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     R"(could not create "{}" due to a concurrent change of type "{}")", entry.name,
+                     key.name);
+    }
+  }
+}
+
 Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
   co_await initialize_catalog();
   Row parameters{Value::from_integer(database_oid)};
@@ -186,6 +228,7 @@ Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
 
 Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
   if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
+  co_await lock_column_enums(entry);
   if (entry.id == 0) {
     entry.id = loop_.id_allocator.allocate_unique_id();
     entry.version = 1;
@@ -198,7 +241,7 @@ Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
 
 Task<DescriptorPtr> CatalogStore::replace_entry(const RelationDescriptor& old_entry,
                                                 RelationDescriptor entry) {
-  if (entry.kind != RelationKind::kTable) entry.version = old_entry.version + 1;
+  if (entry.kind != RelationKind::kTable) entry.version = allocate_version();
   co_await assign_oids(entry);
   DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(entry));
   co_await write_rows(&old_entry, stored);

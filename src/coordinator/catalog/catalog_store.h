@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 #include <vector>
@@ -43,6 +45,10 @@ class CatalogStore {
   Task<bool> retain_entry(CatalogKey key);
   // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
   Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
+  // Locks and returns those that satisfy `predicate`, including any that are renamed meanwhile. The
+  // caller holds a lock that keeps other entries from starting to satisfy it.
+  Task<std::vector<DescriptorPtr>> lock_entries(
+      uint32_t database_oid, absl::FunctionRef<bool(const RelationDescriptor&)> predicate);
 
   // Returns a hash of the committed entries of a database, which takes less time than listing them.
   Task<Value> fetch_digest(uint32_t database_oid);
@@ -51,11 +57,13 @@ class CatalogStore {
   // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.
   // Gives `entry` an id and version 1 if it has no id.
   Task<DescriptorPtr> insert_entry(RelationDescriptor entry);
-  // `old_entry` is locked. The schema and the name can change. Raises the version of every kind of
-  // entry but a table.
+  // `old_entry` is locked. The schema and the name can change. Assigns a new version to every kind
+  // of entry but a table.
   Task<DescriptorPtr> replace_entry(const RelationDescriptor& old_entry, RelationDescriptor entry);
   Task<> delete_entry(const RelationDescriptor& entry);
 
+  // Returns a version that no entry has had, even in a transaction that was rolled back.
+  uint64_t allocate_version();
   // Returns an OID that the cluster has never used. See kOidStride.
   Task<uint32_t> allocate_oid();
 
@@ -94,6 +102,8 @@ class CatalogStore {
  private:
   // Creates the first databases and schema, unless a coordinator has done so.
   Task<> initialize_catalog();
+  // Throws 40001 if the enum of a column has changed since the column was bound.
+  Task<> lock_column_enums(const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
   void record_temporary_name(const RelationDescriptor& entry);
   // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.

@@ -7,8 +7,42 @@
 namespace tessera {
 namespace {
 
-Task<> send_invalidation(RpcPeer& peer, const proto::InvalidateTablesRequest& request) {
-  co_await peer.call_method<proto::InvalidateTablesResponse>(request, kUncheckedEntryLifetime);
+// One event loop of one incarnation of a coordinator.
+struct Recipient {
+  NodeId node_id = 0;
+  uint64_t incarnation = 0;
+  uint32_t loop_index = 0;
+};
+
+// Returns true if `recipient` has acknowledged `request`, or no longer exists.
+Task<bool> try_send_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                 Recipient recipient,
+                                 const proto::InvalidateTablesRequest& request) {
+  const auto& nodes = cluster_view.get_map().nodes;
+  const auto node = nodes.find(recipient.node_id);
+  if (node == nodes.end() || node->second.incarnation != recipient.incarnation) co_return true;
+  RpcPeer& peer = rpc_node.get_peer(node->second.rpc_address, recipient.loop_index);
+  const auto result =
+      co_await peer.call_method<proto::InvalidateTablesResponse>(request, kUncheckedEntryLifetime);
+  co_return result.status == RpcStatus::kOk;
+}
+
+Task<> retry_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view, Recipient recipient,
+                          proto::InvalidateTablesRequest request) {
+  while (!co_await try_send_invalidation(rpc_node, cluster_view, recipient, request))
+    co_await rpc_node.get_loop().sleep_for(kUncheckedEntryLifetime);
+}
+
+// Returns once `recipient` has dropped the entries, or they have expired.
+Task<> send_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view, Recipient recipient,
+                         const proto::InvalidateTablesRequest& request) {
+  EventLoop& loop = rpc_node.get_loop();
+  const TimePoint expiry_time = loop.get_time() + kUncheckedEntryLifetime;
+  if (co_await try_send_invalidation(rpc_node, cluster_view, recipient, request)) co_return;
+  // The cached absence of a schema does not expire.
+  if (std::ranges::any_of(request.keys(), [](const auto& key) { return key.schema().empty(); }))
+    loop.spawn_task(retry_invalidation(rpc_node, cluster_view, recipient, request));
+  if (loop.get_time() < expiry_time) co_await loop.sleep_for(expiry_time - loop.get_time());
 }
 
 Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
@@ -64,8 +98,16 @@ Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view
     encoded_key.set_schema(std::move(key.schema));
     encoded_key.set_name(std::move(key.name));
   }
-  co_await call_coordinators(rpc_node, cluster_view,
-                             [&](RpcPeer& peer) { return send_invalidation(peer, request); });
+  TaskGroup calls(rpc_node.get_loop());
+  for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
+    // A coordinator that is marked as dead can still serve its clients.
+    if (node.role != NodeRole::kCoordinator) continue;
+    for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
+      calls.start_task(send_invalidation(rpc_node, cluster_view,
+                                         {node_id, node.incarnation, loop_index}, request));
+    }
+  }
+  co_await calls.wait_for_tasks();
 }
 
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,

@@ -75,8 +75,18 @@ void SessionCatalog::select_database(uint32_t oid, std::string name) {
   database_oid_ = oid;
 }
 
+uint64_t SessionCatalog::get_scope_id() const {
+  const std::vector<std::string>& search_path = settings_.get_values().search_path;
+  if (scope_.database_oid != database_oid_ || scope_.temporary_schema_id != temporary_schema_id_ ||
+      scope_.search_path != search_path) {
+    scope_ = {database_oid_, temporary_schema_id_, search_path};
+    scope_id_ = get_loop().catalog_state.name_scopes.intern_scope(scope_);
+  }
+  return scope_id_;
+}
+
 std::span<const std::string> SessionCatalog::get_search_path() const {
-  if (std::exchange(search_path_scope_hash_, get_scope_hash()) != get_scope_hash()) {
+  if (std::exchange(search_path_scope_id_, get_scope_id()) != get_scope_id()) {
     search_path_ = settings_.get_values().search_path;
     std::ranges::replace(search_path_, std::string("$user"), get_loop().options.user);
     if (const std::string& name = get_temporary_schema().name; !name.empty()) {
@@ -97,8 +107,15 @@ Task<bool> SessionCatalog::has_schema(std::string name) {
 
 Task<std::vector<std::string>> SessionCatalog::list_current_schemas() {
   std::vector<std::string> names;
-  for (const std::string& name : get_search_path()) {
-    if (std::ranges::count(names, name) > 0 || is_temporary_schema(name)) continue;
+  const bool lists_alias =
+      std::ranges::count(settings_.get_values().search_path, kTemporarySchemaAlias) > 0;
+  const std::span<const std::string> search_path = get_search_path();
+  for (std::string name : std::vector(search_path.begin(), search_path.end())) {
+    if (is_temporary_schema(name)) {
+      if (!lists_alias) continue;
+      if (names.empty()) name = co_await open_temporary_schema();
+    }
+    if (std::ranges::count(names, name) > 0) continue;
     if (co_await has_schema(name)) names.push_back(name);
   }
   co_return names;

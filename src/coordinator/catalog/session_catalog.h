@@ -30,19 +30,19 @@ class SessionCatalog : public CatalogStore {
     return {database_oid_, std::move(name.schema), std::move(name.name)};
   }
 
-  // Equal for sessions that have the same database and search path, and no temporary schema.
-  [[nodiscard]] uint64_t get_scope_hash() const {
-    return settings_.get_values().search_path_hash +
-           (database_oid_ + temporary_schema_id_) * kDatabaseHashFactor;
-  }
-  // While the result does not change, names resolve to the same tables. Returns 0 if the
-  // transaction has changed the catalog.
+  // Identifies the session's NameScope within its event loop.
+  [[nodiscard]] uint64_t get_scope_id() const;
+  // While the result does not change, this session's names resolve to the same tables. Returns 0 if
+  // the transaction has changed the catalog.
   [[nodiscard]] uint64_t get_generation() const {
-    return has_changes() ? 0 : get_loop().descriptor_cache.get_generation() + get_scope_hash();
+    if (has_changes()) return 0;
+    const std::pair inputs(get_loop().descriptor_cache.get_generation(), get_scope_id());
+    if (std::exchange(generation_inputs_, inputs) != inputs) ++generation_;
+    return generation_;
   }
   // The same, but also valid within a transaction that changes the catalog.
   [[nodiscard]] std::array<uint64_t, 3> get_stamp() const {
-    return {get_loop().descriptor_cache.get_generation(), get_scope_hash(), get_change_count()};
+    return {get_loop().descriptor_cache.get_generation(), get_scope_id(), get_change_count()};
   }
   // Counts the lookups whose result no shard would find to be stale: those of entries other than
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
@@ -51,7 +51,8 @@ class SessionCatalog : public CatalogStore {
   // Returns search_path with "$user" replaced and the temporary schema added. The schemas need not
   // exist.
   [[nodiscard]] std::span<const std::string> get_search_path() const;
-  // Returns those that exist, without duplicates and without the temporary schema.
+  // Returns those that exist, without duplicates. The temporary schema is among them only if
+  // search_path lists it, and is created if it is the first.
   Task<std::vector<std::string>> list_current_schemas();
   Task<bool> has_schema(std::string name);
   // Returns an entry of `kind` that has only its key and kind. Throws 3F000 or 42501 if the schema
@@ -93,8 +94,6 @@ class SessionCatalog : public CatalogStore {
   Task<> check_schema(const ast::TableName& name);
 
  private:
-  static constexpr uint64_t kDatabaseHashFactor = 0x9E3779B97F4A7C15;
-
   // Returns the first type, or the first relation, that is called `name` in its schemas.
   Task<DescriptorPtr> search_schemas(const ast::TableName& name, bool is_type, Source source);
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
@@ -106,9 +105,14 @@ class SessionCatalog : public CatalogStore {
   uint64_t temporary_schema_id_ = 0;
   uint64_t unchecked_lookup_count_ = 0;
   std::vector<DescriptorPtr> definition_types_;
+  // The last results of get_scope_id and get_generation, and their inputs.
+  mutable NameScope scope_;
+  mutable uint64_t scope_id_ = 0;
+  mutable std::pair<uint64_t, uint64_t> generation_inputs_;
+  mutable uint64_t generation_ = 0;
   // The last result of get_search_path, and the scope that it is for.
   mutable std::vector<std::string> search_path_;
-  mutable uint64_t search_path_scope_hash_ = 0;
+  mutable uint64_t search_path_scope_id_ = 0;
 };
 
 inline ast::TableName make_table_name(QualifiedName name) {

@@ -41,9 +41,14 @@ Task<> alter_object(SessionContext& session, const ast::AlterStatement& statemen
   if (entry->kind != RelationKind::kTable) {
     co_return co_await alter_other_object(session, std::move(entry), statement.actions);
   }
-  session.foreign_keys.get_deferred_checks().reject_pending_checks(*entry, "ALTER TABLE");
-  TableAlteration alteration(session, std::move(entry));
-  co_await alteration.run_actions(statement.actions);
+  co_await alter_table(session, std::move(entry), statement.actions);
+}
+
+Task<> alter_table(SessionContext& session, DescriptorPtr table,
+                   std::span<const ast::AlterAction> actions) {
+  session.foreign_keys.get_deferred_checks().reject_pending_checks(*table, "ALTER TABLE");
+  TableAlteration alteration(session, std::move(table));
+  co_await alteration.run_actions(actions);
 }
 
 Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {

@@ -7,5 +7,8 @@ namespace tessera {
 
 // Runs ALTER with a list of actions, on any kind of object.
 Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement);
+// `table` is locked.
+Task<> alter_table(SessionContext& session, DescriptorPtr table,
+                   std::span<const ast::AlterAction> actions);
 
 }  // namespace tessera

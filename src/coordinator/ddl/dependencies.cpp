@@ -39,6 +39,15 @@ Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
   co_return views;
 }
 
+Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
+                                                      const RelationDescriptor& schema) {
+  const auto is_content = [&](const RelationDescriptor& entry) {
+    return entry.schema == schema.name && entry.kind != RelationKind::kIndex &&
+           (!entry.sequence || entry.sequence->owner_table.empty());
+  };
+  co_return co_await session.catalog.lock_entries(schema.database_oid, is_content);
+}
+
 Task<> update_dependent_views(SessionContext& session, const RelationDescriptor& old_relation,
                               const RelationDescriptor& new_relation) {
   const std::vector<DescriptorPtr> views = co_await lock_dependent_views(session, old_relation);

@@ -14,6 +14,10 @@ Task<> remove_dependent(SessionContext& session, QualifiedName name, QualifiedNa
 Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
                                                       const RelationDescriptor& relation,
                                                       std::optional<uint32_t> column_index = {});
+// Locks and returns the entries of the locked `schema`, except for indexes and owned sequences,
+// which follow their tables.
+Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
+                                                      const RelationDescriptor& schema);
 // Applies follow_source_change to the views that name `old_relation`, which has been replaced.
 Task<> update_dependent_views(SessionContext& session, const RelationDescriptor& old_relation,
                               const RelationDescriptor& new_relation);

@@ -30,7 +30,8 @@ class DropList {
     for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       const DescriptorPtr entry = entries_[index];
       std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
-      if (entry->kind == RelationKind::kSchema) dependents = co_await list_contents(*entry);
+      if (entry->kind == RelationKind::kSchema)
+        dependents = co_await lock_schema_contents(session_, *entry);
       for (const DescriptorPtr& dependent : dependents) {
         if (!co_await add_entry(get_catalog_key(*dependent))) continue;
         cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
@@ -64,17 +65,6 @@ class DropList {
   }
 
  private:
-  // Leaves out indexes and owned sequences, which are dropped with their tables.
-  Task<std::vector<DescriptorPtr>> list_contents(const RelationDescriptor& schema) {
-    std::vector<DescriptorPtr> entries =
-        co_await session_.catalog.list_entries(schema.database_oid);
-    std::erase_if(entries, [&](const DescriptorPtr& entry) {
-      return entry->schema != schema.name || entry->kind == RelationKind::kIndex ||
-             (entry->sequence && !entry->sequence->owner_table.empty());
-    });
-    co_return entries;
-  }
-
   SessionContext& session_;
   DropCascade& cascade_;
   std::set<CatalogKey> keys_;

@@ -120,11 +120,12 @@ Task<> replace_definition(SessionContext& session, DescriptorPtr entry, EnumDefi
   changed_entry.enum_type = intern_enum_type(std::move(definition));
   const EnumReplacement replacement(entry->enum_type, changed_entry.enum_type);
   co_await session.catalog.replace_entry(*entry, std::move(changed_entry));
-  const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-  for (const DescriptorPtr& listed : entries) {
-    if (replacement.apply_to_relation(*listed) == *listed) continue;
-    const DescriptorPtr relation = co_await session.catalog.lock_entry(get_catalog_key(*listed));
-    if (!relation) continue;
+  const auto uses_enum = [&](const RelationDescriptor& relation) {
+    return replacement.apply_to_relation(relation) != relation;
+  };
+  const std::vector<DescriptorPtr> relations =
+      co_await session.catalog.lock_entries(entry->database_oid, uses_enum);
+  for (const DescriptorPtr& relation : relations) {
     RelationDescriptor changed = replacement.apply_to_relation(*relation);
     if (relation->kind == RelationKind::kTable) {
       co_await store_table_version(session, relation, std::move(changed));
@@ -202,20 +203,27 @@ Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry) {
 
 Task<> drop_enum_columns(SessionContext& session, const RelationDescriptor& entry,
                          DropCascade& cascade) {
-  const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-  for (const DescriptorPtr& table : entries) {
-    if (table->kind != RelationKind::kTable) continue;
-    ast::AlterStatement statement{
-        {ast::ObjectKind::kTable, make_table_name(table->get_qualified_name()), true}, {}};
+  const auto has_enum_column = [&](const RelationDescriptor& table) {
+    return table.kind == RelationKind::kTable &&
+           std::ranges::any_of(table.columns, [&](const ColumnDescriptor& column) {
+             return has_enum_type(column, entry.enum_type);
+           });
+  };
+  const std::vector<DescriptorPtr> tables =
+      co_await session.catalog.lock_entries(entry.database_oid, has_enum_column);
+  for (const DescriptorPtr& listed : tables) {
+    // Dropping the columns of an earlier table can have changed this one.
+    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    std::vector<ast::AlterAction> actions;
     for (const ColumnDescriptor& column : table->columns) {
       if (!has_enum_type(column, entry.enum_type)) continue;
       cascade.add_dependent(
           fmt::format("column {} of {}", quote_identifier(column.name), describe_entry(*table)),
           describe_entry(entry));
-      statement.actions.push_back(
+      actions.push_back(
           {.kind = ast::AlterAction::Kind::kDropColumn, .name = column.name, .is_cascading = true});
     }
-    if (!statement.actions.empty()) co_await alter_object(session, statement);
+    co_await alter_table(session, table, actions);
   }
 }
 

@@ -80,13 +80,9 @@ Task<> rename_schema(SessionContext& session, DescriptorPtr schema, std::string 
   changed.name = name;
   if (name == schema->name) throw make_duplicate_entry_error(changed);
   co_await session.catalog.replace_entry(*schema, std::move(changed));
-  const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
+  const std::vector<DescriptorPtr> entries = co_await lock_schema_contents(session, *schema);
   for (const DescriptorPtr& listed : entries) {
-    // Indexes and owned sequences move with their tables.
-    if (listed->schema != schema->name || listed->kind == RelationKind::kIndex ||
-        (listed->sequence && !listed->sequence->owner_table.empty())) {
-      continue;
-    }
+    // Moving an earlier entry can have changed this one.
     DescriptorPtr entry = co_await session.catalog.lock_entry(get_catalog_key(*listed));
     QualifiedName new_name{name, listed->name};
     if (entry) co_await move_entry(session, std::move(entry), std::move(new_name));

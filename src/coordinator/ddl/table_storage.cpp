@@ -109,6 +109,10 @@ Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relat
   }
 }
 
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table) {
+  return change_version(session, table, table.version, table.version);
+}
+
 Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                        std::string_view action) {
   // The rows must be read at a snapshot that is taken after the lock, unless nobody else can have
@@ -118,12 +122,12 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                    "{} an existing table under REPEATABLE READ is not supported", action)
         .with_hint("Use a READ COMMITTED transaction.");
   }
-  return change_version(session, table, table.version, table.version);
+  return lock_on_shards(session, table);
 }
 
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed) {
-  changed.version = table->version + 1;
+  changed.version = session.catalog.allocate_version();
   co_await change_version(session, *table, table->version, changed.version);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }

@@ -29,6 +29,8 @@ Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relat
 // final rows. Throws 0A000, naming `action`, if the transaction's snapshot could miss some.
 Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                        std::string_view action);
+// Takes the same lock, for a caller that reads no rows.
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table);
 
 // Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
 // The stored rows stay as they are.

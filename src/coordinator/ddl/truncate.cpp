@@ -3,6 +3,7 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/sequences/sequence_functions.h"
 
 namespace tessera {
 
@@ -19,6 +20,7 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     // A new id has no state yet, and a rollback returns to the old one.
     const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
     for (const DescriptorPtr& sequence : sequences) {
+      co_await retire_sequence_state(session, *sequence);
       RelationDescriptor restarted = *sequence;
       assign_relation_id(session, restarted);
       co_await session.catalog.replace_entry(*sequence, std::move(restarted));

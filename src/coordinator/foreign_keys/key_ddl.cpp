@@ -16,8 +16,9 @@ namespace {
 QualifiedName get_name(const RelationDescriptor& table) { return {table.schema, table.name}; }
 
 Task<DescriptorPtr> lock_named_table(SessionContext& session, const QualifiedName& name) {
-  const ast::TableName table = make_table_name(name);
-  co_return co_await lock_existing_table(session, table);
+  DescriptorPtr table = co_await session.catalog.lock_entry(session.catalog.make_key(name));
+  if (!table) throw make_undefined_table_error(make_table_name(name));
+  co_return table;
 }
 
 Task<DescriptorPtr> change_table(SessionContext& session, QualifiedName name,

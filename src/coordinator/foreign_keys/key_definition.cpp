@@ -95,17 +95,27 @@ std::string choose_key_name(const ast::ForeignKeyConstraint& syntax,
 }
 
 // The types of one B-tree operator family have equality operators for each pair.
-bool can_reference(TypeId type, TypeId referenced_type) {
+bool is_same_operator_family(TypeId type, TypeId referenced_type) {
   const auto are_both_among = [&](std::initializer_list<TypeId> family) {
     return absl::c_linear_search(family, type) && absl::c_linear_search(family, referenced_type);
   };
   using enum TypeId;
-  return type == referenced_type || are_both_among({kInt2, kInt4, kInt8}) ||
-         are_both_among({kFloat4, kFloat8}) || are_both_among({kDate, kTimestamp, kTimestamptz}) ||
+  return get_type_oid(type) == get_type_oid(referenced_type) ||
+         are_both_among({kInt2, kInt4, kInt8}) || are_both_among({kFloat4, kFloat8}) ||
+         are_both_among({kDate, kTimestamp, kTimestamptz}) || are_both_among({kText, kVarchar});
+}
+
+bool can_reference(TypeId type, TypeId referenced_type) {
+  return is_same_operator_family(type, referenced_type) ||
          find_cast(type, referenced_type, CastContext::kImplicit).has_value();
 }
 
 }  // namespace
+
+std::string format_key_cast(TypeId type, TypeId referenced_type) {
+  if (is_same_operator_family(type, referenced_type) || is_array_type(referenced_type)) return "";
+  return fmt::format(R"(::pg_catalog."{}")", get_type_info(referenced_type).name);
+}
 
 const ForeignKey* find_foreign_key(const RelationDescriptor& table, std::string_view name) {
   const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);

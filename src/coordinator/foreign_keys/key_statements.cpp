@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/statement_compiler.h"
 #include "sql/executor/execution_context.h"
 #include "sql/functions/quoting.h"
@@ -163,8 +164,11 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
                                                                     : Form::kJoin;
     const Row parameters = form == Form::kSingle ? chunk.front() : transpose_values(chunk);
     std::vector<Row> rows = co_await run_statement(kind, form, parameters, level);
-    // A set does not tell which values have rows, unless all or none have.
-    const bool has_found_all = kind == Kind::kLockReferenced && rows.size() == chunk.size();
+    // A set does not tell which values have rows, unless all or none have. The row count proves the
+    // former only for values of the referenced type: another value can equal several rows.
+    const bool has_found_all = kind == Kind::kLockReferenced && form == Form::kSet &&
+                               rows.size() == chunk.size() &&
+                               value_types_[0].id == get_referenced_type(0);
     if (form == Form::kSet && !rows.empty() && !has_found_all && kind != Kind::kLockReferencing) {
       rows = co_await run_statement(kind, Form::kJoin, parameters, level);
     }
@@ -235,16 +239,26 @@ std::string KeyStatements::format_key_table() const {
 
 std::string KeyStatements::format_operand(size_t index, Form form) {
   if (form == Form::kJoin) return fmt::format("keys.c{}", index);
-  return form == Form::kSet ? "ANY ($1)" : fmt::format("${}", index + 1);
+  return fmt::format("${}", index + 1);
+}
+
+TypeId KeyStatements::get_referenced_type(size_t index) const {
+  return referenced_table_->columns[key_.referenced_columns[index]].type.id;
 }
 
 std::string KeyStatements::format_match(const RelationDescriptor& table,
                                         std::span<const uint32_t> columns, Form form,
-                                        std::string_view comparison) {
+                                        std::string_view comparison) const {
   std::vector<std::string> conditions;
-  for (const uint32_t column : columns) {
-    conditions.push_back(fmt::format("target.{} {} {}", quote_column(table, column), comparison,
-                                     format_operand(conditions.size(), form)));
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const TypeId referenced_type = get_referenced_type(index);
+    std::string operand_cast = format_key_cast(value_types_[index].id, referenced_type);
+    if (form == Form::kSet && !operand_cast.empty()) operand_cast += "[]";
+    const std::string operand = format_operand(index, form) + operand_cast;
+    conditions.push_back(
+        fmt::format("target.{}{} {} {}", quote_column(table, columns[index]),
+                    format_key_cast(table.columns[columns[index]].type.id, referenced_type),
+                    comparison, form == Form::kSet ? fmt::format("ANY ({})", operand) : operand));
   }
   return absl::StrJoin(conditions, " AND ");
 }
@@ -258,7 +272,7 @@ std::string KeyStatements::format_statement(Kind kind, Form form) const {
   const RelationDescriptor& table = is_referenced ? *referenced_table_ : *table_;
   return fmt::format(
       "SELECT {} {} AS target WHERE {} {} OF target",
-      form != Form::kJoin ? "0 FROM" : "ordinal - 1 FROM " + format_key_table() + ",",
+      form != Form::kJoin ? "0 FROM" : "keys.ordinal - 1 FROM " + format_key_table() + ",",
       quote_table(table),
       format_match(table, is_referenced ? key_.referenced_columns : key_.columns, form,
                    kind == Kind::kFindStored ? "IS NOT DISTINCT FROM" : "="),
@@ -298,9 +312,10 @@ std::string KeyStatements::format_validation() const {
   std::vector<std::string> matches;
   for (size_t index = 0; index < key_.columns.size(); ++index) {
     columns.push_back("source." + quote_column(*table_, key_.columns[index]));
-    matches.push_back(fmt::format("target.{} = {}",
-                                  quote_column(*referenced_table_, key_.referenced_columns[index]),
-                                  columns.back()));
+    matches.push_back(fmt::format(
+        "target.{} = {}{}", quote_column(*referenced_table_, key_.referenced_columns[index]),
+        columns.back(),
+        format_key_cast(table_->columns[key_.columns[index]].type.id, get_referenced_type(index))));
   }
   return fmt::format(
       "SELECT {} FROM {} AS source WHERE ({} IS NOT NULL) AND NOT EXISTS (SELECT FROM {} AS target "

@@ -73,9 +73,10 @@ class KeyStatements {
   [[nodiscard]] std::string format_validation() const;
   [[nodiscard]] std::string format_key_table() const;
   static std::string format_operand(size_t index, Form form);
-  static std::string format_match(const RelationDescriptor& table,
-                                  std::span<const uint32_t> columns, Form form,
-                                  std::string_view comparison = "=");
+  [[nodiscard]] std::string format_match(const RelationDescriptor& table,
+                                         std::span<const uint32_t> columns, Form form,
+                                         std::string_view comparison = "=") const;
+  [[nodiscard]] TypeId get_referenced_type(size_t index) const;
   [[nodiscard]] std::string format_key(const RelationDescriptor& relation,
                                        std::span<const uint32_t> columns, const Row& value) const;
 

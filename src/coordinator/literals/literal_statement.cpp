@@ -11,8 +11,6 @@ namespace {
 
 // A longer text rarely recurs, and is compiled on another thread.
 constexpr size_t kMaxTextSize = size_t{16} << 10;
-// Keeps templates apart from statements that clients have prepared with the same text.
-constexpr uint64_t kTemplateScope = 0x9E3779B97F4A7C15;
 
 // Whether the binder would have evaluated `expression` if its parameters were literals.
 bool is_foldable(const ExpressionPtr& expression) {
@@ -77,7 +75,7 @@ bool is_compilation_error(const SqlError& error) {
 }  // namespace
 
 PlanCache::Key LiteralStatement::get_key() const {
-  return {shape_.text, shape_.type_oids, kTemplateScope};
+  return {shape_.text, shape_.type_oids, /*is_template=*/true};
 }
 
 PreparedStatementPtr LiteralStatement::find_template(std::string_view text) {

@@ -157,6 +157,8 @@ Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table
 
 Task<> change_column_sequence(SessionContext& session, const RelationDescriptor& table,
                               std::string column_name, std::span<const ast::Option> options) {
+  // The table's writers need the sequence's state in order to finish, so that is locked second.
+  co_await lock_on_shards(session, table);
   const std::vector<DescriptorPtr> sequences =
       co_await lock_owned_sequences(session, table, column_name);
   for (const DescriptorPtr& sequence : sequences)

@@ -254,8 +254,10 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
   const Sequence sequence{std::make_shared<RelationDescriptor>(relation), &get_sequence(relation)};
   Row parameters{Value::from_integer(static_cast<int64_t>(relation.id)),
                  Value::from_integer(sequence.definition->start_value)};
-  const std::optional<Row> state = co_await session.transaction.run_plan(
-      session.loop.catalog_plans.retire_sequence, std::move(parameters));
+  // Reservations commit separately, so the transaction's snapshot can miss them.
+  const std::optional<Row> state =
+      co_await session.transaction.run_plan(session.loop.catalog_plans.retire_sequence,
+                                            std::move(parameters), IsolationLevel::kReadCommitted);
   co_return compute_position(sequence, state.value_or(Row()));
 }
 

@@ -47,7 +47,7 @@ CachedRows& CatalogReader::get_cached_rows(const SystemTable& table) const {
   auto& cache = snapshot_->cached_rows;
   if (cache.size() > kMaxCachedTableCount) cache.clear();
   // Only views show qualified names, and the name of the database.
-  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_hash() : 0}];
+  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0}];
 }
 
 const RelationObject* CatalogReader::find_relation(std::string_view schema,

@@ -149,7 +149,7 @@ class CatalogSnapshot {
   ObjectMap<ConstraintObject> constraints;
   ObjectMap<TypeObject> types;
   std::vector<DefaultObject> defaults;
-  // By table and SessionCatalog::get_scope_hash.
+  // By table and SessionCatalog::get_scope_id.
   mutable absl::flat_hash_map<std::pair<RelationId, uint64_t>, CachedRows> cached_rows;
 
  private:

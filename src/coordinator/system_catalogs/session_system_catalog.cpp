@@ -86,7 +86,7 @@ class SystemTableSource final : public RowSource {
 
 const CatalogReader* SessionSystemCatalog::find_reader() const {
   const bool is_current = statement_number_ == session_.transaction.get_statement_number() &&
-                          scope_hash_ == session_.catalog.get_scope_hash();
+                          scope_id_ == session_.catalog.get_scope_id();
   return is_current ? reader_.get() : nullptr;
 }
 
@@ -98,7 +98,7 @@ Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_reader() {
     has_changes_ = has_changes;
   }
   statement_number_ = session_.transaction.get_statement_number();
-  scope_hash_ = session_.catalog.get_scope_hash();
+  scope_id_ = session_.catalog.get_scope_id();
   co_return reader_ = std::make_shared<CatalogReader>(session_, snapshot_);
 }
 

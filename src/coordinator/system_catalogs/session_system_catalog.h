@@ -35,7 +35,7 @@ class SessionSystemCatalog {
   std::shared_ptr<const CatalogReader> reader_;
   // When `reader_` was created.
   uint64_t statement_number_ = 0;
-  uint64_t scope_hash_ = 0;
+  uint64_t scope_id_ = 0;
 };
 
 }  // namespace tessera

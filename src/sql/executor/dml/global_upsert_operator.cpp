@@ -78,6 +78,8 @@ class GlobalUpsertOperator final : public Operator {
   }
 
   Task<> write_group() {
+    // The probes must see the keys that other queries of the statement have written.
+    if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
     do {
       for (size_t number = 0; number < arbiters_.size(); ++number) co_await probe_keys(number);
       co_await send_rows(encode_rows());
