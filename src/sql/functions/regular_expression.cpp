@@ -1,6 +1,7 @@
 #include "sql/functions/regular_expression.h"
 
 #include "common/sql_error.h"
+#include "sql/functions/pattern_reduction.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 
@@ -167,12 +168,19 @@ const RE2& compile_pattern(const Value& pattern, uint32_t flags, string_view tex
   options.set_case_sensitive((flags & kIgnoresCase) == 0);
   auto expression = std::make_shared<const RE2>(
       is_literal ? std::string(source) : translate_pattern(source, flags), options);
+  if (expression->error_code() == RE2::ErrorRepeatSize)
+    expression =
+        std::make_shared<const RE2>(expand_character_repetitions(expression->pattern()), options);
+  const bool depends_on_text = !is_literal && expression->error_code() == RE2::ErrorPatternTooLarge;
+  if (depends_on_text)
+    expression =
+        std::make_shared<const RE2>(restrict_unicode_classes(expression->pattern(), text), options);
   if (!expression->ok()) {
     // RE2's message continues with a fragment of the translated pattern.
     throw_invalid_pattern(expression->error().substr(0, expression->error().find(": ")));
   }
   if (cache.size() == kMaxCompiledPatternCount) cache.erase(cache.begin());
-  cache.push_back({pattern, flags, std::move(expression)});
+  cache.push_back({depends_on_text ? Value() : pattern, flags, std::move(expression)});
   return *cache.back().expression;
 }
 
