@@ -1,7 +1,11 @@
 #include "coordinator/catalog/stored_sql.h"
 
+#include "coordinator/catalog/session_catalog.h"
+#include "sql/binder/deparser.h"
+#include "sql/binder/type_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
@@ -16,6 +20,7 @@ std::vector<std::string> compute_column_aliases(const RelationDescriptor& old_so
                                                 const RelationDescriptor& new_source,
                                                 std::span<const std::string> old_aliases,
                                                 uint32_t column_count) {
+  if (old_source.sequence) return {old_aliases.begin(), old_aliases.end()};
   std::vector<std::string> aliases;
   size_t required_count = 0;
   size_t old_position = 0;
@@ -30,6 +35,16 @@ std::vector<std::string> compute_column_aliases(const RelationDescriptor& old_so
   }
   aliases.resize(required_count);
   return aliases;
+}
+
+const std::string* find_relation_literal(const ast::Expression& node) {
+  const bool is_regclass_literal = node.kind == ast::ExpressionKind::kCast &&
+                                   node.type->name == "regclass" && !node.type->is_array &&
+                                   node.arguments[0].kind == ast::ExpressionKind::kString;
+  if (is_regclass_literal) return &node.arguments[0].text;
+  // nextval('name'::text) resolves the name at each call.
+  const std::string* name = find_sequence_argument(node);
+  return name != nullptr && node.arguments[0].kind == ast::ExpressionKind::kString ? name : nullptr;
 }
 
 }  // namespace
@@ -93,6 +108,56 @@ void follow_source_change(RelationDescriptor& view, const RelationDescriptor& ol
             }
           }};
   view.view_query = format_query(parse_view_query(view), hooks);
+  const std::string old_name = format_qualified_name(old_source.get_qualified_name());
+  view.view_query = replace_relation_literals(view, [&](const std::string& name) {
+    return name == old_name ? format_qualified_name(new_source.get_qualified_name()) : name;
+  });
+}
+
+std::string format_stored_type(DataType type) {
+  const bool is_array = is_array_type(type.id);
+  const TypeId scalar_type = is_array ? get_element_type(type.id) : type.id;
+  const std::string suffix = is_array ? "[]" : "";
+  if (is_enum_type(scalar_type)) {
+    const EnumDefinition& definition = get_enum_definition(scalar_type);
+    return format_name(definition.schema) + '.' + format_name(definition.name) + suffix;
+  }
+  // The SQL name `character` implies the length 1.
+  if (scalar_type == TypeId::kBpchar && type.typmod == kNoTypmod) return "bpchar" + suffix;
+  return format_type_name(type);
+}
+
+void add_explicit_casts(RelationDescriptor& table, std::string_view column_name,
+                        BindingContext context) {
+  // Stored literals must not depend on DateStyle or TimeZone.
+  context.format_context = {};
+  const DeparseOptions options{.format_type = format_stored_type};
+  const auto add_casts = [&](std::string& text) {
+    if (!mentions_column(text, column_name)) return;
+    text =
+        format_expression(parse_expression(deparse_expression(context, table, text, options).text));
+  };
+  for (CheckConstraint& check : table.check_constraints) add_casts(check.expression);
+  for (IndexDescriptor& index : table.indexes) {
+    for (IndexKey& key : index.keys) {
+      add_casts(key.expression);
+      key.expression = remove_unneeded_quotes(key.expression);
+    }
+    add_casts(index.predicate);
+  }
+}
+
+std::string replace_relation_literals(
+    const RelationDescriptor& view,
+    absl::FunctionRef<std::string(const std::string&)> replace_name) {
+  // The formatter visits a first argument directly after its parent.
+  const std::string* literal = nullptr;
+  const auto replace_literal = [&](const ast::Expression& node) {
+    if (std::exchange(literal, find_relation_literal(node)) != &node.text) return std::string();
+    return format_expression(
+        {.kind = ast::ExpressionKind::kString, .text = replace_name(node.text)});
+  };
+  return format_query(parse_view_query(view), {.replace_expression = replace_literal});
 }
 
 }  // namespace tessera

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "catalog/relation_descriptor.h"
+#include "sql/binder/binding_context.h"
 
 // Inspects and changes the SQL text in descriptors.
 namespace tessera {
@@ -15,5 +18,18 @@ void rename_column_in_expressions(RelationDescriptor& table, std::string_view ol
 // which can have another name, and renamed or dropped columns.
 void follow_source_change(RelationDescriptor& view, const RelationDescriptor& old_source,
                           const RelationDescriptor& new_source);
+
+// Returns a name that denotes exactly `type` in any session.
+std::string format_stored_type(DataType type);
+// Makes the literal types and implicit casts explicit in the checks and indexes of `table` that use
+// `column_name`, so that they do not change with the type of the column.
+void add_explicit_casts(RelationDescriptor& table, std::string_view column_name,
+                        BindingContext context);
+
+// Returns the query of `view` with `replace_name` applied to each literal that names a relation:
+// the argument of a sequence function or of a cast to regclass.
+std::string replace_relation_literals(
+    const RelationDescriptor& view,
+    absl::FunctionRef<std::string(const std::string&)> replace_name);
 
 }  // namespace tessera

@@ -69,8 +69,8 @@ void convert_default(ColumnDescriptor& column, DataType type, const BindingConte
     if (value.kind == ast::ExpressionKind::kCast) value = ast::Expression(value.arguments[0]);
   } else if (value.kind == ast::ExpressionKind::kString && type.id != column.type.id) {
     // A literal has had the column's type.
-    value = parse_expression(
-        fmt::format("CAST({} AS {})", column.default_expression, format_type_name(column.type.id)));
+    value = parse_expression(fmt::format("CAST({} AS {})", column.default_expression,
+                                         format_stored_type(column.type.id)));
   }
   RelationDescriptor table{.columns = {{.name = column.name, .type = type}}};
   bind_column_default(value, context, 0, table);
@@ -218,6 +218,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
+  if (type.id != column.type.id) add_explicit_casts(table_, column.name, context);
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);
   // The value of an index expression can depend on the type.

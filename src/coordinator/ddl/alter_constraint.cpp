@@ -1,11 +1,13 @@
 
 #include "catalog/table_indexes.h"
+#include "coordinator/ddl/drop.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_alteration.h"
 #include "coordinator/ddl/table_constraints.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/indexes/index_ddl.h"
 #include "sql/binder/table_definition.h"
+#include "sql/binder/view_binder.h"
 
 namespace tessera {
 
@@ -103,6 +105,24 @@ Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {
 Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   std::string object =
       fmt::format("constraint {} on {}", table_.primary_key_name, describe_entry(table_));
+  const std::vector<DescriptorPtr> views = co_await lock_dependent_views(session_, table_);
+  if (!views.empty()) {
+    co_await store_changes();
+    DropCascade cascade(is_cascading);
+    std::vector<DescriptorPtr> dropped_views;
+    for (const DescriptorPtr& view : views) {
+      const ast::TableName name = make_table_name(view->get_qualified_name());
+      const std::vector<DescriptorPtr> sources =
+          co_await session_.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
+      if (!depends_on_primary_key(session_.create_binding_context(sources), *view, table_))
+        continue;
+      cascade.add_dependent(describe_entry(*view), object);
+      dropped_views.push_back(view);
+    }
+    co_await drop_entries(session_, std::move(dropped_views), cascade);
+    cascade.send_notice(session_);
+    co_await reload_table();
+  }
   table_.primary_key.clear();
   table_.primary_key_name.clear();
   table_.primary_key_oid = 0;

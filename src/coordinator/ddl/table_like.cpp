@@ -71,6 +71,19 @@ void copy_constraints(const LikeSource& source, ast::CreateTableStatement& state
     key.columns.push_back(source.table->columns[index].name);
 }
 
+// Copies the comments of the index or constraint `source_oid`. Returns the OID of its copy in
+// `table`, or 0 if there are none.
+Task<uint32_t> copy_comments(SessionContext& session, const LikeSource& source, uint32_t source_oid,
+                             RelationDescriptor& table) {
+  uint32_t oid = 0;
+  if (!source.clause.includes_comments) co_return oid;
+  const auto comment = source.table->comments.find(source_oid);
+  if (comment == source.table->comments.end()) co_return oid;
+  oid = co_await session.catalog.allocate_oid();
+  table.comments[oid] = comment->second;
+  co_return oid;
+}
+
 }  // namespace
 
 Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
@@ -110,7 +123,17 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     if (!columns[index].is_dropped)
       table.columns[map_column(index)].comment = columns[index].comment;
   }
+  for (const CheckConstraint& check : source.table->check_constraints) {
+    if (!source.clause.includes_checks) break;
+    const auto copy =
+        std::ranges::find(table.check_constraints, check.name, &CheckConstraint::name);
+    copy->oid = co_await copy_comments(session, source, check.oid, table);
+  }
   if (!source.clause.includes_indexes) co_return;
+  if (!source.table->primary_key.empty()) {
+    table.primary_key_oid =
+        co_await copy_comments(session, source, source.table->primary_key_oid, table);
+  }
   for (IndexDescriptor index : source.table->indexes) {
     std::vector<std::string> key_names;
     for (IndexKey& key : index.keys) {
@@ -126,7 +149,7 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     index.name = co_await session.catalog.choose_relation_name(
         table.schema, table.name, absl::StrJoin(key_names, "_"),
         index.is_constraint ? "key" : "idx", std::move(used_names));
-    index.oid = 0;
+    index.oid = co_await copy_comments(session, source, index.oid, table);
     index.state = IndexState::kValid;
     table.indexes.push_back(std::move(index));
   }

@@ -1,5 +1,6 @@
 #include "coordinator/ddl/views.h"
 
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_options.h"
@@ -46,6 +47,27 @@ Task<> replace_view(SessionContext& session, const RelationDescriptor& old_view,
   }
 }
 
+// Qualifies the literals of `view` that name relations, and makes those relations its sources.
+Task<> bind_relation_literals(SessionContext& session, RelationDescriptor& view) {
+  std::map<std::string, std::string> qualified_names;
+  replace_relation_literals(view,
+                            [&](const std::string& name) { return qualified_names[name] = name; });
+  for (auto& [literal, qualified_name] : qualified_names) {
+    const ast::TableName name = parse_table_name(literal);
+    if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
+    const DescriptorPtr relation = co_await session.catalog.lock_relation(name);
+    if (!relation) throw make_undefined_table_error(name);
+    const QualifiedName source = relation->get_qualified_name();
+    qualified_name = format_qualified_name(source);
+    if (relation->kind != RelationKind::kIndex &&
+        std::ranges::count(view.view_sources, source, &ViewSource::relation) == 0) {
+      view.view_sources.push_back({.relation = source});
+    }
+  }
+  view.view_query = replace_relation_literals(
+      view, [&](const std::string& name) { return qualified_names.at(name); });
+}
+
 }  // namespace
 
 Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
@@ -63,6 +85,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
                                                       is_temporary ? 't' : 'p');
   bind_view_definition(*statement.query, statement.column_names,
                        session.create_binding_context(tables), view);
+  co_await bind_relation_literals(session, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {
     session.send_notice(

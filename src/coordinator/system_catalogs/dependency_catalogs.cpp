@@ -1,7 +1,7 @@
 // The catalogs that refer to objects of any kind. pg_dump orders its output by pg_depend.
 
 #include "coordinator/system_catalogs/object_definitions.h"
-#include "sql/binder/binder.h"
+#include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
@@ -92,32 +92,16 @@ class DependencyWriter {
   void add_view(const RelationObject& view) {
     const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
     add_row(rule, get_address(view), kInternal);
+    BindingContext context = catalog_.create_binding_context();
+    context.tables = objects_.get_entries();
     for (const ViewSource& source : view.descriptor->view_sources) {
       const auto* table = objects_.find_relation(source.relation.schema, source.relation.name);
       if (table == nullptr) continue;
       add_columns(rule, table->oid, source.used_columns, kNormal);
-      if (needs_primary_key(view, *table->descriptor)) {
+      if (depends_on_primary_key(context, *view.descriptor, *table->descriptor)) {
         add_row(rule, {kConstraintCatalogOid, table->descriptor->primary_key_oid + 1}, kNormal);
       }
     }
-  }
-
-  // Whether `view` groups by the primary key of `table` and uses its other columns.
-  bool needs_primary_key(const RelationObject& view, const RelationDescriptor& table) const {
-    const std::string& query = view.descriptor->view_query;
-    if (table.primary_key.empty() || query.find("GROUP BY") == std::string::npos) return false;
-    std::vector<DescriptorPtr> entries = objects_.get_entries();
-    const auto keyless_table = std::make_shared<RelationDescriptor>(table);
-    keyless_table->primary_key.clear();
-    *std::ranges::find(entries, &table, &DescriptorPtr::get) = keyless_table;
-    BindingContext context = catalog_.create_binding_context();
-    context.tables = entries;
-    try {
-      bind_statement(parse_statements(query).at(0), context, {}, false);
-    } catch (const SqlError& error) {
-      return error.sqlstate == SqlState::kGroupingError;
-    }
-    return false;
   }
 
   void add_constraint(const ConstraintObject& constraint) {

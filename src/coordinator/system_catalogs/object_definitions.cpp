@@ -127,6 +127,57 @@ void collect_sequences(const CatalogReader& catalog, const ast::Expression& expr
   for (const auto& argument : expression.arguments) collect_sequences(catalog, argument, sequences);
 }
 
+// Returns the entries of the catalog. The sequences that views read get their three columns.
+std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
+  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
+  const auto is_view = [&](const QualifiedName& name) {
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
+  };
+  for (DescriptorPtr& entry : entries) {
+    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
+    const auto table = std::make_shared<RelationDescriptor>(*entry);
+    table->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
+    entry = table;
+  }
+  return entries;
+}
+
+// Returns the query of `view` with unique aliases for the columns that its sources have gained
+// since its definition, where they could capture a column reference or extend a NATURAL JOIN.
+std::string format_view_query(const CatalogReader& catalog, const RelationDescriptor& view) {
+  const auto contains_text = [&](const std::string& text) {
+    return view.view_query.find(text) != std::string::npos;
+  };
+  int alias_count = 0;
+  const auto add_aliases = [&](ast::FromItem& item) {
+    const auto& name = std::get<ast::TableName>(item.source);
+    const auto source = std::ranges::find(view.view_sources, QualifiedName{name.schema, name.name},
+                                          &ViewSource::relation);
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    if (source == view.view_sources.end() || relation == nullptr) return;
+    const RelationDescriptor& table = *relation->descriptor;
+    std::vector<std::string> aliases;
+    for (uint32_t index = 0; index < table.columns.size(); ++index) {
+      const ColumnDescriptor& column = table.columns[index];
+      if (column.is_dropped) continue;
+      aliases.push_back(aliases.size() < item.column_aliases.size()
+                            ? item.column_aliases[aliases.size()]
+                            : column.name);
+      if (index < source->column_count) continue;
+      if (!contains_text(" NATURAL ") && !contains_text(format_name(column.name))) continue;
+      std::string& alias = aliases.back();
+      while (table.find_column(alias) || contains_text(format_name(alias))) {
+        alias = fmt::format("unused_column_{}", ++alias_count);
+      }
+      item.column_aliases = aliases;
+      if (item.alias.empty()) item.alias = name.name;
+    }
+  };
+  return remove_unneeded_quotes(
+      format_query(parse_view_query(view), {.change_table = add_aliases}));
+}
+
 }  // namespace
 
 Value encode_expression_tree(const ExpressionTree& tree) {
@@ -248,10 +299,11 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
   const RelationDescriptor& descriptor = *view.descriptor;
   BindingContext context = catalog.create_binding_context();
-  context.tables = catalog.get_objects().get_entries();
+  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
+  context.tables = entries;
   StatementState state(context);
   state.adds_presence_markers = true;
-  const std::string query = remove_unneeded_quotes(descriptor.view_query);
+  const std::string query = format_view_query(catalog, descriptor);
   if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {},
                          &ResultColumn::name, &ColumnDescriptor::name)) {
     return fmt::format(" {};", query);

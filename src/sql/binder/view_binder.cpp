@@ -175,4 +175,24 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
   return Scope::kFullAccess;
 }
 
+bool depends_on_primary_key(BindingContext context, const RelationDescriptor& view,
+                            const RelationDescriptor& table) {
+  if (table.primary_key.empty() || view.view_query.find("GROUP BY") == std::string::npos)
+    return false;
+  const auto keyless_table = std::make_shared<RelationDescriptor>(table);
+  keyless_table->primary_key.clear();
+  std::vector entries(context.tables.begin(), context.tables.end());
+  std::ranges::replace_if(
+      entries, [&](const auto& entry) { return entry && entry->oid == table.oid; }, keyless_table);
+  context.tables = entries;
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  try {
+    expand_view(state, view);
+  } catch (const SqlError& error) {
+    return error.sqlstate == SqlState::kGroupingError;
+  }
+  return false;
+}
+
 }  // namespace tessera

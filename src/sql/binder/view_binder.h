@@ -31,4 +31,9 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view);
 // Returns how the query that is being bound sees the columns of the table or view `relation`.
 Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation);
 
+// Whether `view` groups by the primary key of `table` and uses its other columns. `context` has
+// the sources of `view`.
+bool depends_on_primary_key(BindingContext context, const RelationDescriptor& view,
+                            const RelationDescriptor& table);
+
 }  // namespace tessera
