@@ -216,6 +216,17 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
     return row;
   }
   WholeRow row{expand_star({.qualifier = std::string(relation_name)}), relation->is_scalar};
+  // In a view, columns added after its definition have no names, but belong to the table's row.
+  if (const RelationDescriptor* table = relation->table; table != nullptr && table->version != 0) {
+    uint32_t index =
+        row.columns.empty() ? 0 : row.columns.back().index - relation->first_column + 1;
+    for (; index < table->columns.size(); ++index) {
+      const ColumnDescriptor& column = table->columns[index];
+      if (column.is_dropped) continue;
+      row.columns.push_back(
+          {.name = column.name, .type = column.type, .index = relation->first_column + index});
+    }
+  }
   if (!relation->is_nullable || relation->is_scalar) return row;
   row.presence_marker = relation->presence_marker;
   for (const Column& column : row.columns) {
