@@ -31,7 +31,8 @@ std::optional<std::vector<bool>> list_updatable_columns(const CatalogReader& cat
   if (relation.is_system()) return std::nullopt;
   if (relation.kind == Kind::kTable) return std::vector<bool>(relation.count_columns(), true);
   BindingContext context = catalog.create_binding_context();
-  context.tables = catalog.get_objects().get_entries();
+  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
+  context.tables = entries;
   StatementState state(context);
   state.adds_presence_markers = true;
   try {

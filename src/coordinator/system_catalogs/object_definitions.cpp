@@ -127,22 +127,6 @@ void collect_sequences(const CatalogReader& catalog, const ast::Expression& expr
   for (const auto& argument : expression.arguments) collect_sequences(catalog, argument, sequences);
 }
 
-// Returns the entries of the catalog. The sequences that views read get their three columns.
-std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
-  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
-  const auto is_view = [&](const QualifiedName& name) {
-    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
-  };
-  for (DescriptorPtr& entry : entries) {
-    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
-    const auto table = std::make_shared<RelationDescriptor>(*entry);
-    table->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
-    entry = table;
-  }
-  return entries;
-}
-
 // Returns the query of `view` with unique aliases for the columns that its sources have gained
 // since its definition, where they could capture a column reference or extend a NATURAL JOIN.
 std::string format_view_query(const CatalogReader& catalog, const RelationDescriptor& view) {
@@ -336,6 +320,23 @@ std::vector<const RelationObject*> list_used_sequences(const CatalogReader& cata
   std::vector<const RelationObject*> sequences;
   collect_sequences(catalog, parse_expression(text), sequences);
   return sequences;
+}
+
+std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
+  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
+  const auto is_view = [&](const QualifiedName& name) {
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
+  };
+  for (DescriptorPtr& entry : entries) {
+    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
+    const auto view = std::make_shared<RelationDescriptor>(*entry);
+    view->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
+    view->kind = RelationKind::kView;
+    view->view_query = "SELECT NULL::int8, NULL::int8, NULL::bool";
+    entry = view;
+  }
+  return entries;
 }
 
 }  // namespace tessera

@@ -50,4 +50,8 @@ std::string_view format_referential_action(ReferentialAction action);
 std::vector<const RelationObject*> list_used_sequences(const CatalogReader& catalog,
                                                        std::string_view text);
 
+// Returns the entries for binding, but not running, the query of any view. A sequence that a view
+// uses becomes a view with its three columns.
+std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog);
+
 }  // namespace tessera
