@@ -104,6 +104,14 @@ void RpcConnection::check_keepalive() {
   }
 }
 
+void RpcConnection::abandon_requests() {
+  const std::string reason = "its requests were abandoned";
+  if (stream_ != nullptr || is_closed_) return close_connection(reason);
+  // An attempt to connect cannot be canceled, so it continues for later requests.
+  output_.consume_bytes(output_.get_size());
+  fail_pending_calls(reason);
+}
+
 void RpcConnection::handle_readable() {
   const std::span<char> buffer = owner_.get_read_buffer();
   for (int read_count = 0; read_count < kMaxReadsPerIteration; ++read_count) {

@@ -52,6 +52,8 @@ class RpcConnection : private StreamObserver {
   // Call it once per kRpcKeepaliveInterval. Silence is counted in calls, not in time, so a stall of
   // the local loop counts as one interval.
   void check_keepalive();
+  // Fails the pending calls, and drops the requests that have not been written.
+  void abandon_requests();
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] uint64_t get_peer_cluster_id() const { return peer_cluster_id_; }

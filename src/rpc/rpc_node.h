@@ -22,6 +22,8 @@ using MethodId = uint32_t;
 using RpcMessage = google::protobuf::MessageLite;
 
 inline constexpr Duration kNoTimeout = Duration::max();
+// The `loop_index` of Runtime::get_monitor_loop.
+inline constexpr uint32_t kMonitorLoopIndex = UINT32_MAX;
 
 template <typename Request>
 MethodId get_method_id() {
@@ -133,6 +135,11 @@ class RpcNode {
   // Returns the peer for loop `loop_index` of the node at `address` ("host:port"). The reference
   // stays valid as long as this object.
   virtual RpcPeer& get_peer(const std::string& address, uint32_t loop_index) = 0;
+  // Ends the outgoing connections to `address` as a network failure would. Unless a request has
+  // certainly not been written, its call ends with kOutcomeUnknown.
+  virtual void close_connections(const std::string& address) = 0;
+  // While `address` is blocked, new requests to it fail with kNotDelivered.
+  virtual void set_address_blocked(const std::string& address, bool is_blocked) = 0;
 
   // Registers `handler(Request, RpcCaller)`, which is called in arrival order and must not throw.
   template <typename Request, typename Handler>
@@ -178,6 +185,7 @@ class RpcServer {
   // have equal names, addresses, epochs and incarnations. Thread-safe.
   virtual void set_cluster_id(uint64_t cluster_id) = 0;
   virtual RpcNode& get_node(size_t loop_index) = 0;
+  virtual RpcNode& get_monitor_node() = 0;
 };
 
 // Listens on `listen_address` ("host:port"), or only makes outgoing connections if it is empty.

@@ -19,16 +19,18 @@ namespace {
 // A refused node retries many times per second.
 constexpr Duration kRefusalLogInterval = 5s;
 
-// Accepts connections on loop 0, verifies their handshakes and passes each to the loop it names.
+// Accepts connections on the monitor loop, verifies their handshakes and passes each to the loop
+// that it names.
 class StreamRpcServer : public RpcServer {
  public:
   StreamRpcServer(Runtime& runtime, const std::string& listen_address, std::string cluster_name,
                   Duration batch_interval)
-      : loop_(runtime.get_loop(0)), cluster_name_(std::move(cluster_name)) {
+      : loop_(runtime.get_monitor_loop()), cluster_name_(std::move(cluster_name)) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       nodes_.push_back(
           std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_, batch_interval));
     }
+    nodes_.push_back(std::make_unique<StreamRpcNode>(loop_, cluster_name_, Duration::zero()));
     if (listen_address.empty()) return;
     listener_ = loop_.get_network().create_listener(
         listen_address,
@@ -36,6 +38,7 @@ class StreamRpcServer : public RpcServer {
   }
 
   RpcNode& get_node(size_t loop_index) override { return *nodes_.at(loop_index); }
+  RpcNode& get_monitor_node() override { return *nodes_.back(); }
 
   void set_cluster_id(uint64_t cluster_id) override {
     for (const auto& node : nodes_) node->set_cluster_id(cluster_id);
@@ -96,7 +99,8 @@ class StreamRpcServer : public RpcServer {
       return;
     }
     stream->detach_from_loop();
-    StreamRpcNode& node = *nodes_[message.loop_index()];
+    StreamRpcNode& node =
+        message.loop_index() == kMonitorLoopIndex ? *nodes_.back() : *nodes_[message.loop_index()];
     node.get_loop().post_callback(
         [&node, stream = std::move(stream), cluster_id = message.cluster_id()]() mutable {
           node.adopt_stream(std::move(stream), cluster_id);
@@ -113,9 +117,10 @@ class StreamRpcServer : public RpcServer {
       return fmt::format("cluster_name is \"{}\"; expected \"{}\"",
                          absl::CHexEscape(message.cluster_name().substr(0, 256)), cluster_name_);
     }
-    if (message.loop_index() >= nodes_.size()) {
+    const size_t loop_count = nodes_.size() - 1;
+    if (message.loop_index() >= loop_count && message.loop_index() != kMonitorLoopIndex) {
       return fmt::format("loop_index is {}; expected less than {}", message.loop_index(),
-                         nodes_.size());
+                         loop_count);
     }
     return std::nullopt;
   }
@@ -127,6 +132,7 @@ class StreamRpcServer : public RpcServer {
 
   EventLoop& loop_;
   const std::string cluster_name_;
+  // The last one is that of the monitor loop.
   std::vector<std::unique_ptr<StreamRpcNode>> nodes_;
   std::list<Handshake> handshakes_;
   std::unique_ptr<Listener> listener_;

@@ -35,12 +35,28 @@ class StreamRpcNode::Peer : public RpcPeer {
       next_attempt_time_ = get_loop().get_time() + kReconnectBackoff;
   }
 
+  void close_connection() {
+    if (connection_ != nullptr) connection_->abandon_requests();
+  }
+
  private:
   void send_raw(MethodId method_id, const RpcMessage& request, Duration timeout,
                 RawCallback callback) override {
+    if (!node_.blocked_addresses_.empty() && node_.blocked_addresses_.contains(address_)) {
+      return refuse_request(std::move(callback));
+    }
     if (connection_ != nullptr && connection_->is_closed()) release_connection(*connection_);
     if (connection_ == nullptr) open_connection();
     connection_->send_request(method_id, request, timeout, std::move(callback));
+  }
+
+  void refuse_request(RawCallback callback) {
+    if (!callback) return;
+    get_loop().post_callback([this, callback = std::move(callback)]() mutable {
+      callback(RpcStatus::kNotDelivered, {},
+               std::make_unique<SqlError>(
+                   SqlError(SqlState::kConnectionFailure, "the node at {} has failed", address_)));
+    });
   }
 
   void open_connection() {
@@ -74,6 +90,22 @@ RpcPeer& StreamRpcNode::get_peer(const std::string& address, uint32_t loop_index
   std::unique_ptr<Peer>& peer = peers_[address][loop_index];
   if (!peer) peer = std::make_unique<Peer>(*this, address, loop_index);
   return *peer;
+}
+
+void StreamRpcNode::close_connections(const std::string& address) {
+  const auto entry = peers_.find(address);
+  if (entry == peers_.end()) return;
+  for (const auto& [loop_index, peer] : entry->second) {
+    loop_.defer_callback([&peer = *peer] { peer.close_connection(); });
+  }
+}
+
+void StreamRpcNode::set_address_blocked(const std::string& address, bool is_blocked) {
+  if (is_blocked) {
+    blocked_addresses_.insert(address);
+  } else {
+    blocked_addresses_.erase(address);
+  }
 }
 
 void StreamRpcNode::add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> handler) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <atomic>
@@ -23,6 +24,8 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   ~StreamRpcNode() override;
 
   RpcPeer& get_peer(const std::string& address, uint32_t loop_index) override;
+  void close_connections(const std::string& address) override;
+  void set_address_blocked(const std::string& address, bool is_blocked) override;
   void add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> handler) override;
   void send_response(RpcCaller caller, const RpcMessage& response) override;
   void send_error(RpcCaller caller, const SqlError& error) override;
@@ -58,7 +61,8 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   absl::node_hash_map<MethodId, RawHandler> handlers_;
   std::deque<absl::AnyInvocable<void(ConnectionId)>> disconnect_handlers_;
   // For each address, the peers by loop index.
-  absl::flat_hash_map<std::string, absl::flat_hash_map<uint32_t, std::unique_ptr<Peer>>> peers_;
+  absl::flat_hash_map<std::string, absl::btree_map<uint32_t, std::unique_ptr<Peer>>> peers_;
+  absl::flat_hash_set<std::string> blocked_addresses_;
   // The peer of each outgoing connection.
   absl::flat_hash_map<ConnectionId, Peer*> connection_peers_;
   absl::btree_map<ConnectionId, std::unique_ptr<RpcConnection>> connections_;

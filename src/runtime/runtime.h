@@ -16,6 +16,9 @@ class Runtime {
   virtual ~Runtime() = default;
   [[nodiscard]] virtual size_t get_loop_count() const = 0;
   virtual EventLoop& get_loop(size_t loop_index) = 0;
+  // Returns the loop that accepts connections and runs failure detection. It does no other work,
+  // so a process whose loops are busy still responds on it.
+  virtual EventLoop& get_monitor_loop() { return get_loop(0); }
   virtual FileSystem& get_file_system() = 0;
   // Ends the process because continuing is unsafe, for example after a failed sync. Thread-safe.
   // In the simulation it returns, and none of the node's further output leaves it.

@@ -65,6 +65,8 @@ class ScriptedRpcNode final : public RpcNode {
   ScriptedPeer& get_peer(const std::string& address, uint32_t /*loop_index*/) override {
     return peers_.try_emplace(address, loop_).first->second;
   }
+  void close_connections(const std::string& /*address*/) override {}
+  void set_address_blocked(const std::string& /*address*/, bool /*is_blocked*/) override {}
   void add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> /*handler*/) override {}
   void send_response(RpcCaller /*caller*/, const RpcMessage& /*response*/) override {}
   void send_error(RpcCaller /*caller*/, const SqlError& /*error*/) override {}
