@@ -140,6 +140,31 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
 }
 
 // The fields that only DDL and the system catalogs use.
+void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
+  stored.set_owner_oid(descriptor.owner_oid);
+  stored.set_encoded_roles(descriptor.encoded_roles);
+  if (!descriptor.acl) return;
+  stored.set_has_acl(true);
+  for (const AclItem& item : *descriptor.acl) {
+    auto& stored_item = *stored.add_acl_items();
+    stored_item.set_grantee_oid(item.grantee_oid);
+    stored_item.set_grantor_oid(item.grantor_oid);
+    stored_item.set_privileges(item.privileges);
+    stored_item.set_grant_options(item.grant_options);
+  }
+}
+
+void decode_access_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
+  descriptor.owner_oid = stored.owner_oid();
+  descriptor.encoded_roles = stored.encoded_roles();
+  if (!stored.has_acl()) return;
+  Acl& acl = descriptor.acl.emplace();
+  for (const auto& item : stored.acl_items()) {
+    acl.push_back(
+        {item.grantee_oid(), item.grantor_oid(), item.privileges(), item.grant_options()});
+  }
+}
+
 void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
   for (const ViewSource& source : descriptor.view_sources) {
     auto& stored_source = *stored.add_view_sources();
@@ -244,6 +269,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   if (!descriptor.missing_values.empty())
     encode_row(descriptor.missing_values, *stored.mutable_missing_values());
   encode_entry_fields(descriptor, stored);
+  encode_access_fields(descriptor, stored);
   return stored.SerializeAsString();
 }
 
@@ -301,6 +327,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   if (!stored.missing_values().empty())
     descriptor.missing_values = decode_row(stored.missing_values());
   decode_entry_fields(stored, descriptor);
+  decode_access_fields(stored, descriptor);
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id(), .is_reference = stored.is_reference()};

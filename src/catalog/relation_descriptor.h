@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/privileges.h"
 #include "common/ids.h"
 #include "types/data_type.h"
 #include "types/value.h"
@@ -203,6 +204,8 @@ enum class RelationKind : uint8_t {
   // These two have an empty `schema`, and a database has no `database_oid`.
   kSchema = 5,
   kDatabase = 6,
+  // The one entry that has all roles.
+  kRoleList = 32,
 };
 
 // The characters are those of pg_class.relpersistence, and are stored.
@@ -265,6 +268,12 @@ struct RelationDescriptor {
   std::map<uint32_t, std::string> comments;
   // By column index, the values in rows that were stored before ADD COLUMN. Later columns are NULL.
   Row missing_values;
+  // 0 for the default owner, which an entry from before roles existed has.
+  uint32_t owner_oid = 0;
+  // Absent while the privileges are the default ones.
+  std::optional<Acl> acl = std::nullopt;
+  // For kRoleList.
+  std::string encoded_roles;
 
   bool operator==(const RelationDescriptor&) const = default;
 

@@ -323,7 +323,11 @@ void add_coordinator_command(CLI::App& app) {
   add_member_flags(command, arguments);
   add_address_flag(command, "--sql-listen", arguments.coordinator.sql_listen_address,
                    "Address for PostgreSQL clients");
-  command.add_option("--user", arguments.coordinator.user, "Name of the role that clients use");
+  command
+      .add_option("--max-connections", arguments.coordinator.max_connection_count,
+                  "Limit of the SQL clients of this coordinator")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--user", arguments.coordinator.user, "Name of the bootstrap superuser");
   command.add_option("--database", arguments.coordinator.database, "Name of the database");
   command.add_option("--password-file", arguments.password_path,
                      "File with mode 0600 whose first line is the password (required)");

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/binder/relation_uses.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
 
@@ -34,6 +35,16 @@ struct CompiledStatement {
   bool is_cacheable = false;
   // For a LiteralStatement: the expressions whose errors planning with the literals would raise.
   ExpressionList foldable_expressions{};
+  // Points into `relations`.
+  std::vector<RelationUse> relation_uses{};
+  // The last successful check of `relation_uses`, which holds while the DescriptorCache is
+  // unchanged.
+  struct Authorization {
+    uint32_t role_oid = 0;
+    uint64_t cache_generation = 0;
+    bool can_read_targets = false;
+  };
+  mutable Authorization authorization{};
 
   template <typename Node>
   [[nodiscard]] const Node* find_node() const {

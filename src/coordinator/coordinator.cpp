@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include "coordinator/access_control/session_identity.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
@@ -10,7 +11,28 @@
 
 namespace tessera {
 
+namespace {
+
+std::shared_ptr<const SettingValues> create_node_settings(const CoordinatorOptions& options) {
+  const auto values = std::make_shared<SettingValues>(*create_default_settings(options.user));
+  const size_t index =
+      find_setting_definition("max_connections") - get_setting_definitions().data();
+  values->texts[index] = std::to_string(options.max_connection_count);
+  return values;
+}
+
+}  // namespace
+
 struct Coordinator::Components {
+  LoopContext& get_started_loop(size_t loop_index) {
+    LoopContext& loop = *loops[loop_index];
+    if (!loop.cluster_view.has_map()) {
+      throw SqlError(SqlState::kCannotConnectNow, "the database system is starting up")
+          .with_detail("The coordinator has not received the shard map from the controller yet.");
+    }
+    return loop;
+  }
+
   CoordinatorOptions options;
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
@@ -34,8 +56,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator),
-        create_default_settings(options.user)));
+        create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options)));
     loop.spill_storage = create_spill_storage(runtime, index);
     register_catalog_handlers(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);
@@ -44,13 +65,19 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }
   if (options.sql_listen_address.empty()) return;
-  components_->pgwire_server = create_pgwire_server(runtime,
-                                                    {.listen_address = options.sql_listen_address,
-                                                     .user = options.user,
-                                                     .password = options.password,
-                                                     .tls_context = options.tls_context,
-                                                     .is_tls_required = options.is_tls_required},
-                                                    *this);
+  components_->pgwire_server = create_pgwire_server(
+      runtime,
+      {.listen_address = options.sql_listen_address,
+       .user = options.user,
+       .password = options.password,
+       .find_verifier =
+           [this](size_t loop_index, std::string user) {
+             return find_role_verifier(components_->get_started_loop(loop_index), std::move(user));
+           },
+       .tls_context = options.tls_context,
+       .is_tls_required = options.is_tls_required,
+       .max_connection_count = options.max_connection_count},
+      *this);
 }
 
 Coordinator::~Coordinator() = default;
@@ -58,12 +85,7 @@ Coordinator::~Coordinator() = default;
 std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
                                                      const SessionStartup& startup,
                                                      SessionClient& client) {
-  LoopContext& loop = *components_->loops[loop_index];
-  if (!loop.cluster_view.has_map()) {
-    throw SqlError(SqlState::kCannotConnectNow, "the database system is starting up")
-        .with_detail("The coordinator has not received the shard map from the controller yet.");
-  }
-  return create_sql_session(loop, startup, client);
+  return create_sql_session(components_->get_started_loop(loop_index), startup, client);
 }
 
 }  // namespace tessera

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "metadata/cluster_client.h"
-#include "pgwire/session.h"
+#include "pgwire/server.h"
 
 namespace tessera {
 
@@ -21,6 +21,7 @@ struct CoordinatorOptions {
   // See PgwireOptions.
   std::shared_ptr<const TlsContext> tls_context;
   bool is_tls_required = false;
+  size_t max_connection_count = kDefaultMaxConnectionCount;
 };
 
 // The coordinator role: client sessions, planning, and the driving side of transactions. Runtime

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/query_runner.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/plan_statistics.h"
@@ -50,6 +51,7 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
                    "EXPLAIN of a utility statement is not supported");
   }
   co_await compiler.refresh_statement(*target.statement);
+  co_await authorize_statement(session, target.statement->compiled);
   PlanStatistics statistics;
   const TimePoint start_time = session.get_time();
   if (flags["analyze"] == true) {

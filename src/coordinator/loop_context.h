@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 
+#include "coordinator/access_control/role_cache.h"
 #include "coordinator/catalog/catalog_plans.h"
 #include "coordinator/catalog/descriptor_cache.h"
 #include "coordinator/catalog/name_scope.h"
@@ -45,6 +46,7 @@ struct LoopContext {
   DescriptorCache descriptor_cache{};
   // By database OID: a result of CatalogStore::fetch_digest, and the snapshot of those entries.
   std::map<uint32_t, std::pair<Value, std::shared_ptr<const CatalogSnapshot>>> catalog_snapshots{};
+  RoleCache role_cache{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};

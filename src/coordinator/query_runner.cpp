@@ -1,5 +1,6 @@
 #include "coordinator/query_runner.h"
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
 
 namespace tessera {
@@ -131,6 +132,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
+    if (starts_plan && !is_statement_authorized(session, *statement.compiled))
+      co_await authorize_statement(session, statement.compiled);
     const StatementPlan* plan = statement.compiled->plan.get();
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
@@ -170,6 +173,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       }
       co_return progress;
     } catch (SqlError& error) {
+      hide_row_values(session, *statement.compiled, error);
       if (error.sqlstate != SqlState::kStalePlan && error.sqlstate != SqlState::kDeadlockDetected) {
         throw;
       }

@@ -1,5 +1,6 @@
 #include "coordinator/session_activity.h"
 
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/session_activity.pb.h"
 #include "coordinator/session_context.h"
@@ -29,25 +30,40 @@ Task<Response> fetch_sessions(LoopContext& loop, Request request) {
 }
 
 Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
+  const RoleRights rights = co_await caller.access.load_rights();
   const Response response = co_await fetch_sessions(caller.loop, {});
   for (const Response::Session& session : response.sessions()) {
     rows.add_row({{"datid", session.database_oid()},
                   {"datname", session.database_name()},
                   {"pid", session.process_id()},
-                  {"usesysid", kRoleOid},
-                  {"usename", caller.loop.options.user},
+                  {"usesysid", session.role_oid()},
+                  {"usename", session.role_name()},
                   {"application_name", session.application_name()},
-                  {"backend_start", session.start_time()},
-                  {"state_change", session.state_change_time()},
-                  {"state", session.state()},
-                  {"query", session.query()},
-                  {"backend_type", "client backend"}});
+                  {"query", "<insufficient privilege>"}});
+    if (!rights.has_rights_of(session.role_oid()) && !rights.has_rights_of(kReadAllStatsRoleOid))
+      continue;
+    rows.set_fields({{"backend_start", session.start_time()},
+                     {"state_change", session.state_change_time()},
+                     {"state", session.state()},
+                     {"query", session.query()},
+                     {"backend_type", "client backend"}});
     if (session.has_transaction_start_time()) {
       rows.set_fields({{"xact_start", session.transaction_start_time()}});
     }
     if (session.has_query_start_time())
       rows.set_fields({{"query_start", session.query_start_time()}});
   }
+}
+
+Task<> authorize_signal(SessionContext& caller, uint32_t target_role_oid) {
+  const RoleRights rights = co_await caller.access.load_rights();
+  if (rights.is_superuser()) co_return;
+  if ((co_await caller.access.load_rights(target_role_oid)).is_superuser())
+    rights.require_superuser("signal a superuser's session");
+  if (rights.has_rights_of(target_role_oid) || rights.has_rights_of(kSignalBackendRoleOid))
+    co_return;
+  throw SqlError(SqlState::kInsufficientPrivilege,
+                 "must be a member of the session's role or of pg_signal_backend");
 }
 
 }  // namespace
@@ -80,6 +96,9 @@ void SessionActivity::record_idle_state(BlockStatus status) {
 
 void SessionActivity::describe_session(Response::Session& description) const {
   description.set_process_id(session_.process_id);
+  const RoleIdentity& role = session_.settings.get_login_role();
+  description.set_role_oid(role.oid);
+  description.set_role_name(role.name);
   description.set_database_oid(session_.catalog.get_database_oid());
   description.set_database_name(session_.catalog.get_database_name());
   description.set_application_name(session_.settings.get_setting("application_name"));
@@ -124,9 +143,9 @@ Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp s
 Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination) {
   Request request;
   request.set_process_id(process_id);
-  int session_count = 0;
-  if (process_id != 0)
-    session_count = (co_await fetch_sessions(caller.loop, request)).sessions_size();
+  Response targets;
+  if (process_id != 0) targets = co_await fetch_sessions(caller.loop, request);
+  const int session_count = targets.sessions_size();
   // Coordinators number their sessions independently, from random starts.
   if (session_count > 1) {
     throw SqlError(SqlState::kCardinalityViolation, "{} sessions have PID {}", session_count,
@@ -138,6 +157,7 @@ Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_te
         {SqlState::kWarning, "PID {} is not a PostgreSQL backend process", process_id});
     co_return false;
   }
+  co_await authorize_signal(caller, targets.sessions(0).role_oid());
   request.set_signal(is_termination ? Request::TERMINATE : Request::CANCEL);
   co_return (co_await fetch_sessions(caller.loop, request)).sessions_size() > 0;
 }

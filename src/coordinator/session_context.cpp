@@ -11,7 +11,7 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
       transaction(loop, settings, *this, client),
-      catalog(loop, settings, transaction) {}
+      catalog(loop, settings, transaction, access) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
   const SettingValues& values = settings.get_values();
@@ -20,13 +20,15 @@ void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice
   }
 }
 
-BindingContext SessionContext::create_binding_context(std::span<const DescriptorPtr> tables) const {
+BindingContext SessionContext::create_binding_context(
+    std::span<const DescriptorPtr> tables, std::vector<RelationUse>* relation_uses) const {
   return {.tables = tables.empty() ? catalog.get_definition_types() : tables,
           .virtual_tables = get_system_tables().descriptors,
           .session_functions = get_session_functions(),
           .format_context = transaction.get_format_context(),
           .stored_expression_cache = &loop.stored_expression_cache,
-          .search_path = catalog.get_search_path()};
+          .search_path = catalog.get_search_path(),
+          .relation_uses = relation_uses};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "coordinator/access_control/session_access.h"
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
@@ -24,7 +25,9 @@ struct SessionContext final : SessionServices {
   // Sends `notice` unless client_min_messages suppresses it.
   void send_notice(NoticeSeverity severity, const SqlError& notice);
   // The result refers to `tables`.
-  [[nodiscard]] BindingContext create_binding_context(std::span<const DescriptorPtr> tables) const;
+  [[nodiscard]] BindingContext create_binding_context(
+      std::span<const DescriptorPtr> tables,
+      std::vector<RelationUse>* relation_uses = nullptr) const;
 
   [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
   // Counts the calls of functions whose effects the undo of a statement does not remove.
@@ -35,6 +38,7 @@ struct SessionContext final : SessionServices {
   const int32_t process_id;
   SessionSettings settings;
   SessionTransaction transaction;
+  SessionAccess access{*this};
   SessionCatalog catalog;
   SessionSystemCatalog system_catalog{*this};
   SessionActivity activity{*this};

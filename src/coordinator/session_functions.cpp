@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "coordinator/access_control/command_authorization.h"
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/access_control/session_identity.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/sequences/sequence_ddl.h"
@@ -73,6 +76,7 @@ Task<Value> create_distributed_table(Call call) {
   if (call.get_text(2) != "default" && call.get_text(2) != "none") {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
   }
+  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
   co_await distribute_table(call.session, parse_table_name(call.get_text(0)),
                             std::string(call.get_text(1)), colocated_table);
   co_return make_void();
@@ -80,12 +84,14 @@ Task<Value> create_distributed_table(Call call) {
 
 Task<Value> call_undistribute_table(Call call) {
   reject_statement_with_tables(call.session, "undistribute_table");
+  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
   co_await undistribute_table(call.session, parse_table_name(call.get_text(0)));
   co_return make_void();
 }
 
 Task<Value> create_reference_table(Call call) {
   reject_statement_with_tables(call.session, "create_reference_table");
+  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
   co_await mark_reference_table(call.session, parse_table_name(call.get_text(0)));
   co_return make_void();
 }
@@ -99,6 +105,7 @@ Task<Value> check_table_indexes(Call call) {
   const DescriptorPtr table =
       co_await call.session.catalog.find_table(name, SessionCatalog::Source::kCatalog);
   if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
+  (co_await call.session.access.load_rights()).require_ownership(*table);
   co_return Value::from_integer(co_await check_indexes(call.session, table));
 }
 
@@ -119,6 +126,14 @@ Task<Value> reserve_transaction_id(Call call) {
 
 template <bool kForcesAbort>
 Task<Value> resolve_transaction_status(Call call) {
+  if constexpr (kForcesAbort) {
+    // The transaction can be any role's.
+    if (!(co_await call.session.access.load_rights()).has_rights_of(kSignalBackendRoleOid)) {
+      throw SqlError(SqlState::kInsufficientPrivilege,
+                     "must be a member of pg_signal_backend to call tessera_resolve_xact")
+          .with_hint("Every role can call pg_xact_status.");
+    }
+  }
   const Value argument = call.function.argument_types[0] == TypeId::kText
                              ? parse_text_value(call.get_text(0), TypeId::kXid8, {})
                              : call.arguments[0];
@@ -159,6 +174,7 @@ Task<Value> sleep_for_seconds(Call call) {
 template <proto::AdminRequest::Kind kKind>
 Task<Value> run_admin_function(Call call) {
   constexpr Duration kMapPollInterval = 5ms;
+  (co_await call.session.access.load_rights()).require_superuser("call " + call.function.name);
   proto::AdminRequest request;
   request.set_kind(kKind);
   for (size_t index = 0; index < call.arguments.size(); ++index) {
@@ -193,10 +209,14 @@ Task<Value> change_setting(Call call) {
   if (call.arguments[0].is_null()) {
     throw SqlError(SqlState::kNullValueNotAllowed, "SET requires parameter name");
   }
-  call.session.settings.change_setting(
-      call.get_text(0),
-      call.arguments[1].is_null() ? std::nullopt : std::optional(call.get_text(1)),
-      call.arguments[2].is_true());
+  const std::string name(call.get_text(0));
+  std::optional<std::string> value;
+  if (!call.arguments[1].is_null()) value = call.get_text(1);
+  if (is_role_setting(name)) {
+    co_await change_role_setting(call.session, name, value, call.arguments[2].is_true());
+  } else {
+    call.session.settings.change_setting(name, value, call.arguments[2].is_true());
+  }
   co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));
 }
 
@@ -272,7 +292,13 @@ Task<Value> signal_backend(Call call) {
       call.session, static_cast<int32_t>(call.arguments[0].get_integer()), kIsTermination));
 }
 
-Task<Value> get_user(Call call) { co_return Value::from_string(call.session.loop.options.user); }
+Task<Value> get_current_user(Call call) {
+  co_return Value::from_string(call.session.settings.get_current_role().name);
+}
+
+Task<Value> get_session_user(Call call) {
+  co_return Value::from_string(call.session.settings.get_values().session_role.name);
+}
 
 Task<Value> get_database(Call call) {
   co_return Value::from_string(call.session.catalog.get_database_name());
@@ -416,8 +442,8 @@ FunctionTable::FunctionTable() {
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
   add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);
-  add_function("current_user", {}, kName, kStable, get_user);
-  add_function("session_user", {}, kName, kStable, get_user);
+  add_function("current_user", {}, kName, kStable, get_current_user);
+  add_function("session_user", {}, kName, kStable, get_session_user);
   add_function("current_database", {}, kName, kStable, get_database);
   add_function("current_schema", {}, kName, kStable, get_schema);
 }

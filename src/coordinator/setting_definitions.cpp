@@ -406,6 +406,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"max_identifier_length", "63", nullptr, "The longest name, in bytes."},
     {"max_index_keys", "32", nullptr, "The most columns in a key."},
     {"max_prepared_transactions", "0", nullptr, "PREPARE TRANSACTION is not supported."},
+    {"password_encryption", "scram-sha-256", parse_default_word, "How passwords are stored."},
     {"role", "none", parse_default_word, "The role that replaces the one that logged in."},
     {"row_security", "on", parse_any_boolean, "No effect: there are no row security policies."},
     {"search_path", R"("$user", public)", parse_search_path, "The schemas for unqualified names.",
@@ -490,6 +491,7 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
     values->texts.emplace_back(
         definition.name == "session_authorization" ? user : definition.default_text);
   }
+  values->session_role.name = user;
   const SettingDefinition& search_path = *find_setting_definition("search_path");
   parse_search_path(search_path, search_path.default_text, *values);
   return values;

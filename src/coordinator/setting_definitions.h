@@ -23,6 +23,13 @@ struct TransactionModes {
   bool is_deferrable = false;
 };
 
+struct RoleIdentity {
+  uint32_t oid = kBootstrapRoleOid;
+  // Both are from the time at which the session took the role, and decide no privilege.
+  std::string name;
+  bool is_superuser = true;
+};
+
 // One version of all settings.
 struct SettingValues {
   // The text that SHOW prints, parallel to get_setting_definitions.
@@ -43,6 +50,9 @@ struct SettingValues {
   bool allows_parallel_commit = true;
   std::vector<std::string> search_path;
   TransactionModes default_modes;
+  RoleIdentity session_role;
+  // From SET ROLE.
+  std::optional<RoleIdentity> assumed_role;
 };
 
 struct SettingDefinition {

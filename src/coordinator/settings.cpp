@@ -54,6 +54,21 @@ std::vector<std::string> split_command_line(std::string_view text) {
   return words;
 }
 
+std::shared_ptr<const SettingValues> copy_with_roles(
+    const SettingValues& original, const RoleIdentity& session_role,
+    const std::optional<RoleIdentity>& assumed_role) {
+  const auto values = std::make_shared<SettingValues>(original);
+  values->session_role = session_role;
+  values->assumed_role = assumed_role;
+  const auto set_text = [&](std::string_view name, std::string_view text) {
+    values->texts[get_definition_index(*find_setting_definition(name))] = text;
+  };
+  set_text("session_authorization", session_role.name);
+  set_text("role", assumed_role ? assumed_role->name : "none");
+  set_text("is_superuser", format_boolean(assumed_role.value_or(session_role).is_superuser));
+  return values;
+}
+
 }  // namespace
 
 SessionSettings::SessionSettings(
@@ -124,7 +139,8 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   } else if (definition->parse_value == nullptr) {
     if (definition->name == "session_authorization") {
       if (!value) return;
-      throw SqlError(SqlState::kFeatureNotSupported, "SET SESSION AUTHORIZATION is not supported");
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     R"("session_authorization" as a connection option is not supported)");
     }
     throw SqlError(SqlState::kCannotChangeRuntimeParameter, R"(parameter "{}" cannot be changed)",
                    definition->name);
@@ -157,6 +173,12 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   if (!is_local) pending_ = has_local_changes ? copy_with_change(*pending_) : current_;
 }
 
+void SessionSettings::change_roles(const RoleIdentity& session_role,
+                                   const std::optional<RoleIdentity>& assumed_role, bool is_local) {
+  if (!is_local) pending_ = copy_with_roles(*pending_, session_role, assumed_role);
+  current_ = copy_with_roles(*current_, session_role, assumed_role);
+}
+
 void SessionSettings::change_transaction_mode(const SettingDefinition& definition,
                                               std::string_view value) {
   SettingValues parsed{.default_modes = modes_};
@@ -182,7 +204,8 @@ void SessionSettings::change_transaction_mode(const SettingDefinition& definitio
 
 void SessionSettings::apply_statement(const ast::SetStatement& statement) {
   if (statement.kind == ast::SetStatement::Kind::kResetAll) {
-    reset_all_settings();
+    pending_ = copy_with_roles(*startup_, pending_->session_role, pending_->assumed_role);
+    current_ = copy_with_roles(*startup_, current_->session_role, current_->assumed_role);
     return;
   }
   if (statement.kind != ast::SetStatement::Kind::kSetValue) {

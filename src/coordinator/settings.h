@@ -29,6 +29,15 @@ class SessionSettings {
   [[nodiscard]] const SettingValues& get_values() const { return *current_; }
   [[nodiscard]] const TransactionModes& get_transaction_modes() const { return modes_; }
 
+  [[nodiscard]] const RoleIdentity& get_login_role() const { return startup_->session_role; }
+  [[nodiscard]] const RoleIdentity& get_current_role() const {
+    const SettingValues& values = *current_;
+    return values.assumed_role ? *values.assumed_role : values.session_role;
+  }
+  // Sets "session_authorization" and "role". The caller has checked the permission.
+  void change_roles(const RoleIdentity& session_role,
+                    const std::optional<RoleIdentity>& assumed_role, bool is_local);
+
   // Returns the text that SHOW prints, or nothing for an unknown `name`.
   [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
   // Like find_setting, but throws 42704.
@@ -37,6 +46,7 @@ class SessionSettings {
   void change_setting(std::string_view name, std::optional<std::string_view> value, bool is_local);
   void apply_statement(const ast::SetStatement& statement);
   void apply_statement(const ast::SetTransactionStatement& statement);
+  // Unlike RESET ALL, it resets the roles too.
   void reset_all_settings();
 
   // Records that the transaction has run a query, after which its modes cannot be relaxed.

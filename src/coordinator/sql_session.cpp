@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/access_control/session_identity.h"
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
 #include "coordinator/query_runner.h"
@@ -91,6 +92,7 @@ class SqlSession final : public Session {
  public:
   SqlSession(LoopContext& loop, const SessionStartup& startup, SessionClient& client)
       : context_(loop, startup, client),
+        startup_(startup),
         compiler_(context_),
         block_(context_, portals_),
         utilities_(context_, compiler_, block_, portals_) {
@@ -99,7 +101,8 @@ class SqlSession final : public Session {
   ~SqlSession() override { cancel_idle_timer(); }
 
   Task<> select_database(std::string name) override {
-    return context_.catalog.select_database(std::move(name));
+    co_await context_.catalog.select_database(std::move(name));
+    co_await log_in_session(context_, std::move(startup_));
   }
   Task<> execute_query(std::string_view text) override;
   Task<> parse_statement(std::string_view name, std::string_view text,
@@ -142,6 +145,8 @@ class SqlSession final : public Session {
 
   // Portals are declared after the context because their executions use its transaction.
   SessionContext context_;
+  // Kept until select_database.
+  SessionStartup startup_;
   StatementCompiler compiler_;
   PortalTable portals_;
   TransactionBlock block_;

@@ -124,8 +124,8 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
                            compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
-    PlannedStatement planned =
-        co_await plan_query(*query, declared_types, policy, compiled->relations);
+    PlannedStatement planned = co_await plan_query(*query, declared_types, policy,
+                                                   compiled->relations, &compiled->relation_uses);
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
@@ -153,13 +153,15 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
 Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
                                                      std::span<const DataType> declared_types,
                                                      ParameterPolicy policy,
-                                                     std::vector<DescriptorPtr>& tables) {
+                                                     std::vector<DescriptorPtr>& tables,
+                                                     std::vector<RelationUse>* uses) {
   SessionCatalog& catalog = session_.catalog;
   tables = co_await catalog.find_tables(query.referenced_tables);
   for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
     std::exception_ptr error;
     try {
-      BindingContext context = session_.create_binding_context(tables);
+      BindingContext context = session_.create_binding_context(tables, uses);
+      if (uses != nullptr) uses->clear();
       // The cache belongs to the loop's thread.
       if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
       PlannedStatement planned;

@@ -75,7 +75,8 @@ class StatementCompiler {
   // Sets `tables` to the descriptors that the plan is made from.
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,
-                                    ParameterPolicy policy, std::vector<DescriptorPtr>& tables);
+                                    ParameterPolicy policy, std::vector<DescriptorPtr>& tables,
+                                    std::vector<RelationUse>* uses = nullptr);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
     key.scope_id = session_.catalog.get_scope_id();
     return key;

@@ -1,10 +1,13 @@
 #include "coordinator/utility_runner.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
 #include "common/check.h"
+#include "coordinator/access_control/command_authorization.h"
+#include "coordinator/access_control/session_identity.h"
 #include "coordinator/buffered_rows.h"
 #include "coordinator/ddl/definition_runner.h"
 #include "coordinator/ddl/temporary_tables.h"
@@ -19,13 +22,15 @@ namespace tessera {
 
 Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
                                                   const Row& parameters) {
-  if (const auto* set = compiled.find_node<ast::SetStatement>()) co_return change_settings(*set);
+  if (const auto* set = compiled.find_node<ast::SetStatement>())
+    co_return co_await change_settings(*set);
   if (const auto* set = compiled.find_node<ast::SetTransactionStatement>()) {
     if (!set->is_session_default) block_.warn_outside_block("SET TRANSACTION");
     session_.settings.apply_statement(*set);
     if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
   }
+  co_await authorize_command(session_, *compiled.syntax);
   if (const auto tag = co_await run_definition(session_, block_, compiled, parameters))
     co_return *tag;
   if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
@@ -178,11 +183,17 @@ std::vector<Row> UtilityRunner::show_settings(const ast::ShowStatement& statemen
   return rows;
 }
 
-std::string_view UtilityRunner::change_settings(const ast::SetStatement& statement) {
+Task<std::string_view> UtilityRunner::change_settings(const ast::SetStatement& statement) {
   using enum ast::SetStatement::Kind;
   if (statement.is_local) block_.warn_outside_block("SET LOCAL");
-  session_.settings.apply_statement(statement);
-  return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";
+  if (is_role_setting(statement.name)) {
+    std::optional<std::string> value;
+    if (statement.kind == kSetValue) value = absl::StrJoin(statement.values, ", ");
+    co_await change_role_setting(session_, statement.name, value, statement.is_local);
+  } else {
+    session_.settings.apply_statement(statement);
+  }
+  co_return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";
 }
 
 Task<> UtilityRunner::prepare_statement(const CompiledStatement& compiled,

@@ -30,7 +30,7 @@ class UtilityRunner {
   Task<> bind_execute_statement(Portal& portal, const ast::ExecuteStatement& statement);
   Task<std::vector<Row>> explain_statement(const Portal& portal);
   [[nodiscard]] std::vector<Row> show_settings(const ast::ShowStatement& statement) const;
-  std::string_view change_settings(const ast::SetStatement& statement);
+  Task<std::string_view> change_settings(const ast::SetStatement& statement);
   Task<> prepare_statement(const CompiledStatement& compiled,
                            const ast::PrepareStatement& statement);
   std::string_view deallocate_statement(const ast::DeallocateStatement& statement);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
@@ -17,7 +19,6 @@
 namespace tessera {
 namespace {
 
-constexpr int kIterationCount = 4096;
 constexpr size_t kDigestSize = SHA256_DIGEST_LENGTH;
 
 const uint8_t* as_input(std::string_view bytes) {
@@ -58,12 +59,37 @@ std::string_view take_attribute(std::string_view& input, char name) {
 
 ScramVerifier derive_scram_verifier(std::string_view password, std::string salt) {
   std::string salted_password(kDigestSize, '\0');
-  TESSERA_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
-                                  as_input(salt), static_cast<int>(salt.size()), kIterationCount,
-                                  EVP_sha256(), kDigestSize, as_output(salted_password)) == 1,
-                "PKCS5_PBKDF2_HMAC failed");
+  TESSERA_CHECK(
+      PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()), as_input(salt),
+                        static_cast<int>(salt.size()), kScramIterationCount, EVP_sha256(),
+                        kDigestSize, as_output(salted_password)) == 1,
+      "PKCS5_PBKDF2_HMAC failed");
   return {std::move(salt), compute_sha256(compute_hmac(salted_password, "Client Key")),
           compute_hmac(salted_password, "Server Key")};
+}
+
+ScramVerifier make_mock_verifier(std::string_view user, std::string_view secret) {
+  const std::string key(kDigestSize, '\0');
+  return {compute_hmac(secret, user).substr(0, kScramSaltSize), key, key};
+}
+
+std::string format_scram_verifier(const ScramVerifier& verifier) {
+  return fmt::format("{}${}:{}${}:{}", kScramMechanism, verifier.iteration_count,
+                     absl::Base64Escape(verifier.salt), absl::Base64Escape(verifier.stored_key),
+                     absl::Base64Escape(verifier.server_key));
+}
+
+std::optional<ScramVerifier> parse_scram_verifier(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(text, absl::ByAnyChar("$:"));
+  ScramVerifier verifier;
+  const bool is_valid =
+      fields.size() == 5 && fields[0] == kScramMechanism &&
+      absl::SimpleAtoi(fields[1], &verifier.iteration_count) && verifier.iteration_count > 0 &&
+      absl::Base64Unescape(fields[2], &verifier.salt) &&
+      absl::Base64Unescape(fields[3], &verifier.stored_key) &&
+      absl::Base64Unescape(fields[4], &verifier.server_key) &&
+      verifier.stored_key.size() == kDigestSize && verifier.server_key.size() == kDigestSize;
+  return is_valid ? std::optional(verifier) : std::nullopt;
 }
 
 std::string generate_secure_bytes(size_t size) {
@@ -94,8 +120,8 @@ std::string ScramExchange::answer_first_message(std::string_view message,
     throw_malformed("The nonce must consist of printable characters.");
   }
   nonce_ = fmt::format("{}{}", client_nonce, server_nonce);
-  std::string reply =
-      fmt::format("r={},s={},i={}", nonce_, absl::Base64Escape(verifier_.salt), kIterationCount);
+  std::string reply = fmt::format("r={},s={},i={}", nonce_, absl::Base64Escape(verifier_.salt),
+                                  verifier_.iteration_count);
   authentication_prefix_ = fmt::format("{},{},", bare_message, reply);
   return reply;
 }

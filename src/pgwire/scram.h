@@ -1,21 +1,33 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 namespace tessera {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+inline constexpr size_t kScramSaltSize = 16;
+inline constexpr int kScramIterationCount = 4096;
 
 // What a server stores instead of a password (RFC 5802). The fields are raw bytes.
 struct ScramVerifier {
   std::string salt;
   std::string stored_key;
   std::string server_key;
+  int iteration_count = kScramIterationCount;
 };
 
 // `password` must be ASCII, which SASLprep leaves unchanged.
 ScramVerifier derive_scram_verifier(std::string_view password, std::string salt);
+
+// Returns a verifier that matches no password. Its salt depends only on the arguments, so a client
+// cannot tell it from that of an existing `user`.
+ScramVerifier make_mock_verifier(std::string_view user, std::string_view secret);
+
+// The text has the format of pg_authid.rolpassword. Any other text yields nothing.
+std::string format_scram_verifier(const ScramVerifier& verifier);
+std::optional<ScramVerifier> parse_scram_verifier(const std::string& text);
 
 // Returns `size` bytes from OpenSSL's cryptographic generator.
 std::string generate_secure_bytes(size_t size);

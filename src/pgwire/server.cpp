@@ -20,8 +20,9 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kSaltSize = 16;
 constexpr size_t kNonceSize = 18;
+// Leaves room for cancel requests if max_connection_count is small.
+constexpr size_t kMinPendingLoginLimit = 100;
 // The time that a closing connection's last messages may take to be written.
 constexpr Duration kCloseTimeout = 5s;
 // Messages that arrived before a disconnect still run, as in PostgreSQL, but whatever statement is
@@ -78,7 +79,7 @@ class StreamPgwireServer : public PgwireServer {
   StreamPgwireServer(Runtime& runtime, PgwireOptions options, SessionFactory& session_factory)
       : options_(std::move(options)),
         session_factory_(session_factory),
-        verifier_(derive_scram_verifier(options_.password, generate_secret(kSaltSize))) {
+        verifier_(derive_scram_verifier(options_.password, generate_secret(kScramSaltSize))) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       loop_states_.emplace_back(runtime.get_loop(index), index);
     }
@@ -114,6 +115,10 @@ class StreamPgwireServer : public PgwireServer {
 
   // Returns nothing after a CancelRequest.
   Task<std::optional<SessionStartup>> run_login(LoopState& state, ClientChannel& channel) {
+    const absl::Cleanup release_count = [this] { --pending_login_count_; };
+    if (++pending_login_count_ > std::max(options_.max_connection_count, kMinPendingLoginLimit)) {
+      throw SqlError(SqlState::kTooManyConnections, "too many clients are waiting to log in");
+    }
     const TimerId timer_id = state.loop.start_timer(
         add_saturating(state.loop.get_time(), options_.authentication_timeout),
         [&channel] { channel.stop_input(); });
@@ -132,8 +137,16 @@ class StreamPgwireServer : public PgwireServer {
     }
     auto& startup = std::get<SessionStartup>(request);
     const std::string_view user = find_startup_parameter(startup, "user");
-    co_await authenticate_client(channel, user, user == options_.user, verifier_,
-                                 absl::Base64Escape(generate_secret(kNonceSize)));
+    std::optional<ScramVerifier> verifier;
+    if (user == options_.user) {
+      verifier = verifier_;
+    } else if (options_.find_verifier) {
+      verifier = co_await options_.find_verifier(state.index, std::string(user));
+    }
+    co_await authenticate_client(
+        channel, user, verifier.has_value(),
+        verifier ? *verifier : make_mock_verifier(user, verifier_.server_key),
+        absl::Base64Escape(generate_secret(kNonceSize)));
     co_return std::move(startup);
   }
 
@@ -187,6 +200,7 @@ class StreamPgwireServer : public PgwireServer {
   const ScramVerifier verifier_;
   std::deque<LoopState> loop_states_;
   std::atomic<size_t> connection_count_ = 0;
+  std::atomic<size_t> pending_login_count_ = 0;
   // Used only on loop 0.
   size_t accepted_count_ = 0;
   std::unique_ptr<Listener> listener_;

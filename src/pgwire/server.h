@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "pgwire/scram.h"
 #include "pgwire/session.h"
 #include "runtime/runtime.h"
 
@@ -13,18 +14,24 @@ namespace tessera {
 
 class TlsContext;
 
+inline constexpr size_t kDefaultMaxConnectionCount = 20000;
+
 struct PgwireOptions {
   // "host:port".
   std::string listen_address;
-  // The only role that can log in, with SCRAM-SHA-256. `password` must be non-empty ASCII.
+  // The bootstrap role. Every login uses SCRAM-SHA-256. `password` must be non-empty ASCII.
   std::string user;
   std::string password;
+  // Runs on the connection's loop for any other user, and returns nothing if that one has no valid
+  // password. It can be null.
+  std::function<Task<std::optional<ScramVerifier>>(size_t loop_index, std::string user)>
+      find_verifier;
   // If it is null, SSLRequest is declined.
   std::shared_ptr<const TlsContext> tls_context;
   // Whether a login that does not come over loopback gets 28000 unless it uses TLS.
   bool is_tls_required = false;
-  // Further logins get 53300.
-  size_t max_connection_count = 20000;
+  // Further logins get 53300. So does a new connection while this many are waiting to log in.
+  size_t max_connection_count = kDefaultMaxConnectionCount;
   // A connection that has not logged in by then is closed.
   Duration authentication_timeout = 60s;
   // A longer message closes the connection with 54000.

@@ -87,7 +87,8 @@ def check_nodes_keep_running(shared_cluster: LocalCluster) -> Iterator[None]:
 
 @pytest.fixture
 def connection(parameters: dict[str, Any], monitor: object) -> Iterator[psycopg.Connection[Any]]:
-    connection = psycopg.connect(autocommit=True, **parameters)
+    # RawClient writes plaintext to the socket.
+    connection = psycopg.connect(autocommit=True, sslmode="disable", **parameters)
     yield connection
     connection.close()
 

@@ -108,7 +108,7 @@ def test_commits_once_after_a_lost_message(
 
     relay.requests.filter_data = watch_requests
     with closing(relay):
-        relay_endpoint = make_conninfo(endpoints[0], port=relay.port)
+        relay_endpoint = make_conninfo(endpoints[0], port=relay.port, sslmode="disable")
         result = run_exactly_once([relay_endpoint, endpoints[1]], run_statements, TIMEOUT_SECONDS)
         # A COMMIT that was held back arrives now.
         relay.requests.is_open.set()

@@ -57,6 +57,10 @@ class DescriptorCache {
   // invalidation has happened since, because the read may have preceded that change.
   void store_entry(const CatalogKey& key, Entry entry, uint64_t generation);
   void invalidate_key(const CatalogKey& key);
+  void invalidate_all_keys() {
+    entries_.clear();
+    ++generation_;
+  }
   // Invalidates the key of `descriptor` unless its entry has been replaced already.
   void invalidate_descriptor(const DescriptorPtr& descriptor);
 

@@ -12,6 +12,9 @@ struct NameScope {
   uint32_t database_oid = 0;
   uint64_t temporary_schema_id = 0;
   std::vector<std::string> search_path;
+  // The role's privileges select the schemas, and its name replaces "$user".
+  uint32_t role_oid = 0;
+  std::string role_name;
 
   auto operator<=>(const NameScope&) const = default;
 };

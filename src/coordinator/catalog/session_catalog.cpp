@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/access_control/session_access.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
@@ -77,9 +78,11 @@ void SessionCatalog::select_database(uint32_t oid, std::string name) {
 
 uint64_t SessionCatalog::get_scope_id() const {
   const std::vector<std::string>& search_path = settings_.get_values().search_path;
+  const RoleIdentity& role = settings_.get_current_role();
   if (scope_.database_oid != database_oid_ || scope_.temporary_schema_id != temporary_schema_id_ ||
-      scope_.search_path != search_path) {
-    scope_ = {database_oid_, temporary_schema_id_, search_path};
+      scope_.search_path != search_path || scope_.role_oid != role.oid ||
+      scope_.role_name != role.name) {
+    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid, role.name};
     scope_id_ = get_loop().catalog_state.name_scopes.intern_scope(scope_);
   }
   return scope_id_;
@@ -88,7 +91,7 @@ uint64_t SessionCatalog::get_scope_id() const {
 std::span<const std::string> SessionCatalog::get_search_path() const {
   if (std::exchange(search_path_scope_id_, get_scope_id()) != get_scope_id()) {
     search_path_ = settings_.get_values().search_path;
-    std::ranges::replace(search_path_, std::string("$user"), get_loop().options.user);
+    std::ranges::replace(search_path_, std::string("$user"), settings_.get_current_role().name);
     if (const std::string& name = get_temporary_schema().name; !name.empty()) {
       std::ranges::replace(search_path_, std::string(kTemporarySchemaAlias), name);
       if (std::ranges::count(search_path_, name) == 0)
@@ -113,9 +116,11 @@ Task<std::vector<std::string>> SessionCatalog::list_current_schemas() {
   for (std::string name : std::vector(search_path.begin(), search_path.end())) {
     if (is_temporary_schema(name)) {
       if (!lists_alias) continue;
+      if (!co_await access_.has_schema_privilege(name, kCreatePrivilege)) continue;
       if (names.empty()) name = co_await open_temporary_schema();
     }
     if (std::ranges::count(names, name) > 0) continue;
+    if (!co_await access_.has_schema_privilege(name, kUsagePrivilege)) continue;
     if (co_await has_schema(name)) names.push_back(name);
   }
   co_return names;
@@ -143,6 +148,8 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
                                .kind = kind,
                                .database_oid = database_oid_,
                                .persistence = RelationPersistence::kTemporary};
+      co_await access_.require_schema_privilege(schema, kCreatePrivilege);
+      entry.owner_oid = settings_.get_current_role().oid;
       entry.schema = co_await open_temporary_schema();
       co_return entry;
     }
@@ -150,10 +157,17 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
       throw SqlError(SqlState::kInsufficientPrivilege, R"(permission denied to create "{}.{}")",
                      schema, name.name);
     }
+    if (name.schema.empty()) {
+      if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
+    }
     CatalogKey key = make_key({"", schema});
     if (!co_await retain_entry(std::move(key))) continue;
-    co_return RelationDescriptor{
-        .name = name.name, .schema = schema, .kind = kind, .database_oid = database_oid_};
+    co_await access_.require_schema_privilege(schema, kCreatePrivilege);
+    co_return RelationDescriptor{.name = name.name,
+                                 .schema = schema,
+                                 .kind = kind,
+                                 .database_oid = database_oid_,
+                                 .owner_oid = settings_.get_current_role().oid};
   }
   if (!name.schema.empty()) throw make_undefined_schema_error(name.schema);
   throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
@@ -190,7 +204,7 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
       name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
   for (const std::string& schema : schemas) {
     if (is_system_schema(schema)) continue;
-    if (name.schema.empty() && schema == get_loop().options.user) {
+    if (name.schema.empty() && schema == settings_.get_current_role().name) {
       CatalogKey schema_key = make_key({"", schema});
       if (!co_await find_entry(std::move(schema_key), source)) continue;
     }
@@ -206,6 +220,9 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
     }
     DescriptorPtr entry = co_await find_entry(std::move(key), source);
     if (!entry || entry->kind != RelationKind::kTable || is_type) ++unchecked_lookup_count_;
+    if (entry && name.schema.empty()) {
+      if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
+    }
     if (entry && (entry->kind == RelationKind::kEnum) == is_type) co_return entry;
   }
   co_return nullptr;

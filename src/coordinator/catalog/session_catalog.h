@@ -8,13 +8,16 @@
 
 namespace tessera {
 
+class SessionAccess;
+
 // Resolves the names of one session in its database and through its search_path.
 class SessionCatalog : public CatalogStore {
  public:
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
-                 SessionTransaction& transaction)
+                 SessionTransaction& transaction, SessionAccess& access)
       : CatalogStore(loop, transaction),
         settings_(settings),
+        access_(access),
         database_name_(loop.options.database) {}
   SessionCatalog(const SessionCatalog&) = delete;
   SessionCatalog& operator=(const SessionCatalog&) = delete;
@@ -55,8 +58,8 @@ class SessionCatalog : public CatalogStore {
   // search_path lists it, and is created if it is the first.
   Task<std::vector<std::string>> list_current_schemas();
   Task<bool> has_schema(std::string name);
-  // Returns an entry of `kind` that has only its key and kind. Throws 3F000 or 42501 if the schema
-  // of `name`, or without one the first of search_path, cannot take it.
+  // Returns an entry of `kind` that has only its key, kind and owner. Throws 3F000 or 42501 if the
+  // schema of `name`, or without one the first of search_path, cannot take it.
   Task<RelationDescriptor> prepare_entry(const ast::TableName& name, RelationKind kind);
   // Creates the temporary schema if necessary, and returns its name.
   Task<std::string> open_temporary_schema();
@@ -99,6 +102,7 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
 
   const SessionSettings& settings_;
+  SessionAccess& access_;
   std::string database_name_;
   uint32_t database_oid_ = kInitialDatabaseOid;
   // Unique in the cluster, or 0.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_parser.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/planner/planner.h"
@@ -144,7 +145,9 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
   const DescriptorPtr tables[] = {
       co_await session.catalog.find_table(statement.table, SessionCatalog::Source::kCatalog)};
-  const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables));
+  std::vector<RelationUse> uses;
+  const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
+  co_await authorize_relation_uses(session, uses);
   std::vector<std::string> column_names;
   column_names.reserve(copy.column_indexes.size());
   for (const uint32_t index : copy.column_indexes) {

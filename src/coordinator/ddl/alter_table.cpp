@@ -19,9 +19,8 @@ Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
     const bool is_option = action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions;
     const bool is_default = action.kind == Kind::kSetDefault || action.kind == Kind::kDropDefault;
     const bool is_view = entry->kind == RelationKind::kView;
-    if (action.kind == Kind::kSetOwner) {
-      check_role(session, action.name);
-    } else if (is_option && is_view) {
+    if (action.kind == Kind::kSetOwner) continue;
+    if (is_option && is_view) {
       apply_relation_options(action.options, action.kind == Kind::kResetOptions, changed);
     } else {
       const bool is_valid =
@@ -117,7 +116,8 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
                                                            : RelationPersistence::kUnlogged;
       co_return;
     case Kind::kSetOwner:
-      co_return check_role(session_, action.name);
+      // change_owner runs it after the other actions.
+      co_return;
   }
 }
 

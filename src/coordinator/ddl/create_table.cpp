@@ -1,5 +1,6 @@
 #include "coordinator/ddl/create_table.h"
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_constraints.h"
@@ -101,8 +102,11 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
   const ast::Statement& query = *statement.query;
   std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
       query.referenced_tables, SessionCatalog::Source::kCatalog);
-  const PlannedStatement source = plan_statement(query, session.create_binding_context(tables),
-                                                 parameter_types, ParameterPolicy::kDeclaredOnly);
+  std::vector<RelationUse> uses;
+  const PlannedStatement source =
+      plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
+                     ParameterPolicy::kDeclaredOnly);
+  if (statement.has_data) co_await authorize_relation_uses(session, uses);
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
   if (!table) co_return std::nullopt;
   std::vector<std::string> column_names;

@@ -1,6 +1,8 @@
 #include "coordinator/ddl/namespaces.h"
 
 #include <absl/strings/ascii.h>
+#include "coordinator/access_control/command_authorization.h"
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/object_lookup.h"
@@ -9,16 +11,13 @@
 namespace tessera {
 namespace {
 
-// Every database has the same encoding, collation and owner, and starts empty.
-void validate_database_option(const SessionContext& session, const ast::Option& option) {
+// Every database has the same encoding and collation, and starts empty.
+void validate_database_option(const ast::Option& option) {
   const std::string value = absl::AsciiStrToLower(option.value.value_or(""));
   const auto is_one_of = [&](std::initializer_list<std::string_view> values) {
     return !option.value || std::ranges::count(values, value) > 0;
   };
   bool is_supported = false;
-  if (option.name == "owner") {
-    return check_role(session, option.value.value_or(""));
-  }
   if (option.name == "template") {
     is_supported = is_one_of({"template0", "template1"});
   } else if (option.name == "encoding") {
@@ -44,12 +43,14 @@ void validate_schema_name(std::string_view name) {
 }
 
 Task<> create_schema(SessionContext& session, const ast::CreateSchemaStatement& statement) {
-  check_role(session, statement.owner);
-  RelationDescriptor schema{
-      .name = statement.name.empty() ? session.loop.options.user : statement.name,
-      .schema = "",
-      .kind = RelationKind::kSchema,
-      .database_oid = session.catalog.get_database_oid()};
+  const uint32_t owner_oid = co_await resolve_new_owner(session, statement.owner);
+  std::string name = statement.name;
+  if (name.empty()) name = (co_await session.access.load_roles())->get_role(owner_oid).name();
+  RelationDescriptor schema{.name = name,
+                            .schema = "",
+                            .kind = RelationKind::kSchema,
+                            .database_oid = session.catalog.get_database_oid(),
+                            .owner_oid = owner_oid};
   validate_schema_name(schema.name);
   if (is_system_schema(schema.name)) throw make_duplicate_entry_error(schema);
   if (co_await is_creation_skipped(session, schema, statement.if_not_exists)) co_return;
@@ -57,8 +58,16 @@ Task<> create_schema(SessionContext& session, const ast::CreateSchemaStatement& 
 }
 
 Task<> create_database(SessionContext& session, const ast::CreateDatabaseStatement& statement) {
-  for (const ast::Option& option : statement.options) validate_database_option(session, option);
+  std::string owner;
+  for (const ast::Option& option : statement.options) {
+    if (option.name == "owner") {
+      owner = option.value.value_or("");
+    } else {
+      validate_database_option(option);
+    }
+  }
   RelationDescriptor entry{.name = statement.name, .schema = "", .kind = RelationKind::kDatabase};
+  entry.owner_oid = co_await resolve_new_owner(session, owner);
   const DescriptorPtr database = co_await session.catalog.insert_entry(std::move(entry));
   co_await session.catalog.insert_entry(make_public_schema(database->oid));
 }

@@ -17,6 +17,8 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
   }
 }
 
+}  // namespace
+
 Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectName& object) {
   CatalogKey key{.name = object.name.name};
   if (object.kind == ast::ObjectKind::kSchema) {
@@ -35,8 +37,6 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
   }
   co_return co_await catalog.lock_entry(std::move(key));
 }
-
-}  // namespace
 
 std::string_view get_kind_name(RelationKind kind) {
   constexpr std::string_view kNames[] = {"table", "sequence", "view",    "index",
@@ -84,11 +84,6 @@ Task<DescriptorPtr> lock_index_table(SessionContext& session, const RelationDesc
 void send_skip_notice(SessionContext& session, SqlError error) {
   error.message += ", skipping";
   session.send_notice(NoticeSeverity::kNotice, error);
-}
-
-void check_role(const SessionContext& session, std::string_view name) {
-  if (name.empty() || name == session.loop.options.user) return;
-  throw SqlError(SqlState::kUndefinedObject, R"(role "{}" does not exist)", name);
 }
 
 }  // namespace tessera

@@ -12,6 +12,8 @@ RelationKind convert_object_kind(ast::ObjectKind kind);
 // Returns the kind and the name, as in "table orders".
 std::string describe_entry(const RelationDescriptor& entry);
 
+// Returns null if there is no such object. Every kind of relation matches every other.
+Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectName& object);
 // Locks the entry. Any relation matches kTable unless `requires_kind`. If there is no such object,
 // throws or, with IF EXISTS, sends a notice and returns null.
 Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& object,
@@ -21,7 +23,5 @@ Task<DescriptorPtr> lock_index_table(SessionContext& session, const RelationDesc
 
 // Sends `error` as a notice that ends in ", skipping".
 void send_skip_notice(SessionContext& session, SqlError error);
-// Throws 42704 unless `name` is empty or the only role.
-void check_role(const SessionContext& session, std::string_view name);
 
 }  // namespace tessera

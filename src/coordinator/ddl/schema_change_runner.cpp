@@ -1,6 +1,8 @@
 #include "coordinator/ddl/schema_change_runner.h"
 
 #include <absl/strings/ascii.h>
+#include "coordinator/access_control/privilege_commands.h"
+#include "coordinator/access_control/role_commands.h"
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/comment.h"
 #include "coordinator/ddl/create_table.h"
@@ -14,12 +16,6 @@
 
 namespace tessera {
 namespace {
-
-Task<> validate_grant(SessionContext& session, const ast::GrantStatement& statement) {
-  for (const ast::ObjectName& object : statement.objects)
-    co_await lock_object(session, object, /*requires_kind=*/false);
-  for (const std::string& role : statement.roles) check_role(session, role);
-}
 
 // Runs each kind of statement, and returns its command tag.
 class ChangeRunner {
@@ -39,7 +35,10 @@ class ChangeRunner {
     return run_command("DROP DATABASE", drop_database(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterStatement& statement) {
-    return run_command(make_tag("ALTER", statement.object.kind), alter_object(session_, statement));
+    std::string tag = co_await run_command(make_tag("ALTER", statement.object.kind),
+                                           alter_object(session_, statement));
+    co_await change_owner(session_, statement);
+    co_return tag;
   }
   Task<std::string> operator()(const ast::RenameStatement& statement) {
     return run_command(make_tag("ALTER", statement.object.kind),
@@ -57,9 +56,35 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::CommentStatement& statement) {
     return run_command("COMMENT", store_comment(session_, statement));
   }
+  Task<std::string> operator()(const ast::AccessChangeStatement& statement) {
+    return std::visit(*this, statement.change->node);
+  }
   Task<std::string> operator()(const ast::GrantStatement& statement) {
     return run_command(statement.is_revoke ? "REVOKE" : "GRANT",
-                       validate_grant(session_, statement));
+                       change_privileges(session_, statement));
+  }
+  Task<std::string> operator()(const ast::GrantRoleStatement& statement) {
+    return run_command(statement.is_revoke ? "REVOKE ROLE" : "GRANT ROLE",
+                       change_memberships(session_, statement));
+  }
+  Task<std::string> operator()(const ast::DefineRoleStatement& statement) {
+    return run_command(statement.is_new ? "CREATE ROLE" : "ALTER ROLE",
+                       define_role(session_, statement));
+  }
+  Task<std::string> operator()(const ast::RenameRoleStatement& statement) {
+    return run_command("ALTER ROLE", rename_role(session_, statement));
+  }
+  Task<std::string> operator()(const ast::RoleSettingStatement& statement) {
+    return run_command("ALTER ROLE", change_role_default(session_, statement));
+  }
+  Task<std::string> operator()(const ast::DropRoleStatement& statement) {
+    return run_command("DROP ROLE", drop_roles(session_, statement));
+  }
+  Task<std::string> operator()(const ast::ReassignOwnedStatement& statement) {
+    return run_command("REASSIGN OWNED", reassign_owned_objects(session_, statement));
+  }
+  Task<std::string> operator()(const ast::DropOwnedStatement& statement) {
+    return run_command("DROP OWNED", drop_owned_objects(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));

@@ -15,8 +15,11 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
   }
   co_await add_truncated_tables(session, tables, statement.is_cascading);
   for (const DescriptorPtr& table : tables) {
+    co_await session.access.require_privilege(table, kTruncatePrivilege);
     co_await replace_with_empty_table(session, table);
     if (!statement.restarts_identity) continue;
+    if (!table->owned_sequences.empty())
+      (co_await session.access.load_rights()).require_ownership(*table);
     // A new id has no state yet, and a rollback returns to the old one.
     const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
     for (const DescriptorPtr& sequence : sequences) {

@@ -34,6 +34,7 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
 
 Task<> replace_view(SessionContext& session, const RelationDescriptor& old_view,
                     RelationDescriptor view) {
+  (co_await session.access.load_rights()).require_ownership(old_view);
   check_replacement(old_view, view);
   RelationDescriptor changed = old_view;
   changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),

@@ -41,6 +41,10 @@ Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
   }
   const ast::TableName name = convert_name_parts(parts.first(parts.size() - 1));
   const DescriptorPtr table = co_await lock_existing_table(session, name);
+  if (get_owner_oid(*table) != get_owner_oid(entry)) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "sequence must have same owner as table it is linked to");
+  }
   if (table->schema != entry.schema) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "sequence must be in same schema as table it is linked to");
@@ -133,7 +137,8 @@ Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table
                            .kind = RelationKind::kSequence,
                            .database_oid = table.database_oid,
                            .dependents = {table.get_qualified_name()},
-                           .persistence = table.persistence};
+                           .persistence = table.persistence,
+                           .owner_oid = table.owner_oid};
   if (const ast::Option* option = find_option(column.sequence_options, "sequence_name")) {
     const ast::TableName name = convert_name_parts(option->list);
     if (!name.schema.empty() && name.schema != table.schema) {

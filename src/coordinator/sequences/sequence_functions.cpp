@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
@@ -24,6 +25,7 @@ constexpr int64_t kMaxReservationSize = 4096;
 constexpr int64_t kMinReservationCount = 65536;
 // A full table is emptied, which also removes dropped sequences.
 constexpr size_t kMaxRangeCount = 65536;
+constexpr Privileges kReadPrivileges = kSelectPrivilege | kUsagePrivilege;
 
 struct Sequence {
   DescriptorPtr relation;
@@ -180,6 +182,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text) {
   while (true) {
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
     session.transaction.check_writable("nextval()");
+    co_await authorize_nextval(session, sequence.relation);
     const RelationId id = sequence.relation->id;
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
     const bool is_verified = range->verified_generation >= generation &&
@@ -213,6 +216,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text) {
 
 Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name) {
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
+  co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   const auto& values = session.sequence_values.current_values;
   const auto value = values.find(sequence.relation->oid);
   if (value == values.end()) {
@@ -227,8 +231,10 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
   if (values.last_oid != 0) {
     const ast::TableName name = make_table_name(values.last_name);
     const DescriptorPtr relation = co_await session.catalog.find_relation(name);
-    if (relation && relation->oid == values.last_oid)
+    if (relation && relation->oid == values.last_oid) {
+      co_await session.access.require_privilege(relation, kReadPrivileges);
       co_return values.current_values.at(values.last_oid);
+    }
   }
   throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                  "lastval is not yet defined in this session");
@@ -236,6 +242,7 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
 
 Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name) {
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   co_return compute_position(
       sequence, co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state,
                                         sequence.relation->id, {}));
@@ -264,6 +271,7 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
                           bool is_called) {
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
   session.transaction.check_writable("setval()");
   const SequenceDefinition& definition = *sequence.definition;
   if (value < definition.min_value || value > definition.max_value) {

@@ -155,8 +155,7 @@ SystemValue is_other_temporary_schema(const CatalogCall& call) {
 
 SystemValue get_role_name(const CatalogCall& call) {
   const int64_t oid = call.arguments[0].get_integer();
-  if (oid == kRoleOid) return call.catalog.get_user_name();
-  if (oid == kDatabaseOwnerOid) return kDatabaseOwnerName;
+  if (const std::string_view name = call.catalog.get_role_name(oid); !name.empty()) return name;
   return fmt::format("unknown (OID={})", oid);
 }
 

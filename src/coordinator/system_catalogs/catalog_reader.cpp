@@ -2,14 +2,19 @@
 
 #include <absl/algorithm/container.h>
 
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/session_context.h"
 #include "sql/functions/quoting.h"
 
 namespace tessera {
 
 CatalogReader::CatalogReader(const SessionContext& session,
-                             std::shared_ptr<const CatalogSnapshot> snapshot)
-    : session_(session), snapshot_(std::move(snapshot)) {
+                             std::shared_ptr<const CatalogSnapshot> snapshot,
+                             std::shared_ptr<const RoleDirectory> roles, DescriptorPtr database)
+    : session_(session),
+      snapshot_(std::move(snapshot)),
+      roles_(std::move(roles)),
+      database_(std::move(database)) {
   for (const std::string& name : session.catalog.get_search_path()) {
     const SchemaObject* schema = snapshot_->find_schema(name);
     if (schema != nullptr && !absl::c_linear_search(search_path_, schema->name)) {
@@ -20,7 +25,13 @@ CatalogReader::CatalogReader(const SessionContext& session,
   if (has_implicit_schema_) search_path_.insert(search_path_.begin(), kSystemSchemaName);
 }
 
-std::string_view CatalogReader::get_user_name() const { return session_.loop.options.user; }
+std::string_view CatalogReader::get_role_name(uint32_t oid) const {
+  return roles_->get_role(oid).name();
+}
+
+uint32_t CatalogReader::get_current_role_oid() const {
+  return session_.settings.get_current_role().oid;
+}
 
 std::string_view CatalogReader::get_database_name() const {
   return session_.catalog.get_database_name();
@@ -47,7 +58,8 @@ CachedRows& CatalogReader::get_cached_rows(const SystemTable& table) const {
   auto& cache = snapshot_->cached_rows;
   if (cache.size() > kMaxCachedTableCount) cache.clear();
   // Only views show qualified names, and the name of the database.
-  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0}];
+  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0,
+                roles_->get_list().revision()}];
 }
 
 const RelationObject* CatalogReader::find_relation(std::string_view schema,

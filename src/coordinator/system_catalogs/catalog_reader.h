@@ -16,10 +16,20 @@ namespace tessera {
 // such object.
 class CatalogReader {
  public:
-  CatalogReader(const SessionContext& session, std::shared_ptr<const CatalogSnapshot> snapshot);
+  CatalogReader(const SessionContext& session, std::shared_ptr<const CatalogSnapshot> snapshot,
+                std::shared_ptr<const RoleDirectory> roles, DescriptorPtr database);
 
   [[nodiscard]] const CatalogSnapshot& get_objects() const { return *snapshot_; }
-  [[nodiscard]] std::string_view get_user_name() const;
+  [[nodiscard]] const RoleDirectory& get_roles() const { return *roles_; }
+  // Returns an empty string for an unknown `oid`.
+  [[nodiscard]] std::string_view get_role_name(uint32_t oid) const;
+  [[nodiscard]] std::string_view get_owner_name(const RelationObject& relation) const {
+    return get_role_name(get_owner_oid(*relation.descriptor));
+  }
+  [[nodiscard]] uint32_t get_current_role_oid() const;
+  [[nodiscard]] RoleRights compute_rights(uint32_t role_oid) const {
+    return {*roles_, role_oid, get_owner_oid(*database_)};
+  }
   [[nodiscard]] std::string_view get_database_name() const;
   // The existing schemas of search_path. `includes_implicit` adds pg_catalog if it is not listed.
   [[nodiscard]] std::vector<std::string_view> list_schemas(bool includes_implicit) const;
@@ -47,6 +57,8 @@ class CatalogReader {
  private:
   const SessionContext& session_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
+  std::shared_ptr<const RoleDirectory> roles_;
+  DescriptorPtr database_;
   std::vector<std::string_view> search_path_;
   bool has_implicit_schema_ = false;
 };

@@ -9,17 +9,13 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/access_control/acl.h"
 #include "coordinator/catalog/descriptor_cache.h"
 #include "coordinator/system_catalogs/system_table.h"
 
 namespace tessera {
 
 inline constexpr uint32_t kSystemSchemaOid = 11;
-// The only role, which owns everything.
-inline constexpr uint32_t kRoleOid = 10;
-// Stands for that role as the owner of schema public.
-inline constexpr uint32_t kDatabaseOwnerOid = 6171;
-inline constexpr std::string_view kDatabaseOwnerName = "pg_database_owner";
 
 // The OIDs of the catalogs that pg_depend and pg_description refer to.
 inline constexpr uint32_t kTypeCatalogOid = 1247;
@@ -36,7 +32,7 @@ struct SchemaObject {
   const RelationDescriptor* descriptor = nullptr;
 
   [[nodiscard]] uint32_t get_owner_oid() const {
-    return name == "public" ? kDatabaseOwnerOid : kRoleOid;
+    return descriptor == nullptr ? kBootstrapRoleOid : tessera::get_owner_oid(*descriptor);
   }
 };
 
@@ -149,8 +145,8 @@ class CatalogSnapshot {
   ObjectMap<ConstraintObject> constraints;
   ObjectMap<TypeObject> types;
   std::vector<DefaultObject> defaults;
-  // By table and SessionCatalog::get_scope_id.
-  mutable absl::flat_hash_map<std::pair<RelationId, uint64_t>, CachedRows> cached_rows;
+  // By table, SessionCatalog::get_scope_id and revision of the roles.
+  mutable absl::flat_hash_map<std::tuple<RelationId, uint64_t, uint64_t>, CachedRows> cached_rows;
 
  private:
   using NameKey = std::pair<std::string_view, std::string_view>;

@@ -21,15 +21,12 @@ void add_empty_catalogs(SystemTableList& list) {
       2603, "pg_amproc",
       "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, "
       "amproc regproc");
-  list.add_catalog(1261, "pg_auth_members",
-                   "roleid oid, member oid, grantor oid, admin_option bool");
   list.add_catalog(
       2605, "pg_cast",
       "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char");
   list.add_catalog(2607, "pg_conversion",
                    "oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, "
                    "contoencoding int4, conproc regproc, condefault bool");
-  list.add_catalog(2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text");
   list.add_catalog(
       826, "pg_default_acl",
       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem");

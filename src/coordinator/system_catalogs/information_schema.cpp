@@ -37,7 +37,8 @@ std::optional<std::vector<bool>> list_updatable_columns(const CatalogReader& cat
   state.adds_presence_markers = true;
   try {
     const ModificationTarget target(
-        state, {.schema = relation.descriptor->schema, .name = relation.descriptor->name});
+        state, {.schema = relation.descriptor->schema, .name = relation.descriptor->name},
+        kUpdatePrivilege);
     return target.list_updatable_columns();
   } catch (const SqlError& error) {
     if (error.sqlstate != SqlState::kObjectNotInPrerequisiteState) throw;
@@ -52,8 +53,7 @@ bool is_insertable(const std::optional<std::vector<bool>>& updatable_columns) {
 void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, schema] : catalog.get_objects().schemas) {
     rows.add_values(
-        {catalog.get_database_name(), schema.name,
-         schema.get_owner_oid() == kRoleOid ? catalog.get_user_name() : kDatabaseOwnerName});
+        {catalog.get_database_name(), schema.name, catalog.get_role_name(schema.get_owner_oid())});
   }
 }
 

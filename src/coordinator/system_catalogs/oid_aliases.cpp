@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/setting_definitions.h"
 #include "sql/binder/binder.h"
@@ -116,9 +117,7 @@ uint32_t parse_object_name(const CatalogReader& catalog, TypeId type, std::strin
     }
     case kRegrole: {
       const std::string name = parse_plain_name(text);
-      if (name == catalog.get_user_name()) return kRoleOid;
-      if (name == kDatabaseOwnerName) return kDatabaseOwnerOid;
-      throw SqlError(SqlState::kUndefinedObject, R"(role "{}" does not exist)", name);
+      return catalog.get_roles().get_role(name).oid();
     }
     case kRegproc:
     case kRegprocedure:
@@ -147,8 +146,7 @@ std::string format_object_name(const CatalogReader& catalog, TypeId type, uint32
       return schema == nullptr ? "" : quote_identifier(schema->name);
     }
     case kRegrole:
-      if (oid == kDatabaseOwnerOid) return std::string(kDatabaseOwnerName);
-      return oid == kRoleOid ? quote_identifier(catalog.get_user_name()) : "";
+      return catalog.get_role_name(oid).empty() ? "" : quote_identifier(catalog.get_role_name(oid));
     case kRegproc:
     case kRegprocedure: {
       const FunctionObject* function = find_object(get_function_objects(), oid);

@@ -16,11 +16,8 @@ constexpr uint32_t kHashMethodOid = 405;
 void write_schemas(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, schema] : catalog.get_objects().schemas) {
     rows.add_values({oid, schema.name, schema.get_owner_oid()});
-    if (schema.name != "public") continue;
-    // pg_dump emits commands for any difference from these defaults.
-    rows.set_fields({{"nspacl", parse_text_value("{pg_database_owner=UC/pg_database_owner,"
-                                                 "=U/pg_database_owner}",
-                                                 TypeId::kAclitemArray, {})}});
+    if (schema.descriptor == nullptr) continue;
+    rows.set_fields({{"nspacl", format_acl(*schema.descriptor, catalog.get_roles())}});
   }
 }
 
@@ -44,6 +41,7 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
     rows.add_row({{"oid", oid},
                   {"relname", relation.name},
                   {"relnamespace", relation.schema->oid},
+                  {"relowner", get_owner_oid(descriptor)},
                   {"relfilenode", relation.kind == Kind::kView ? 0 : oid},
                   {"relpersistence", static_cast<char>(descriptor.persistence)},
                   {"relkind", static_cast<char>(relation.kind)},
@@ -54,6 +52,7 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
       continue;
     }
     rows.set_fields({{"relnatts", relation.has_rows() ? relation.count_columns() : 3},
+                     {"relacl", format_acl(descriptor, catalog.get_roles())},
                      {"reloptions", format_options(descriptor)}});
     if (relation.kind != Kind::kTable) continue;
     rows.set_fields({{"relam", kHeapMethodOid},

@@ -1,4 +1,4 @@
-// The catalogs and views of roles, databases and settings.
+// The catalogs and views of databases and settings.
 
 #include <absl/strings/numbers.h>
 
@@ -10,26 +10,15 @@ namespace {
 
 constexpr uint32_t kDefaultTablespaceOid = 1663;
 
-void write_roles(const CatalogReader& catalog, SystemRows& rows) {
-  rows.add_row({{"oid", kRoleOid}, {"rolname", catalog.get_user_name()}});
-  for (const std::string_view attribute : {"rolsuper", "rolcreaterole", "rolcreatedb",
-                                           "rolcanlogin", "rolreplication", "rolbypassrls"}) {
-    rows.set_fields({{attribute, true}});
-  }
-  rows.add_row({{"oid", kDatabaseOwnerOid}, {"rolname", kDatabaseOwnerName}});
-}
-
-void write_users(const CatalogReader& catalog, SystemRows& rows) {
-  rows.add_values({catalog.get_user_name(), kRoleOid, true, true, true, true, "********"});
-}
-
 void write_tablespaces(const CatalogReader& /*catalog*/, SystemRows& rows) {
-  rows.add_values({kDefaultTablespaceOid, "pg_default", kRoleOid});
+  rows.add_values({kDefaultTablespaceOid, "pg_default", kBootstrapRoleOid});
 }
 
 Task<> write_databases(SessionContext& session, SystemRows& rows) {
+  const auto roles = co_await session.access.load_roles();
   for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
-    rows.add_values({database->oid, database->name});
+    rows.add_values({database->oid, database->name, get_owner_oid(*database)});
+    rows.set_fields({{"datacl", format_acl(*database, *roles)}});
   }
 }
 
@@ -61,22 +50,6 @@ Task<> write_settings(SessionContext& session, SystemRows& rows) {
 }  // namespace
 
 void add_server_catalogs(SystemTableList& list) {
-  list.add_catalog(1260, "pg_authid",
-                   "oid oid, rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, "
-                   "rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool, "
-                   "rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz",
-                   write_roles);
-  list.add_view(
-      kSystemSchemaName, "pg_roles",
-      "rolname name, rolsuper bool=f, rolinherit bool=t, rolcreaterole bool=f, "
-      "rolcreatedb bool=f, rolcanlogin bool=f, rolreplication bool=f, rolconnlimit int4=-1, "
-      "rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, "
-      "rolconfig _text, oid oid",
-      write_roles);
-  list.add_view(kSystemSchemaName, "pg_user",
-                "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, "
-                "usebypassrls bool, passwd text, valuntil timestamptz, useconfig _text",
-                write_users);
   list.add_catalog(1213, "pg_tablespace",
                    "oid oid, spcname name, spcowner oid, spcacl _aclitem, spcoptions _text",
                    write_tablespaces);

@@ -97,9 +97,12 @@ Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_reader() {
     co_await load_snapshot();
     has_changes_ = has_changes;
   }
+  auto roles = co_await session_.access.load_roles();
+  DescriptorPtr database = co_await session_.access.load_database();
   statement_number_ = session_.transaction.get_statement_number();
   scope_id_ = session_.catalog.get_scope_id();
-  co_return reader_ = std::make_shared<CatalogReader>(session_, snapshot_);
+  co_return reader_ =
+      std::make_shared<CatalogReader>(session_, snapshot_, std::move(roles), std::move(database));
 }
 
 Task<> SessionSystemCatalog::load_snapshot() {

@@ -69,8 +69,8 @@ const SystemTableList& get_system_tables() {
     SystemTableList list;
     for (const auto add_tables :
          {add_cluster_views, add_activity_view, add_relation_catalogs, add_constraint_catalogs,
-          add_dependency_catalogs, add_type_catalogs, add_server_catalogs, add_empty_catalogs,
-          add_system_views, add_information_schema}) {
+          add_dependency_catalogs, add_type_catalogs, add_server_catalogs, add_role_catalogs,
+          add_empty_catalogs, add_system_views, add_information_schema}) {
       add_tables(list);
     }
     return list;

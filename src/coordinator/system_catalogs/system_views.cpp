@@ -18,7 +18,7 @@ void write_tables(const CatalogReader& catalog, SystemRows& rows) {
     if (table.kind != Kind::kTable) continue;
     rows.add_values({table.schema->name,
                      table.name,
-                     catalog.get_user_name(),
+                     catalog.get_owner_name(table),
                      {},
                      table.has_indexes(),
                      false,
@@ -50,12 +50,12 @@ void write_indexes(const CatalogReader& catalog, SystemRows& rows) {
 void write_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
     if (view.kind != Kind::kView) continue;
-    rows.add_values({view.schema->name, view.name, catalog.get_user_name()});
+    rows.add_values({view.schema->name, view.name, catalog.get_owner_name(view)});
     if (!view.is_system()) rows.set_fields({{"definition", format_view(catalog, view)}});
   }
 }
 
-// Returns NULL if the sequence has not been used, or has been dropped since the snapshot.
+// Returns NULL if the sequence is unused or unreadable, or has been dropped since the snapshot.
 Task<Value> fetch_last_value(SessionContext& session, const RelationDescriptor& sequence) {
   ast::TableName name = make_table_name(sequence.get_qualified_name());
   try {
@@ -63,6 +63,7 @@ Task<Value> fetch_last_value(SessionContext& session, const RelationDescriptor& 
     if (position.is_called) co_return Value::from_integer(position.last_value);
   } catch (const SqlError& error) {
     if (error.sqlstate != SqlState::kUndefinedTable &&
+        error.sqlstate != SqlState::kInsufficientPrivilege &&
         error.sqlstate != SqlState::kInvalidSchemaName)
       throw;
   }
@@ -76,7 +77,7 @@ Task<> write_sequences(SessionContext& session, SystemRows& rows) {
     const auto& sequence = relation.descriptor->sequence;
     if (!sequence) continue;
     const Value last_value = co_await fetch_last_value(session, *relation.descriptor);
-    rows.add_values({relation.schema->name, relation.name, catalog.get_user_name(),
+    rows.add_values({relation.schema->name, relation.name, catalog.get_owner_name(relation),
                      make_oid_alias(get_type_oid(sequence->type), format_type_name(sequence->type)),
                      sequence->start_value, sequence->min_value, sequence->max_value,
                      sequence->increment, sequence->is_cyclic, sequence->cache_size, last_value});

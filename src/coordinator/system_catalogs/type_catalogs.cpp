@@ -31,6 +31,8 @@ void write_types(const CatalogReader& catalog, SystemRows& rows) {
         {{"oid", oid},
          {"typname", object.name},
          {"typnamespace", object.schema->oid},
+         {"typowner",
+          object.descriptor == nullptr ? kBootstrapRoleOid : get_owner_oid(*object.descriptor)},
          {"typlen", type.length},
          {"typbyval", properties.is_passed_by_value},
          {"typtype", get_type_kind(type)},
@@ -120,7 +122,7 @@ void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
 }
 
 void write_languages(const CatalogReader& /*catalog*/, SystemRows& rows) {
-  rows.add_values({12, "internal", kRoleOid});
+  rows.add_values({12, "internal", kBootstrapRoleOid});
 }
 
 }  // namespace

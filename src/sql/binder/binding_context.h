@@ -21,6 +21,7 @@ struct SessionFunctionDefinition : SessionFunction {};
 inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alias";
 
 class StoredExpressionCache;
+struct RelationUse;
 
 inline std::span<const std::string> get_default_search_path() {
   static const std::string kSchemas[] = {"public"};
@@ -42,6 +43,8 @@ struct BindingContext {
   StoredExpressionCache* stored_expression_cache = nullptr;
   // The schemas for unqualified names, after pg_catalog.
   std::span<const std::string> search_path = get_default_search_path();
+  // Optional; see relation_uses.h.
+  std::vector<RelationUse>* relation_uses = nullptr;
 };
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/errors.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_operation_binder.h"
@@ -257,6 +258,7 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
     return source;
   }
   auto [relation, is_virtual] = resolve_table(state_.context, name);
+  record_relation_read(state_, name, *relation);
   scope_.add_table(*relation, item.alias, item.column_aliases,
                    is_virtual ? Scope::kFullAccess : get_column_access(state_, *relation));
   if (relation->kind == RelationKind::kView) {

@@ -287,10 +287,19 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
   return action;
 }
 
+Privileges get_insert_privileges(const ast::InsertStatement& insert) {
+  const ast::OnConflictClause* clause = insert.on_conflict.get();
+  Privileges privileges = kInsertPrivilege;
+  if (clause == nullptr) return privileges;
+  if (!clause->index_keys.empty() || !clause->constraint_name.empty())
+    privileges |= kSelectPrivilege;
+  return clause->assignments.empty() ? privileges : privileges | kUpdatePrivilege;
+}
+
 }  // namespace
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
-  const ModificationTarget target(state, insert.table);
+  const ModificationTarget target(state, insert.table, get_insert_privileges(insert));
   const auto& relation = target.get_table();
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   BoundSelect rows = compute_generated_columns(bind_inserted_rows(state, insert, target, *stored),
@@ -309,7 +318,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
 }
 
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
-  const ModificationTarget target(state, update.table);
+  const ModificationTarget target(state, update.table, kUpdatePrivilege);
   const auto& relation = target.get_table();
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   FromClause from_clause(state, state.command_scope);
@@ -326,7 +335,7 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
 }
 
 BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& deletion) {
-  const ModificationTarget target(state, deletion.table);
+  const ModificationTarget target(state, deletion.table, kDeletePrivilege);
   const auto& relation = target.get_table();
   FromClause from_clause(state, state.command_scope);
   auto from = from_clause.bind_target(target, deletion.alias, deletion.from);
@@ -343,7 +352,7 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
     throw SqlError(SqlState::kWrongObjectType, R"(cannot copy to view "{}")", copy.table.name);
   }
   StatementState state(context);
-  const ModificationTarget named_target(state, copy.table);
+  const ModificationTarget named_target(state, copy.table, kInsertPrivilege);
   const auto& relation = named_target.get_table();
   std::vector<uint32_t> targets = named_target.resolve_columns(copy.columns);
   if (copy.columns.empty()) {

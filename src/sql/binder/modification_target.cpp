@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/errors.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
 
@@ -37,7 +38,8 @@ ExpressionPtr substitute_columns(const ExpressionPtr& expression, const Expressi
 
 }  // namespace
 
-ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name) {
+ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name,
+                                       Privileges privileges) {
   const ResolvedTable resolved = resolve_table(state.context, name);
   named_relation_ = table_ = resolved.relation;
   if (resolved.is_virtual) {
@@ -47,11 +49,13 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
   if (table_->sequence) {
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
-  if (table_->kind != RelationKind::kView) return;
-  const BoundSelect select = expand_view(state, *named_relation_);
-  if (!has_single_table(state.context, *named_relation_))
-    throw make_read_only_error(*named_relation_);
-  flatten_view(select);
+  if (table_->kind == RelationKind::kView) {
+    const BoundSelect select = expand_view(state, *named_relation_);
+    if (!has_single_table(state.context, *named_relation_))
+      throw make_read_only_error(*named_relation_);
+    flatten_view(select);
+  }
+  column_reads_ = record_relation_write(state, *named_relation_, privileges);
 }
 
 void ModificationTarget::flatten_view(const BoundSelect& select) {
@@ -75,7 +79,8 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 }
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
-  if (!is_view()) return scope.add_table(*table_, alias);
+  const Scope::ColumnAccess access{UINT32_MAX, column_reads_};
+  if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {
     table_columns.push_back(
@@ -84,7 +89,7 @@ void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) cons
   ExpressionList values;
   for (const ExpressionPtr& value : view_values_)
     values.push_back(substitute_columns(value, table_columns));
-  scope.add_computed_view(*named_relation_, alias, std::move(values), table_columns.size());
+  scope.add_computed_view(*named_relation_, alias, std::move(values), table_columns.size(), access);
 }
 
 ExpressionPtr ModificationTarget::restrict_condition(ExpressionPtr where) const {

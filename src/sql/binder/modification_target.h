@@ -8,7 +8,7 @@ namespace tessera {
 // possibly through other such views. All methods throw SqlError.
 class ModificationTarget {
  public:
-  ModificationTarget(StatementState& state, const ast::TableName& name);
+  ModificationTarget(StatementState& state, const ast::TableName& name, Privileges privileges);
 
   // The table whose rows change. Column indexes and expressions are those of this table.
   [[nodiscard]] const std::shared_ptr<const RelationDescriptor>& get_table() const {
@@ -45,6 +45,8 @@ class ModificationTarget {
   // For a view: the value of each of its columns, and its WHERE clause or null.
   ExpressionList view_values_;
   ExpressionPtr view_condition_;
+  // See RelationUse. It can be null.
+  std::deque<bool>* column_reads_ = nullptr;
 };
 
 }  // namespace tessera

@@ -50,9 +50,9 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
 }
 
 void Scope::add_computed_view(const RelationDescriptor& view, std::string_view alias,
-                              ExpressionList values, uint32_t column_count) {
+                              ExpressionList values, uint32_t column_count, ColumnAccess access) {
   const Mark start = get_mark();
-  add_table(view, alias);
+  add_table(view, alias, {}, access);
   for (size_t index = 0; index < values.size(); ++index) {
     columns_[start.column_offset + index].merged_value = std::move(values[index]);
   }

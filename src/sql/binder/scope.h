@@ -142,7 +142,7 @@ class Scope {
                          std::span<const std::string> column_aliases = {});
   // Adds a view whose columns are `values` over the next `column_count` columns.
   void add_computed_view(const RelationDescriptor& view, std::string_view alias,
-                         ExpressionList values, uint32_t column_count);
+                         ExpressionList values, uint32_t column_count, ColumnAccess access);
   // Numbers the shard and key columns of the last table, which have no names.
   void add_row_identity();
   // Numbers a nameless last column of the last relation as its `presence_marker`.

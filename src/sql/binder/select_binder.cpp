@@ -6,6 +6,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
 #include "sql/binder/window_binder.h"
@@ -287,6 +288,7 @@ class SelectBinder {
       }
     }
     ++state_.locking_clause_count;
+    record_row_locks(state_, syntax_, locking);
     // WITH queries are not locked.
     if (std::holds_alternative<CteScanNode>(select_.source) && locking.tables.empty()) return;
     if (std::holds_alternative<CteScanNode>(select_.source) ||

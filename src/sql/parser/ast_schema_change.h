@@ -105,12 +105,11 @@ struct CommentStatement {
   std::string text;
 };
 
-// GRANT or REVOKE of privileges. It has no effect, because the only role owns everything.
-struct GrantStatement {
-  bool is_revoke = false;
-  std::vector<ObjectName> objects;
-  // Without PUBLIC.
-  std::vector<std::string> roles;
+struct AccessChange;
+
+// See ast_access_control.h.
+struct AccessChangeStatement {
+  std::shared_ptr<const AccessChange> change;
 };
 
 struct CreateSchemaStatement {
@@ -161,8 +160,9 @@ struct AlterEnumStatement {
 
 struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
-               CommentStatement, GrantStatement, CreateSchemaStatement, CreateDatabaseStatement,
-               CreateViewStatement, CreateEnumStatement, AlterEnumStatement, CreateTableAsStatement>
+               CommentStatement, AccessChangeStatement, CreateSchemaStatement,
+               CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
+               AlterEnumStatement, CreateTableAsStatement>
       node;
 };
 

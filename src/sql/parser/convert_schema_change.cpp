@@ -98,34 +98,6 @@ ast::AlterEnumStatement convert_alter_enum(const AlterEnumStmt& node) {
   return statement;
 }
 
-Change convert_grant(const GrantStmt& node) {
-  const std::optional<ObjectKind> kind =
-      node.targtype == ACL_TARGET_OBJECT ? convert_object_kind(node.objtype) : ObjectKind::kSchema;
-  if (!kind) return std::nullopt;
-  for (const ListCell& cell : get_cells(node.privileges)) {
-    constexpr std::string_view kPrivileges[] = {
-        "select", "insert", "update",  "delete",    "truncate", "references", "trigger",
-        "usage",  "create", "connect", "temporary", "temp",     "execute"};
-    const auto& privilege = cast_node<AccessPriv>(cell.ptr_value);
-    if (privilege.cols != nullptr) throw_unsupported("a column privilege");
-    if (std::ranges::count(kPrivileges, privilege.priv_name) == 0) {
-      throw SqlError(SqlState::kSyntaxError, R"(unrecognized privilege type "{}")",
-                     privilege.priv_name);
-    }
-  }
-  ast::GrantStatement statement{.is_revoke = !node.is_grant};
-  for (const ListCell& cell : get_cells(node.objects)) {
-    const auto* relation = get_if_tagged<RangeVar>(cell.ptr_value, T_RangeVar);
-    statement.objects.push_back({*kind, relation != nullptr ? convert_table_name(*relation)
-                                                            : convert_object_name(cell.ptr_value)});
-  }
-  for (const ListCell& cell : get_cells(node.grantees)) {
-    const auto& role = cast_node<RoleSpec>(cell.ptr_value);
-    if (role.roletype != ROLESPEC_PUBLIC) statement.roles.push_back(convert_role(role));
-  }
-  return {{std::move(statement)}};
-}
-
 ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
   if (node.schemaElts != nullptr) throw_unsupported("CREATE SCHEMA with elements");
   return {copy_optional_string(node.schemaname),
@@ -146,10 +118,6 @@ std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   return std::nullopt;
 }
 
-std::string convert_role(const RoleSpec& role) {
-  return role.roletype == ROLESPEC_PUBLIC ? "public" : copy_optional_string(role.rolename);
-}
-
 std::optional<ast::SchemaChangeStatement> Converter::convert_schema_change(const Node* node) {
   Change change = SchemaChangeConverter(*this).convert_change(node);
   if (!change) return std::nullopt;
@@ -157,6 +125,7 @@ std::optional<ast::SchemaChangeStatement> Converter::convert_schema_change(const
 }
 
 Change SchemaChangeConverter::convert_change(const Node* node) {
+  if (Change change = convert_access_change(converter_, node)) return change;
   switch (nodeTag(node)) {
     case T_SelectStmt:
       return convert_select_into(cast_node<SelectStmt>(node));
@@ -196,8 +165,6 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_enum(cast_node<AlterEnumStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(node));
-    case T_GrantStmt:
-      return convert_grant(cast_node<GrantStmt>(node));
     case T_CreateSchemaStmt:
       return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
     case T_CreatedbStmt:

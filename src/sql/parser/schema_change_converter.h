@@ -10,6 +10,8 @@ namespace tessera::raw_tree {
 std::optional<ast::ObjectKind> convert_object_kind(ObjectType type);
 // Returns an empty string for CURRENT_USER and its synonyms.
 std::string convert_role(const RoleSpec& role);
+// Returns nothing unless `node` is a statement about roles or privileges.
+std::optional<ast::SchemaChange> convert_access_change(Converter& converter, const Node* node);
 
 // Converts the statements of ast_schema_change.h.
 class SchemaChangeConverter {

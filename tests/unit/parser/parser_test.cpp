@@ -84,7 +84,7 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},
       {"/* comment */ alter system SET a = 1", "ALTER SYSTEM"},
-      {"DROP ROLE v", "DROP ROLE"},
+      {"DROP POLICY p ON v", "DROP POLICY"},
       {"COPY t FROM '/file'", "server file"},
       {"COPY t FROM STDIN WHERE a > 1", "WHERE"},
       {"PREPARE TRANSACTION 's'", "PREPARE TRANSACTION"},

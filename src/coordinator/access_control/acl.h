@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string_view>
+
+#include "catalog/relation_descriptor.h"
+#include "common/sql_error.h"
+
+// The owners and access control lists of catalog entries, with PostgreSQL's rules.
+namespace tessera {
+
+class RoleDirectory;
+
+inline constexpr SqlState kInvalidGrantOperation{encode_sqlstate("0LP01")};
+
+// What one role may do in one database.
+class RoleRights {
+ public:
+  // The rights of the bootstrap role.
+  RoleRights() = default;
+  RoleRights(const RoleDirectory& roles, uint32_t role_oid, uint32_t database_owner_oid);
+
+  [[nodiscard]] uint32_t get_role_oid() const { return role_oid_; }
+  [[nodiscard]] bool is_superuser() const { return is_superuser_; }
+  [[nodiscard]] bool has_rights_of(uint32_t role_oid) const;
+  [[nodiscard]] Privileges get_privileges(const RelationDescriptor& entry) const;
+  // Returns the role in whose name this one grants as much of `privileges` as possible, and that
+  // part.
+  [[nodiscard]] AclItem choose_grantor(const RelationDescriptor& entry,
+                                       Privileges privileges) const;
+
+  // These throw 42501. One of `privileges` suffices.
+  void require_privilege(const RelationDescriptor& entry, Privileges privileges) const;
+  void require_ownership(const RelationDescriptor& entry) const;
+  void require_superuser(std::string_view action) const;
+
+ private:
+  uint32_t role_oid_ = kBootstrapRoleOid;
+  bool is_superuser_ = true;
+  // The role itself, and then those that it inherits from.
+  std::vector<uint32_t> inherited_oids_;
+};
+
+uint32_t get_owner_oid(const RelationDescriptor& entry);
+// Returns the privileges that exist for entries of `kind`.
+Privileges get_all_privileges(RelationKind kind);
+// Returns 0 unless `name`, in any case, is a keyword of GRANT.
+Privileges find_privilege(std::string_view name);
+// Returns the list of `entry`, or the default one.
+Acl get_acl(const RelationDescriptor& entry);
+// Returns the value of a column such as pg_class.relacl.
+Value format_acl(const RelationDescriptor& entry, const RoleDirectory& roles);
+bool depends_on_role(const RelationDescriptor& entry, uint32_t role_oid);
+
+Privileges get_grant_options(const Acl& acl, uint32_t grantee_oid);
+void add_to_acl(Acl& acl, const AclItem& grant);
+// Removes the privileges and grant options of `grant`. Throws 2BP01 if the grantee has used a grant
+// option that it loses, unless `is_cascading`.
+void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is_cascading);
+// The new owner takes the old one's place in the list too.
+void set_owner(RelationDescriptor& entry, uint32_t owner_oid);
+
+}  // namespace tessera

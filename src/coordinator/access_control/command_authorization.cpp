@@ -1,0 +1,189 @@
+#include "coordinator/access_control/command_authorization.h"
+
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/ddl/object_lookup.h"
+
+namespace tessera {
+namespace {
+
+using Source = SessionCatalog::Source;
+
+// It skips an object that does not exist, which the command reports.
+class CommandAuthorizer {
+ public:
+  CommandAuthorizer(SessionContext& session, RoleRights rights)
+      : session_(session), rights_(std::move(rights)) {}
+
+  Task<> check_statement(const ast::Statement& statement) {
+    const auto& node = statement.node;
+    if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&node)) {
+      co_await std::visit(*this, change->change->node);
+    } else if (const auto* table = std::get_if<ast::CreateTableStatement>(&node)) {
+      for (const ast::LikeClause& like : table->like_clauses)
+        co_await check_privilege(like.table, kSelectPrivilege);
+      co_await check_references(table->constraints);
+    } else if (const auto* index = std::get_if<ast::CreateIndexStatement>(&node)) {
+      co_await check_ownership({.name = index->table});
+    } else if (const auto* drop = std::get_if<ast::DropIndexStatement>(&node)) {
+      for (const ast::TableName& name : drop->indexes) co_await check_removal({.name = name});
+    } else if (const auto* reindex = std::get_if<ast::ReindexStatement>(&node)) {
+      co_await check_ownership({.name = reindex->relation});
+    } else if (const auto* truncate = std::get_if<ast::TruncateStatement>(&node)) {
+      for (const ast::TableName& name : truncate->tables)
+        co_await check_privilege(name, kTruncatePrivilege);
+    } else if (const auto* lock = std::get_if<ast::LockTableStatement>(&node)) {
+      Privileges privileges = kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+      if (lock->policy.mode == LockMode::kAccessShare) privileges = kSelectPrivilege;
+      if (lock->policy.mode == LockMode::kRowExclusive) privileges |= kInsertPrivilege;
+      for (const ast::TableName& name : lock->tables) co_await check_lock(name, privileges);
+    }
+  }
+
+  // Returns the entry, or the table of an index.
+  Task<DescriptorPtr> check_ownership(ast::ObjectName object) {
+    DescriptorPtr entry = co_await lock_owned_entry(object);
+    if (entry) rights_.require_ownership(*entry);
+    co_return entry;
+  }
+
+  Task<> operator()(const ast::DropStatement& statement) {
+    for (const ast::ObjectName& object : statement.objects) co_await check_removal(object);
+  }
+  Task<> operator()(const ast::AlterStatement& statement) {
+    co_await check_ownership(statement.object);
+    for (const ast::AlterAction& action : statement.actions)
+      co_await check_references(action.constraints);
+    co_await check_creation(statement.object.kind);
+  }
+  Task<> operator()(const ast::RenameStatement& statement) {
+    const DescriptorPtr entry = co_await check_ownership(statement.object);
+    co_await check_creation(statement.object.kind);
+    if (entry && !entry->schema.empty() && statement.part == ast::RenameStatement::Part::kName) {
+      co_await session_.access.require_schema_privilege(entry->schema, kCreatePrivilege);
+    }
+  }
+  Task<> operator()(const ast::AlterSequenceStatement& statement) {
+    co_await check_ownership(statement.object);
+  }
+  Task<> operator()(const ast::AlterEnumStatement& statement) {
+    co_await check_ownership(statement.object);
+  }
+  Task<> operator()(const ast::CommentStatement& statement) {
+    co_await check_ownership(statement.object);
+  }
+  Task<> operator()(const ast::CreateSchemaStatement& /*statement*/) {
+    return check_creation(ast::ObjectKind::kSchema);
+  }
+  Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
+    return check_creation(ast::ObjectKind::kDatabase);
+  }
+  Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateViewStatement& statement) {
+    for (const ast::TableName& name : statement.query->referenced_tables)
+      co_await check_schema_usage(name);
+  }
+  Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }
+
+ private:
+  Task<> check_schema_usage(const ast::TableName& name) {
+    if (!name.schema.empty())
+      co_await session_.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  }
+
+  Task<DescriptorPtr> lock_owned_entry(const ast::ObjectName& object) {
+    co_await check_schema_usage(object.name);
+    DescriptorPtr entry = co_await lock_named_entry(session_.catalog, object);
+    if (entry && entry->kind == RelationKind::kIndex)
+      entry = co_await lock_index_table(session_, *entry);
+    co_return entry;
+  }
+
+  // The owner of a schema can drop everything in it.
+  Task<> check_removal(ast::ObjectName object) {
+    const DescriptorPtr entry = co_await lock_owned_entry(object);
+    if (!entry) co_return;
+    if (!entry->schema.empty()) {
+      const CatalogKey key = session_.catalog.make_key({"", entry->schema});
+      const DescriptorPtr schema = co_await session_.catalog.find_entry(key, Source::kCatalog);
+      if (schema && rights_.has_rights_of(get_owner_oid(*schema))) co_return;
+    }
+    rights_.require_ownership(*entry);
+  }
+
+  Task<DescriptorPtr> check_privilege(const ast::TableName& name, Privileges privileges) {
+    co_await check_schema_usage(name);
+    DescriptorPtr entry = co_await session_.catalog.find_relation(name, Source::kCatalog);
+    if (entry) rights_.require_privilege(*entry, privileges);
+    co_return entry;
+  }
+
+  // Locking a view locks the relations below it, with the rights of each view's owner.
+  Task<> check_lock(const ast::TableName& name, Privileges privileges) {
+    const DescriptorPtr entry = co_await check_privilege(name, privileges);
+    if (!entry || entry->kind != RelationKind::kView) co_return;
+    const std::vector<DescriptorPtr> relations =
+        co_await session_.catalog.find_tables({&name, 1}, Source::kCatalog);
+    for (const DescriptorPtr& view : relations) {
+      const RoleRights owner = co_await session_.access.load_rights(get_owner_oid(*view));
+      for (const DescriptorPtr& source : relations) {
+        if (source->kind != RelationKind::kEnum &&
+            std::ranges::count(view->view_sources, source->get_qualified_name(),
+                               &ViewSource::relation) > 0) {
+          owner.require_privilege(*source, privileges);
+        }
+      }
+    }
+  }
+
+  Task<> check_references(const ast::TableConstraints& constraints) {
+    for (const ast::ForeignKeyConstraint& key : constraints.foreign_keys) {
+      const ast::ObjectName object{.name = key.referenced_table};
+      if (const DescriptorPtr table = co_await lock_owned_entry(object))
+        rights_.require_privilege(*table, kReferencesPrivilege);
+    }
+  }
+
+  // For creating or renaming a schema or a database, and for changing its owner.
+  Task<> check_creation(ast::ObjectKind kind) {
+    if (kind == ast::ObjectKind::kSchema) {
+      rights_.require_privilege(*co_await session_.access.load_database(), kCreatePrivilege);
+    } else if (kind == ast::ObjectKind::kDatabase) {
+      const auto roles = co_await session_.access.load_roles();
+      if (roles->get_role(rights_.get_role_oid()).can_create_databases()) co_return;
+      throw SqlError(SqlState::kInsufficientPrivilege, "permission denied to create database");
+    }
+  }
+
+  SessionContext& session_;
+  const RoleRights rights_;
+};
+
+}  // namespace
+
+Task<> authorize_command(SessionContext& session, const ast::Statement& statement) {
+  const RoleRights rights = co_await session.access.load_rights();
+  if (!rights.is_superuser())
+    co_await CommandAuthorizer(session, rights).check_statement(statement);
+}
+
+Task<> require_table_ownership(SessionContext& session, ast::TableName name) {
+  const RoleRights rights = co_await session.access.load_rights();
+  const ast::ObjectName table{.name = std::move(name)};
+  if (!rights.is_superuser()) co_await CommandAuthorizer(session, rights).check_ownership(table);
+}
+
+Task<uint32_t> resolve_new_owner(SessionContext& session, std::string role) {
+  const uint32_t current_oid = session.settings.get_current_role().oid;
+  if (role.empty()) co_return current_oid;
+  // The lock keeps the role from being dropped, which the bootstrap role never is.
+  const auto roles = co_await (role == session.loop.options.user ? session.access.load_roles()
+                                                                 : session.access.lock_roles());
+  const uint32_t oid = session.access.resolve_role(*roles, role);
+  if (roles->get_role(current_oid).is_superuser() || roles->is_member(current_oid, oid))
+    co_return oid;
+  throw SqlError(SqlState::kInsufficientPrivilege, R"(must be member of role "{}")",
+                 roles->get_role(oid).name());
+}
+
+}  // namespace tessera

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "coordinator/session_context.h"
+
+// Checks the current role's rights to the existing objects that a command names. The functions
+// throw 42501. They lock the objects that will change, so the command finds the same ones.
+namespace tessera {
+
+// CREATE on a schema is checked by SessionCatalog::prepare_entry. TRUNCATE, CREATE TABLE AS,
+// CREATE OR REPLACE and the commands about roles and privileges check further objects themselves.
+Task<> authorize_command(SessionContext& session, const ast::Statement& statement);
+
+Task<> require_table_ownership(SessionContext& session, ast::TableName name);
+
+// Returns the OID of `role`, which the current role must be a member of, for a new object.
+Task<uint32_t> resolve_new_owner(SessionContext& session, std::string role);
+
+}  // namespace tessera

@@ -1,0 +1,119 @@
+#include "coordinator/access_control/query_authorization.h"
+
+#include "coordinator/sequences/sequence_ddl.h"
+
+namespace tessera {
+namespace {
+
+Task<DescriptorPtr> find_cached_entry(SessionContext& session, const QualifiedName& name) {
+  return session.catalog.find_entry(session.catalog.make_key(name), CatalogStore::Source::kCache);
+}
+
+// A plan outlives changes of privileges, so those in its own descriptors can be outdated.
+Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDescriptor& planned) {
+  if (planned.version == 0) co_return get_system_table(planned).descriptor;
+  DescriptorPtr entry = co_await find_cached_entry(session, planned.get_qualified_name());
+  if (entry && entry->oid == planned.oid) co_return entry;
+  throw SqlError(SqlState::kStalePlan, R"(relation "{}" has been dropped or renamed)",
+                 planned.name);
+}
+
+bool has_view_option(const RelationDescriptor& view, const std::string& name) {
+  const auto option = view.options.find(name);
+  return option != view.options.end() && parse_boolean_word(option->second) == true;
+}
+
+Privileges get_required_privileges(const RelationUse& use) {
+  const bool reads_column = use.column_reads && std::ranges::count(*use.column_reads, true) > 0;
+  return use.privileges | (reads_column ? kSelectPrivilege : 0);
+}
+
+// Whether the role can write rows of `table`, directly or through a view.
+Task<bool> can_write_rows(SessionContext& session, const RoleRights& rights, DescriptorPtr table) {
+  std::vector<QualifiedName> names{table->get_qualified_name()};
+  for (size_t index = 0; index < names.size(); ++index) {
+    const DescriptorPtr relation = co_await find_cached_entry(session, names[index]);
+    if (!relation) continue;
+    if ((rights.get_privileges(*relation) & (kInsertPrivilege | kUpdatePrivilege)) != 0)
+      co_return true;
+    for (const QualifiedName& name : relation->dependents) {
+      if (std::ranges::count(names, name) == 0) names.push_back(name);
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
+
+Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
+  const RoleRights caller = co_await session.access.load_rights();
+  if (caller.is_superuser()) co_return true;
+  bool can_read_targets = true;
+  for (const RelationUse& use : uses) {
+    const DescriptorPtr relation = co_await load_current_entry(session, *use.relation);
+    RoleRights rights = caller;
+    if (use.view == nullptr) {
+      if (relation->version != 0)
+        co_await session.access.require_schema_privilege(relation->schema, kUsagePrivilege);
+    } else if (!has_view_option(*use.view, "security_invoker")) {
+      const DescriptorPtr view = co_await load_current_entry(session, *use.view);
+      rights = co_await session.access.load_rights(get_owner_oid(*view));
+    }
+    const Privileges required = get_required_privileges(use);
+    for (const Privileges privilege :
+         {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege, kDeletePrivilege}) {
+      if ((required & privilege) != 0) rights.require_privilege(*relation, privilege);
+    }
+    // The planner can evaluate the caller's conditions on rows that a view excludes.
+    if (has_view_option(*relation, "security_barrier") &&
+        !caller.has_rights_of(get_owner_oid(*relation))) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          R"(security_barrier of view "{}" is not supported for other roles than its owner)",
+          relation->name);
+    }
+    if (required != kSelectPrivilege && (caller.get_privileges(*relation) & kSelectPrivilege) == 0)
+      can_read_targets = false;
+  }
+  co_return can_read_targets;
+}
+
+Task<> authorize_statement(SessionContext& session,
+                           std::shared_ptr<const CompiledStatement> compiled) {
+  CompiledStatement::Authorization result{session.settings.get_current_role().oid};
+  if (session.catalog.get_generation() != 0)
+    result.cache_generation = session.loop.descriptor_cache.get_generation();
+  result.can_read_targets = co_await authorize_relation_uses(session, compiled->relation_uses);
+  compiled->authorization = result;
+}
+
+void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
+                     SqlError& error) {
+  const uint32_t role_oid = session.settings.get_current_role().oid;
+  if (role_oid == kBootstrapRoleOid ||
+      (compiled.authorization.role_oid == role_oid && compiled.authorization.can_read_targets))
+    return;
+  for (const SqlState state : {SqlState::kNotNullViolation, SqlState::kCheckViolation,
+                               SqlState::kUniqueViolation, SqlState::kForeignKeyViolation}) {
+    if (error.sqlstate == state) error.detail.clear();
+  }
+}
+
+Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence) {
+  constexpr Privileges kPrivileges = kUsagePrivilege | kUpdatePrivilege;
+  const RoleRights rights = co_await session.access.load_rights();
+  if ((rights.get_privileges(*sequence) & kPrivileges) != 0) co_return;
+  // The default of an identity column needs no privilege on its sequence.
+  const SequenceDefinition& definition = get_sequence(*sequence);
+  if (!definition.owner_table.empty() && session.statement_uses_tables) {
+    const QualifiedName name{sequence->schema, definition.owner_table};
+    const DescriptorPtr table = co_await find_cached_entry(session, name);
+    const auto index = table ? table->find_column(definition.owner_column) : std::nullopt;
+    if (index && table->columns[*index].identity != ColumnIdentity::kNone) {
+      if (co_await can_write_rows(session, rights, table)) co_return;
+    }
+  }
+  rights.require_privilege(*sequence, kPrivileges);
+}
+
+}  // namespace tessera

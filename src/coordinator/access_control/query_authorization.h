@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/compiled_statement.h"
+#include "coordinator/session_context.h"
+
+// Checks the current role's privileges for reading and writing rows. The functions throw 42501.
+namespace tessera {
+
+// Whether `compiled` can run without authorize_statement.
+inline bool is_statement_authorized(const SessionContext& session,
+                                    const CompiledStatement& compiled) {
+  const uint32_t role_oid = session.settings.get_current_role().oid;
+  return role_oid == kBootstrapRoleOid ||
+         (compiled.authorization.role_oid == role_oid &&
+          compiled.authorization.cache_generation ==
+              session.loop.descriptor_cache.get_generation() &&
+          session.catalog.get_generation() != 0 &&
+          session.get_time() < session.loop.role_cache.refresh_time);
+}
+Task<> authorize_statement(SessionContext& session,
+                           std::shared_ptr<const CompiledStatement> compiled);
+
+// Returns whether the role may also read every relation that is written.
+Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
+
+// Removes the values of rows that the role may not read from an error of `compiled`.
+void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
+                     SqlError& error);
+
+Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence);
+
+}  // namespace tessera

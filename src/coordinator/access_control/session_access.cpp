@@ -1,0 +1,136 @@
+#include "coordinator/access_control/session_access.h"
+
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/session_context.h"
+#include "sql/parser/ast_access_control.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kRevisionLifetime = 1s;
+
+// No database has this OID, so no name of a statement resolves to the entry.
+CatalogKey make_roles_key() { return {1, "pg_catalog", "roles"}; }
+
+}  // namespace
+
+std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
+  RoleCache& cache = session_.loop.role_cache;
+  if (!cache.roles || cache.entry != entry) {
+    cache.roles = std::make_shared<RoleDirectory>(entry ? entry->encoded_roles : "",
+                                                  session_.loop.options.user);
+    cache.entry = entry;
+  }
+  return cache.roles;
+}
+
+Task<> SessionAccess::verify_revision() {
+  RoleCache& cache = session_.loop.role_cache;
+  const TimePoint start_time = session_.get_time();
+  cache.refresh_time = cache.expiry_time;
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
+  const uint64_t revision = decode_roles(entry)->get_list().revision();
+  if (std::exchange(cache.verified_revision, revision) != revision)
+    session_.loop.descriptor_cache.invalidate_all_keys();
+  cache.refresh_time = start_time + kRevisionLifetime / 2;
+  cache.expiry_time = start_time + kRevisionLifetime;
+}
+
+Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
+  if (session_.get_time() >= session_.loop.role_cache.refresh_time) co_await verify_revision();
+  co_return decode_roles(
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));
+}
+
+Task<RoleRights> SessionAccess::load_rights() {
+  return load_rights(session_.settings.get_current_role().oid);
+}
+
+Task<RoleRights> SessionAccess::load_rights(uint32_t role_oid) {
+  if (role_oid == kBootstrapRoleOid) co_return RoleRights();
+  const auto roles = co_await load_roles();
+  const DescriptorPtr database = co_await load_database();
+  co_return RoleRights(*roles, role_oid, get_owner_oid(*database));
+}
+
+Task<DescriptorPtr> SessionAccess::load_database() {
+  const CatalogKey key{.name = session_.catalog.get_database_name()};
+  DescriptorPtr database = co_await session_.catalog.find_entry(key, CatalogStore::Source::kCache);
+  if (database) co_return database;
+  throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", key.name);
+}
+
+Task<> SessionAccess::require_privilege(DescriptorPtr entry, Privileges privileges) {
+  (co_await load_rights()).require_privilege(*entry, privileges);
+}
+
+Task<bool> SessionAccess::has_schema_privilege(std::string schema, Privileges privilege) {
+  const RoleRights rights = co_await load_rights();
+  if (rights.is_superuser()) co_return true;
+  if (is_system_schema(schema)) co_return privilege == kUsagePrivilege;
+  if (is_temporary_schema(schema)) {
+    if (privilege == kUsagePrivilege) co_return true;
+    co_return (rights.get_privileges(*co_await load_database()) & kTemporaryPrivilege) != 0;
+  }
+  const CatalogKey key = session_.catalog.make_key({"", std::move(schema)});
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(key, CatalogStore::Source::kCache);
+  co_return !entry || (rights.get_privileges(*entry) & privilege) != 0;
+}
+
+Task<> SessionAccess::require_schema_privilege(std::string schema, Privileges privilege) {
+  if (co_await has_schema_privilege(schema, privilege)) co_return;
+  if (is_temporary_schema(schema)) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(permission denied to create temporary tables in database "{}")",
+                   session_.catalog.get_database_name());
+  }
+  throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for schema {}", schema);
+}
+
+Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {
+  DescriptorPtr entry = co_await session_.catalog.lock_entry(make_roles_key());
+  if (!entry) {
+    // An absent entry has no lock, so its first writers queue on that of the first database.
+    const CatalogKey database_key{.name = session_.loop.options.database};
+    co_await session_.catalog.lock_entry(database_key);
+    entry = co_await session_.catalog.lock_entry(make_roles_key());
+  }
+  co_return decode_roles(entry);
+}
+
+Task<> SessionAccess::store_roles(proto::RoleList list) {
+  const CatalogKey key = make_roles_key();
+  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(key);
+  RelationDescriptor entry{.name = key.name,
+                           .schema = key.schema,
+                           .kind = RelationKind::kRoleList,
+                           .database_oid = key.database_oid};
+  if (old_entry) entry = *old_entry;
+  list.set_revision(session_.loop.id_allocator.allocate_unique_id());
+  entry.encoded_roles = list.SerializeAsString();
+  if (old_entry) {
+    co_await session_.catalog.replace_entry(*old_entry, std::move(entry));
+  } else {
+    co_await session_.catalog.insert_entry(std::move(entry));
+  }
+}
+
+Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
+                                         RelationDescriptor entry) {
+  const auto roles = co_await lock_roles();
+  if (!session_.catalog.get_changes().contains(make_roles_key()))
+    co_await store_roles(roles->get_list());
+  co_await session_.catalog.replace_entry(old_entry, std::move(entry));
+}
+
+uint32_t SessionAccess::resolve_role(const RoleDirectory& roles, std::string_view role) const {
+  if (!role.empty() && role != ast::kSessionUserRole) return roles.get_role(role).oid();
+  const RoleIdentity& identity = role.empty() ? session_.settings.get_current_role()
+                                              : session_.settings.get_values().session_role;
+  if (roles.find_role(identity.oid) == nullptr) throw make_undefined_role_error(identity.name);
+  return identity.oid;
+}
+
+}  // namespace tessera

@@ -1,0 +1,78 @@
+#include "coordinator/access_control/session_identity.h"
+
+#include <absl/strings/ascii.h>
+
+#include "coordinator/access_control/role_directory.h"
+#include "pgwire/null_client.h"
+#include "pgwire/startup.h"
+#include "types/time_zone.h"
+
+namespace tessera {
+
+Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::string name) {
+  NullClient client;
+  SessionContext session(loop, {}, client);
+  const SessionTransaction::StatementScope scope(session.transaction);
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role* role = roles->find_role(name);
+  const int64_t now =
+      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop.event_loop.get_wall_time()));
+  if (role == nullptr || (role->has_password_expiry_time() && role->password_expiry_time() < now)) {
+    co_return std::nullopt;
+  }
+  co_return parse_scram_verifier(role->scram_verifier());
+}
+
+Task<> log_in_session(SessionContext& session, SessionStartup startup) {
+  const std::string name(find_startup_parameter(startup, "user"));
+  if (name.empty() || name == session.loop.options.user) co_return;
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role* role = roles->find_role(name);
+  if (role == nullptr || !role->can_log_in()) {
+    throw SqlError(SqlState::kInvalidAuthorizationSpecification,
+                   R"(role "{}" is not permitted to log in)", name);
+  }
+  const RoleRights rights = co_await session.access.load_rights(role->oid());
+  rights.require_privilege(*co_await session.access.load_database(), kConnectPrivilege);
+
+  SessionSettings defaults(session.loop.default_settings, {});
+  for (const auto& setting : role->settings()) {
+    defaults.change_setting(setting.name(), setting.value(), /*is_local=*/false);
+  }
+  defaults.change_roles({role->oid(), name, role->is_superuser()}, std::nullopt,
+                        /*is_local=*/false);
+  session.settings =
+      SessionSettings(std::make_shared<SettingValues>(defaults.get_values()), startup.parameters);
+}
+
+bool is_role_setting(std::string_view name) {
+  const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
+  return lowercase_name == "role" || lowercase_name == "session_authorization";
+}
+
+Task<> change_role_setting(SessionContext& session, std::string name,
+                           std::optional<std::string> value, bool is_local) {
+  SessionSettings& settings = session.settings;
+  const bool is_set_role = absl::AsciiStrToLower(name) == "role";
+  const RoleIdentity original =
+      is_set_role ? settings.get_values().session_role : settings.get_login_role();
+  if (!value || (is_set_role && value == "none")) {
+    co_return settings.change_roles(original, std::nullopt, is_local);
+  }
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role* role = roles->find_role(*value);
+  if (role == nullptr)
+    throw SqlError(SqlState::kInvalidParameterValue, R"(role "{}" does not exist)", *value);
+  const bool is_permitted =
+      roles->get_role(original.oid).is_superuser() ||
+      (is_set_role ? roles->is_member(original.oid, role->oid()) : original.oid == role->oid());
+  if (!is_permitted) {
+    throw SqlError(SqlState::kInsufficientPrivilege, R"(permission denied to set {} "{}")",
+                   is_set_role ? "role" : "session authorization", *value);
+  }
+  const RoleIdentity target{role->oid(), role->name(), role->is_superuser()};
+  settings.change_roles(is_set_role ? original : target,
+                        is_set_role ? std::optional(target) : std::nullopt, is_local);
+}
+
+}  // namespace tessera

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "coordinator/session_context.h"
+#include "pgwire/scram.h"
+
+// Which role a session acts as: login, SET ROLE and SET SESSION AUTHORIZATION.
+namespace tessera {
+
+// Returns nothing if there is no role `name`, or it has no password or an expired one.
+Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::string name);
+
+// Makes the authenticated user of `startup` the session's role, in the database that has been
+// selected. Throws 28000 or 42501 if it may not log in or connect.
+Task<> log_in_session(SessionContext& session, SessionStartup startup);
+
+bool is_role_setting(std::string_view name);
+// Like SessionSettings::change_setting, if is_role_setting(name).
+Task<> change_role_setting(SessionContext& session, std::string name,
+                           std::optional<std::string> value, bool is_local);
+
+}  // namespace tessera

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/parser/ast.h"
+
+// Records in BindingContext::relation_uses which privileges a statement needs.
+namespace tessera {
+
+struct StatementState;
+
+// One use of a relation. The descriptors are those of the BindingContext.
+struct RelationUse {
+  const RelationDescriptor* relation = nullptr;
+  // The view whose query has the use, or null.
+  const RelationDescriptor* view = nullptr;
+  Privileges privileges = 0;
+  // For the target of a modification: which columns it reads. Reading one needs SELECT too.
+  std::shared_ptr<std::deque<bool>> column_reads = nullptr;
+  // Identifies the use while the statement is bound.
+  const ast::TableName* syntax = nullptr;
+};
+
+void record_relation_read(StatementState& state, const ast::TableName& name,
+                          const RelationDescriptor& relation);
+// Returns the flags that the target's scope must set, or null if nothing is recorded.
+std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
+                                        Privileges privileges);
+// `select` has a locking clause, and its FROM has been bound.
+void record_row_locks(StatementState& state, const ast::SelectStatement& select,
+                      const ast::LockingClause& locking);
+
+}  // namespace tessera
