@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "coordinator/statement_compiler.h"
+#include "transaction/distributed_transaction.h"
 
 namespace tessera {
 
@@ -34,6 +35,8 @@ struct Portal {
   std::unique_ptr<StatementExecution> execution;
   // For DECLARE: receives the rows instead of the client.
   Cursor* cursor = nullptr;
+  // For a cursor that starts at its first FETCH: what DECLARE saw.
+  std::optional<StatementView> view = std::nullopt;
   // For EXPLAIN ANALYZE, whose rows are discarded.
   PlanStatistics* statistics = nullptr;
 };

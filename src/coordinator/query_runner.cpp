@@ -23,6 +23,14 @@ class ResultWriter {
         discards_rows_(portal.statistics != nullptr),
         sends_description_(portal.sends_description && compiled_.returns_rows) {
     if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
+    if (portal.view && !std::ranges::equal(cursor_->get_columns(), compiled_.plan->result_columns,
+                                           [](const ResultColumn& left, const ResultColumn& right) {
+                                             return left.name == right.name &&
+                                                    left.type == right.type;
+                                           })) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "the cursor's result columns have changed since DECLARE");
+    }
     if (cursor_ != nullptr) cursor_->set_columns(compiled_.plan->result_columns);
   }
 
@@ -112,6 +120,9 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
         decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index], {});
   }
   portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+  if (portal.view) {
+    session.transaction.get_distributed_transaction().adopt_statement_view(*portal.view);
+  }
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 

@@ -1,5 +1,7 @@
 #include "coordinator/utility_runner.h"
 
+#include <numeric>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
@@ -103,9 +105,21 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
              .cursor = cursor.get()});
-  // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
-  const bool reads_all = statement.is_holdable || !can_suspend_plan(plan);
-  co_await fill_cursor(*cursor, reads_all ? kNoRowLimit : 1);
+  if (plan.takes_locks) {
+    // The first FETCH locks the rows, and skips those that the transaction has changed by then.
+    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+    session_.transaction.begin_statement(/*is_last_statement=*/false);
+    // The plan can be stale, so the snapshot covers all relations and shards.
+    std::vector<ShardId> shard_ids(transaction.get_shard_count());
+    std::iota(shard_ids.begin(), shard_ids.end(), 0);
+    co_await transaction.acquire_snapshot({}, shard_ids);
+    cursor->set_columns(plan.result_columns);
+    cursor->source->view = transaction.get_statement_view();
+  } else {
+    // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
+    const bool reads_all = statement.is_holdable || !can_suspend_plan(plan);
+    co_await fill_cursor(*cursor, reads_all ? kNoRowLimit : 1);
+  }
   portals_.attach_to_savepoint(portal);
   session_.cursors.add_cursor(statement, std::move(cursor), portal.savepoint_number);
 }

@@ -30,6 +30,12 @@ struct StatementOptions {
   bool allows_parallel_commit = true;
 };
 
+// What a statement sees: a snapshot, and the writes of the transaction's earlier commands.
+struct StatementView {
+  Timestamp snapshot = 0;
+  uint32_t command_id = 0;
+};
+
 // A change of a relation's descriptor version on its shards.
 struct RelationChange {
   RelationId relation_id = 0;
@@ -84,6 +90,10 @@ class DistributedTransaction : public ShardDispatcher {
   [[nodiscard]] virtual Timestamp get_shareable_snapshot() const = 0;
   // Takes a result of that method for an open transaction, before this one has read anything.
   virtual void adopt_snapshot(Timestamp snapshot) = 0;
+  // Returns the view of the current statement, which has called acquire_snapshot.
+  [[nodiscard]] virtual StatementView get_statement_view() const = 0;
+  // Gives the current statement, which may lock rows but not write them, an earlier one's view.
+  virtual void adopt_statement_view(StatementView view) = 0;
 
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;

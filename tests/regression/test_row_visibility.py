@@ -43,3 +43,20 @@ def test_own_increment_of_added_escrow_column_is_visible(cluster):
     other.run_query("UPDATE accounts SET cents = cents + 1 WHERE id = 1")
     session.run_query("UPDATE accounts SET cents = cents + 100 WHERE id = 1")
     assert session.fetch_value("SELECT cents FROM accounts") == 110
+
+
+def test_locking_cursor_keeps_snapshot_and_columns_of_declare(cluster):
+    """Another session inserts a row, and then adds a column, before a cursor's first FETCH."""
+    session, other = cluster.open_sessions(2)
+    session.run_query("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
+    declare = "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM jobs FOR UPDATE"
+    session.run_query(declare)
+    other.run_query("INSERT INTO jobs VALUES (2)")
+    assert session.run_query("FETCH ALL all_jobs") == [(1,)]
+    session.run_query("COMMIT")
+    session.run_query(declare)
+    alter = other.start_query("ALTER TABLE jobs ADD COLUMN state text")
+    result = session.try_query("FETCH ALL all_jobs")
+    assert (result.sqlstate, result.rows) in [(None, [(1,), (2,)]), ("40001", None)]
+    session.run_query("ROLLBACK")
+    assert alter.result().sqlstate is None

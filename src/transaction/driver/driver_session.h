@@ -66,6 +66,8 @@ struct StatementRecord {
   StatementOptions options;
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
+  // If not 0, the statement sees only the writes of the commands before this one.
+  uint32_t view_command_id = 0;
   // A rollback is in progress, and cannot be canceled.
   bool is_rollback = false;
   std::unique_ptr<SqlError> cancellation;

@@ -31,6 +31,7 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       new_relation_version_(new_relation_version),
       transaction_number_(session.transaction_number),
       command_id_(session.command_id),
+      view_command_id_(session.statement.view_command_id),
       snapshot_(session.statement.snapshot),
       shard_count_(request_.shards.size()),
       savepoint_id_(rollback_savepoint_id),
@@ -164,7 +165,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_snapshot(snapshot_);
   request.set_min_timestamp(session_.latest_timestamp);
   request.set_transaction_id(transaction.id);
-  request.set_command_id(command_id_);
+  request.set_command_id(view_command_id_ != 0 ? view_command_id_ : command_id_);
   request.set_is_pipelined(follows_unanswered_call());
   session_.add_predecessor_ids(request);
   request.set_reports_reads(reports_reads_);

@@ -69,6 +69,7 @@ class RequestStream final : public ShardStream {
   std::optional<uint64_t> new_relation_version_;
   uint64_t transaction_number_;
   uint32_t command_id_;
+  uint32_t view_command_id_;
   Timestamp snapshot_;
   size_t shard_count_;
   // The undo mark that the shards record before the request, or roll back to. 0 means none.

@@ -89,6 +89,7 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
+    if (session_.statement.view_command_id != 0) co_return;
     session_.statement.snapshot =
         session_.statement.options.isolation_level != IsolationLevel::kReadCommitted
             ? co_await acquire_transaction_snapshot(session_)
@@ -103,6 +104,15 @@ class SessionTransaction final : public DistributedTransaction {
     session_.observe_timestamp(snapshot);
     session_.retain_snapshot(snapshot);
     session_.transaction.snapshot = snapshot;
+  }
+
+  [[nodiscard]] StatementView get_statement_view() const override {
+    return {session_.statement.snapshot, session_.command_id};
+  }
+
+  void adopt_statement_view(StatementView view) override {
+    session_.statement.snapshot = view.snapshot;
+    session_.statement.view_command_id = view.command_id;
   }
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {

@@ -1,0 +1,22 @@
+-- Checks that a FOR UPDATE cursor skips rows that its transaction changed after DECLARE.
+SET client_min_messages = warning;
+DROP TABLE IF EXISTS jobs;
+CREATE TABLE jobs (job_id integer PRIMARY KEY, state text);
+INSERT INTO jobs VALUES (1, 'queued'), (2, 'queued');
+BEGIN;
+DECLARE queued_jobs CURSOR FOR SELECT * FROM jobs ORDER BY job_id FOR UPDATE;
+DELETE FROM jobs WHERE job_id = 2;
+FETCH ALL queued_jobs;
+COMMIT;
+INSERT INTO jobs VALUES (2, 'queued'), (3, 'queued');
+BEGIN;
+UPDATE jobs SET state = 'earlier' WHERE job_id = 3;
+DECLARE all_jobs CURSOR FOR SELECT * FROM jobs ORDER BY job_id FOR UPDATE;
+DECLARE one_job CURSOR FOR SELECT * FROM jobs WHERE job_id = 2 FOR SHARE;
+UPDATE jobs SET state = 'later' WHERE job_id = 2;
+INSERT INTO jobs VALUES (4, 'later');
+FETCH ALL all_jobs;
+FETCH ALL one_job;
+SELECT * FROM jobs ORDER BY job_id;
+COMMIT;
+DROP TABLE jobs;
