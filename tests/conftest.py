@@ -1,17 +1,16 @@
 """Fixtures that run clusters of real processes. TESSERA_BINARY selects another build."""
 
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
 
 from client_database import ClientDatabase
-from local_cluster import LocalCluster
+from local_cluster import ClusterFactory, LocalCluster
 from postgres_server import PostgresServer, run_postgres_server
 
 LOG_EXCERPT_LINE_COUNT = 15
-ClusterFactory = Callable[..., LocalCluster]
 
 
 def remove_cluster(cluster: LocalCluster) -> None:

@@ -26,6 +26,7 @@ DEFAULT_SETTINGS = {"workers": 4, "shards": 32, "threads": 2, "cache_mib": 64}
 SQL_PORT_RANGE = range(9000, 9700)
 
 Node = dict[str, Any]
+ClusterFactory = Callable[..., "LocalCluster"]
 _port_locks: list[IO[str]] = []
 
 

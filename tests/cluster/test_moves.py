@@ -15,8 +15,7 @@ from typing import Any
 import psycopg
 import pytest
 
-from conftest import ClusterFactory
-from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera, wait_until
+from local_cluster import ClusterFactory, TESSERA_BINARY, LocalCluster, run_tessera, wait_until
 
 ROW_COUNT = 2000
 Connection = psycopg.Connection[Any]
