@@ -82,6 +82,14 @@ class CostFreeCluster final : public ShardDispatcher, public ShardAccess {
   Task<bool> insert_row(ShardId, RelationId, std::string_view, std::string) override {
     co_return true;
   }
+  Task<> fix_snapshot(ShardId, RelationId) override { co_return; }
+  Task<> overwrite_row(ShardId, RelationId, std::string_view, std::optional<std::string>) override {
+    co_return;
+  }
+  Task<std::optional<std::string>> lock_newest_row(ShardId, RelationId, std::string_view) override {
+    co_return std::nullopt;
+  }
+  void release_unused_lock(ShardId, RelationId, std::string_view) override {}
   std::string generate_row_key(ShardId) override { throw std::logic_error("no primary key"); }
   Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId, RelationId, std::string_view,
                                                            bool) override {

@@ -35,6 +35,8 @@ struct FunctionContext : FormatContext {
     Value pattern;
     uint32_t flags = 0;
     std::shared_ptr<const re2::RE2> expression;
+    // See pattern_alternatives.h.
+    std::vector<std::shared_ptr<const re2::RE2>> variants;
   };
   std::vector<CompiledPattern> compiled_patterns = {};
   // The same for the last template and the last jsonpath.

@@ -353,7 +353,7 @@ class PathEvaluator {
         (has_flag('m') ? kAnchorsAtNewlines : 0) | (has_flag('q') ? kIsLiteralPattern : 0);
     const std::string_view text = item.get_string();
     return RE2::PartialMatch({text.data(), text.size()},
-                             compile_pattern(node.literal, flags, text, context_));
+                             *compile_pattern(node.literal, flags, text, context_).expression);
   }
 
   // In lax mode a true pair decides, and in strict mode an unknown one.

@@ -1,6 +1,7 @@
 #include "sql/functions/regular_expression.h"
 
 #include "common/sql_error.h"
+#include "sql/functions/pattern_alternatives.h"
 #include "sql/functions/pattern_reduction.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
@@ -149,12 +150,13 @@ bool prefers_longest_match(string_view pattern) {
 
 }  // namespace
 
-const RE2& compile_pattern(const Value& pattern, uint32_t flags, string_view text,
-                           FunctionContext& context) {
+const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, uint32_t flags,
+                                                        string_view text,
+                                                        FunctionContext& context) {
   if (count_characters(text) == text.size()) flags |= kIsForAsciiText;
   auto& cache = context.compiled_patterns;
   for (const auto& entry : cache) {
-    if (entry.flags == flags && entry.pattern == pattern) return *entry.expression;
+    if (entry.flags == flags && entry.pattern == pattern) return entry;
   }
   const string_view source = pattern.get_string();
   const bool is_literal = (flags & kIsLiteralPattern) != 0;
@@ -180,8 +182,9 @@ const RE2& compile_pattern(const Value& pattern, uint32_t flags, string_view tex
     throw_invalid_pattern(expression->error().substr(0, expression->error().find(": ")));
   }
   if (cache.size() == kMaxCompiledPatternCount) cache.erase(cache.begin());
-  cache.push_back({depends_on_text ? Value() : pattern, flags, std::move(expression)});
-  return *cache.back().expression;
+  cache.push_back({depends_on_text ? Value() : pattern, flags, expression,
+                   compile_later_alternatives(*expression)});
+  return cache.back();
 }
 
 }  // namespace tessera

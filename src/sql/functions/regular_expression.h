@@ -22,7 +22,8 @@ inline constexpr uint32_t kIsNewlineSensitive = kAnchorsAtNewlines | kExcludesNe
 
 // Translates a pattern of PostgreSQL's syntax for matching `text`. The result is valid until the
 // next call. Throws 2201B, or 0A000 for a construct that RE2 does not have.
-const RE2& compile_pattern(const Value& pattern, uint32_t flags, std::string_view text,
-                           FunctionContext& context);
+const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, uint32_t flags,
+                                                        std::string_view text,
+                                                        FunctionContext& context);
 
 }  // namespace tessera

@@ -1,4 +1,5 @@
 #include "common/sql_error.h"
+#include "sql/functions/pattern_alternatives.h"
 #include "sql/functions/registry_builder.h"
 #include "sql/functions/regular_expression.h"
 #include "types/array.h"
@@ -16,7 +17,8 @@ using Values = std::span<const Value>;
 template <uint32_t kFlags, bool kExpected>
 bool test_match(string_view text, const Value& pattern, FunctionContext& context) {
   return RE2::PartialMatch({text.data(), text.size()},
-                           compile_pattern(pattern, kFlags, text, context)) == kExpected;
+                           *compile_pattern(pattern, kFlags, text, context).expression) ==
+         kExpected;
 }
 
 struct Options {
@@ -54,8 +56,8 @@ class MatchFinder {
   MatchFinder(string_view text, const Value& pattern, Options options, FunctionContext& context,
               int64_t start = 1)
       : text_(text),
-        expression_(compile_pattern(pattern, options.flags | kLocatesMatch, text, context)),
-        groups_(1 + expression_.NumberOfCapturingGroups()),
+        pattern_(compile_pattern(pattern, options.flags | kLocatesMatch, text, context)),
+        groups_(1 + pattern_.expression->NumberOfCapturingGroups()),
         offset_(get_character_offset(text, start - 1)) {
     if (offset_ == text.size() && start > 1 + static_cast<int64_t>(count_characters(text)))
       ++offset_;
@@ -63,9 +65,11 @@ class MatchFinder {
 
   bool find_next_match() {
     if (offset_ > text_.size() ||
-        !expression_.Match({text_.data(), text_.size()}, offset_, text_.size(), RE2::UNANCHORED,
-                           groups_.data(), static_cast<int>(groups_.size())))
+        !pattern_.expression->Match({text_.data(), text_.size()}, offset_, text_.size(),
+                                    RE2::UNANCHORED, groups_.data(),
+                                    static_cast<int>(groups_.size())))
       return false;
+    check_group_division(pattern_.variants, text_, groups_);
     offset_ = get_end(0);
     if (groups_[0].empty())
       offset_ += std::max<size_t>(get_character_offset(text_.substr(offset_), 1), 1);
@@ -108,7 +112,7 @@ class MatchFinder {
 
  private:
   string_view text_;
-  const RE2& expression_;
+  const FunctionContext::CompiledPattern& pattern_;
   absl::InlinedVector<re2::StringPiece, 4> groups_;
   size_t offset_;
 };
@@ -285,12 +289,13 @@ void register_regular_expression_functions(RegistryBuilder& builder) {
                          return finder.find_next_match() ? finder.get_group(finder.resolve_group(1))
                                                          : Value();
                        });
-  add_overloads(builder, "regexp_like", {kText, kText, kText}, 2, kBool,
-                [](string_view text, const Value& pattern, Values flags, FunctionContext& context) {
-                  return RE2::PartialMatch(
-                      {text.data(), text.size()},
-                      compile_pattern(pattern, parse_options(flags).flags, text, context));
-                });
+  add_overloads(
+      builder, "regexp_like", {kText, kText, kText}, 2, kBool,
+      [](string_view text, const Value& pattern, Values flags, FunctionContext& context) {
+        return RE2::PartialMatch(
+            {text.data(), text.size()},
+            *compile_pattern(pattern, parse_options(flags).flags, text, context).expression);
+      });
   add_overloads(builder, "regexp_match", {kText, kText, kText}, 2, kTextArray,
                 kFunction<find_match>);
   add_overloads(builder, "regexp_matches", {kText, kText, kText}, 2, kTextArray,
