@@ -66,15 +66,34 @@ void AsioLoop::submit_blocking(BlockingPool pool, Callback work, Callback comple
       });
 }
 
-void AsioLoop::run_loop() {
+bool AsioLoop::start_computation(Computation& computation) {
+  return is_running_ ? thread_.start_computation(computation)
+                     : EventLoop::start_computation(computation);
+}
+
+void AsioLoop::run_loop(std::string thread_name) {
   is_running_ = true;
-  while (is_running_) {
-    poll_events();
-    DescriptorWatcher::dispatch_events(ready_watchers_);
-    run_posted_callbacks();
-    timers_.run_expired(get_time(), is_running_);
-    ready_queue_.run_all(is_running_);
-  }
+  thread_.run_body(std::move(thread_name), [this] {
+    while (is_running_) run_iteration();
+  });
+}
+
+void AsioLoop::run_iteration() {
+  poll_events();
+  bool has_foreground_work = !ready_watchers_.empty();
+  DescriptorWatcher::dispatch_events(ready_watchers_);
+  has_foreground_work |= run_posted_callbacks();
+  timers_.run_expired(get_time(), is_running_);
+  ready_queue_.run_all(is_running_);
+  if (!background_queue_.is_empty()) run_background_slice(has_foreground_work);
+}
+
+void AsioLoop::run_background_slice(bool has_foreground_work) {
+  const TimePoint start_time = get_time();
+  if (has_foreground_work && !background_queue_.is_slice_due(start_time)) return;
+  background_queue_.take_next_task()();
+  ready_queue_.run_all(is_running_);
+  background_queue_.record_slice(start_time, get_time());
 }
 
 void AsioLoop::request_stop() {
@@ -83,7 +102,9 @@ void AsioLoop::request_stop() {
 
 void AsioLoop::poll_events() {
   const TimePoint deadline = timers_.get_next_deadline();
-  if (ready_queue_.is_empty() && ready_watchers_.empty()) wait_for_event(deadline);
+  if (ready_queue_.is_empty() && ready_watchers_.empty() && background_queue_.is_empty()) {
+    wait_for_event(deadline);
+  }
   for (size_t count = 0; count < kMaxEventsPerPoll && context_.poll_one() > 0; ++count) {
   }
 }
@@ -129,14 +150,16 @@ bool AsioLoop::prepare_sleep() {
   return needs_wake_;
 }
 
-void AsioLoop::run_posted_callbacks() {
+bool AsioLoop::run_posted_callbacks() {
   {
     const std::lock_guard lock(posted_mutex_);
     needs_wake_ = false;
     running_posted_.swap(posted_);
   }
   for (Callback& callback : running_posted_) callback();
+  const bool has_callbacks = !running_posted_.empty();
   running_posted_.clear();
+  return has_callbacks;
 }
 
 void AsioLoop::drop_queued_work() {

@@ -10,9 +10,11 @@
 #include <random>
 #include <vector>
 
+#include "runtime/background_queue.h"
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/descriptor_watcher.h"
 #include "runtime/event_loop.h"
+#include "runtime/loop_thread.h"
 #include "runtime/network.h"
 #include "runtime/ready_queue.h"
 #include "runtime/timer_queue.h"
@@ -20,13 +22,13 @@
 namespace tessera {
 
 // Indexed by BlockingPool.
-using BlockingThreadPools = std::array<BlockingThreadPool, 3>;
+using BlockingThreadPools = std::array<BlockingThreadPool, 4>;
 
 // The EventLoop of a real thread. Private to src/runtime.
 //
 // One iteration polls, then handles socket events, posted callbacks and timers, then runs
 // coroutines and deferred callbacks. Input that arrives meanwhile waits for the next iteration, so
-// batches grow with the load and no stage starves.
+// batches grow with the load and no stage starves. It ends with at most one background slice.
 class AsioLoop : public EventLoop {
  public:
   // See ProcessRuntimeOptions for `busy_poll_duration`.
@@ -49,9 +51,10 @@ class AsioLoop : public EventLoop {
   }
   void cancel_timer(TimerId timer_id) override { timers_.cancel_timer(timer_id); }
   void submit_blocking(BlockingPool pool, Callback work, Callback completion) override;
+  bool start_computation(Computation& computation) override;
 
-  // Runs iterations on the calling thread until request_stop.
-  void run_loop();
+  // Runs iterations until request_stop, at first on the calling thread.
+  void run_loop(std::string thread_name);
   // Thread-safe.
   void request_stop();
   void drop_queued_work();
@@ -65,6 +68,11 @@ class AsioLoop : public EventLoop {
   DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
 
  private:
+  void post_background(Duration used_time, Callback resume) override {
+    background_queue_.add_task(get_time(), used_time, std::move(resume));
+  }
+  void run_iteration();
+  void run_background_slice(bool has_foreground_work);
   void poll_events();
   // Waits until there is I/O or a posted callback, or `deadline` has come.
   void wait_for_event(TimePoint deadline);
@@ -72,7 +80,8 @@ class AsioLoop : public EventLoop {
   bool poll_without_sleep(TimePoint deadline);
   // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
   bool prepare_sleep();
-  void run_posted_callbacks();
+  // Returns whether there were any.
+  bool run_posted_callbacks();
 
   BlockingThreadPools& pools_;
   const Duration busy_poll_duration_;
@@ -89,6 +98,8 @@ class AsioLoop : public EventLoop {
   std::mt19937_64 random_;
   DescriptorWatcher::ReadyList ready_watchers_;
   ReadyQueue ready_queue_;
+  BackgroundQueue background_queue_;
+  LoopThread thread_{*this};
   TimerQueue timers_;
   std::vector<Callback> running_posted_;
   bool is_running_ = false;

@@ -5,6 +5,7 @@
 #include <exception>
 
 #include "common/check.h"
+#include "runtime/computation.h"
 
 namespace tessera {
 namespace {
@@ -80,6 +81,16 @@ Task<> EventLoop::sleep_for(Duration duration) {
 
 Task<> EventLoop::yield_thread() {
   co_await CallbackAwaiter(*this, [&](Callback wake) { post_callback(std::move(wake)); });
+}
+
+Task<> EventLoop::yield_to_foreground(Duration used_time) {
+  co_await CallbackAwaiter(*this,
+                           [&](Callback wake) { post_background(used_time, std::move(wake)); });
+}
+
+bool EventLoop::start_computation(Computation& computation) {
+  computation.run_work();
+  return true;
 }
 
 Task<> EventLoop::run_blocking(BlockingPool pool, Callback work) {

@@ -24,10 +24,16 @@ constexpr TimePoint add_saturating(TimePoint time, Duration duration) {
   return duration > 0ns && time > TimePoint::max() - duration ? TimePoint::max() : time + duration;
 }
 
+// How long a task runs before it yields.
+inline constexpr Duration kTimeSliceLength = 200us;
+// A Computation that has used this much CPU time can be detached from its loop.
+inline constexpr Duration kLongComputationDuration = 500us;
+
+class Computation;
 class Network;
 
 // Separate thread pools keep log syncs from queueing behind scans.
-enum class BlockingPool : uint8_t { kLog, kRead, kBackground };
+enum class BlockingPool : uint8_t { kLog, kRead, kBackground, kComputation };
 
 // One thread's scheduler, and its only source of time, randomness and concurrency, so that the
 // same code runs on real threads and in the deterministic simulation. Only post_callback is
@@ -61,17 +67,26 @@ class EventLoop {
   virtual void cancel_timer(TimerId timer_id) = 0;
   // Runs `work` on a thread of `pool`, then `completion` on this loop. `work` must not throw.
   virtual void submit_blocking(BlockingPool pool, Callback work, Callback completion) = 0;
+  // Returns true if `computation` has ended, or false if it has been detached: the caller must
+  // then await its end. Computations cannot be nested.
+  virtual bool start_computation(Computation& computation);
 
   // Runs `task` until its first suspension and then owns it. An escaping exception aborts the
   // process.
   void spawn_task(Task<> task);
   Task<> sleep_for(Duration duration);
-  // Suspends until the loop has polled for I/O. Long computations call it between batches.
+  // Suspends until the loop has polled for I/O. The task stays in the foreground.
   Task<> yield_thread();
+  // Suspends a long task, which has run for `used_time`, until the loop has time for its next
+  // slice.
+  Task<> yield_to_foreground(Duration used_time = Duration::max());
   // Runs `work` on a thread of `pool` and rethrows its exception.
   Task<> run_blocking(BlockingPool pool, Callback work);
 
  protected:
+  virtual void post_background(Duration /*used_time*/, Callback resume) {
+    post_callback(std::move(resume));
+  }
   // Afterwards, spawn_task destroys its task without running it, until enable_spawning.
   void destroy_spawned_tasks();
   void enable_spawning();

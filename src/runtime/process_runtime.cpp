@@ -35,7 +35,8 @@ class AsioRuntime : public ProcessRuntime {
         corruption_handler_(options.corruption_handler),
         pools_{{{"pool-log", options.log_thread_count, ThreadPriority::kLowLatency},
                 {"pool-read", options.read_thread_count},
-                {"pool-background", options.background_thread_count, ThreadPriority::kBackground}}},
+                {"pool-background", options.background_thread_count, ThreadPriority::kBackground},
+                {"pool-compute", options.loop_count + 1, ThreadPriority::kComputation}}},
         handshake_pool_("pool-tls", options.loop_count),
         signals_(main_context_) {
     TESSERA_CHECK(options.loop_count > 0, "loop_count is 0");
@@ -79,10 +80,8 @@ class AsioRuntime : public ProcessRuntime {
     std::vector<std::thread> threads;
     threads.reserve(loops_.size());
     for (size_t index = 0; index < loops_.size(); ++index) {
-      threads.emplace_back([this, index] {
-        set_current_thread_name(fmt::format("{}-{}", thread_name_, index));
-        loops_[index]->run_loop();
-      });
+      threads.emplace_back(
+          [this, index] { loops_[index]->run_loop(fmt::format("{}-{}", thread_name_, index)); });
     }
     wait_for_signal();
     main_context_.run();

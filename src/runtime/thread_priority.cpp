@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kLowLatencySliceNanoseconds = 100'000;
 // A lower priority would starve a thread that holds RocksDB's mutex, on a busy machine.
 constexpr int kBackgroundNiceIncrement = 5;
+constexpr int kComputationNiceIncrement = 10;
 
 // The first version of sched_setattr's argument, which glibc 2.36 does not declare.
 struct SchedulingAttributes {
@@ -27,7 +28,7 @@ struct SchedulingAttributes {
 
 }  // namespace
 
-void set_current_thread_priority(ThreadPriority priority) {
+void set_thread_priority(pid_t thread_id, ThreadPriority priority) {
   if (priority == ThreadPriority::kNormal) return;
   // The id of the process is that of its main thread, whose priority never changes.
   SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, getpid())};
@@ -35,9 +36,10 @@ void set_current_thread_priority(ThreadPriority priority) {
     attributes.runtime = kLowLatencySliceNanoseconds;
   } else {
     attributes.policy = SCHED_BATCH;
-    attributes.nice += kBackgroundNiceIncrement;
+    attributes.nice += priority == ThreadPriority::kBackground ? kBackgroundNiceIncrement
+                                                               : kComputationNiceIncrement;
   }
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  syscall(SYS_sched_setattr, thread_id, &attributes, 0);
 }
 
 }  // namespace tessera

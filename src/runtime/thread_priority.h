@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 
 namespace tessera {
@@ -11,10 +13,15 @@ enum class ThreadPriority : uint8_t {
   kLowLatency,
   // Never preempts another thread, and gets a quarter of a contended core.
   kBackground,
+  // Like kBackground, with a tenth of a contended core.
+  kComputation,
 };
 
-// Applies to the calling thread, and to the threads that it creates. A failure is ignored, because
-// the priority only affects latency.
-void set_current_thread_priority(ThreadPriority priority);
+// Applies to a thread of this process, and to the threads that it creates. A failure is ignored,
+// because the priority only affects latency.
+void set_thread_priority(pid_t thread_id, ThreadPriority priority);
+inline void set_current_thread_priority(ThreadPriority priority) {
+  set_thread_priority(0, priority);
+}
 
 }  // namespace tessera

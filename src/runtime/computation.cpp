@@ -1,0 +1,53 @@
+#include "runtime/computation.h"
+
+#include "common/sql_error.h"
+
+namespace tessera {
+namespace {
+
+thread_local const Computation* current_computation = nullptr;
+thread_local const LoopClaim* current_claim = nullptr;
+
+}  // namespace
+
+void Computation::run_work() noexcept {
+  current_computation = this;
+  try {
+    work_();
+  } catch (...) {
+    error_ = std::current_exception();
+  }
+  current_computation = nullptr;
+}
+
+Task<bool> Computation::wait_for_end(EventLoop& loop, TimePoint deadline) {
+  if (!has_ended_) co_await ended_.wait_for_notification(loop, deadline);
+  co_return has_ended_;
+}
+
+void Computation::throw_if_interrupted() {
+  if (current_computation != nullptr &&
+      current_computation->is_interrupted_.load(std::memory_order_relaxed)) {
+    throw SqlError(SqlState::kQueryCanceled, "canceling statement");
+  }
+}
+
+Task<> run_computation(EventLoop& loop, absl::FunctionRef<void()> work) {
+  Computation computation(work);
+  if (!loop.start_computation(computation)) co_await computation.wait_for_end(loop);
+  computation.rethrow_error();
+}
+
+LoopAccess::LoopAccess() : is_granted_(current_claim == nullptr || current_claim->try_acquire()) {}
+
+LoopAccess::~LoopAccess() {
+  if (is_granted_ && current_claim != nullptr) current_claim->release_loop();
+}
+
+void LoopClaim::run_computation(Computation& computation) const {
+  current_claim = this;
+  computation.run_work();
+  current_claim = nullptr;
+}
+
+}  // namespace tessera
