@@ -220,7 +220,8 @@ CREATE ROLE denied SUPERUSER
 CREATE ROLE interns ADMIN clerk
 ALTER ROLE interns RENAME TO trainees
 SET SESSION AUTHORIZATION clerk
-GRANT trainees TO auditor
+GRANT trainees TO auditor GRANTED BY owner_role
+GRANT trainees TO auditor GRANTED BY clerk
 RESET SESSION AUTHORIZATION
 GRANT pg_read_all_data TO trainees
 SET ROLE trainees

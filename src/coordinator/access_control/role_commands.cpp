@@ -209,6 +209,7 @@ Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& stateme
 
 Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement& statement) {
   RoleEditor editor(session, co_await session.access.lock_roles());
+  editor.set_grantor(editor.get_role(statement.grantor));
   const auto change_member =
       statement.is_revoke ? &RoleEditor::remove_member : &RoleEditor::add_member;
   for (const std::string& role : statement.roles) {

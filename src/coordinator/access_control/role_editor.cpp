@@ -86,6 +86,13 @@ void RoleEditor::require_admin_option(const proto::Role& role) const {
                  role.name());
 }
 
+void RoleEditor::set_grantor(const proto::Role& grantor) {
+  if (grantor.oid() != actor_.oid() && !actor_.is_superuser()) {
+    throw SqlError(SqlState::kInsufficientPrivilege, "must be superuser to set grantor");
+  }
+  grantor_oid_ = grantor.oid();
+}
+
 void RoleEditor::add_member(const proto::Role& role, proto::Role& member, bool has_admin_option) {
   require_admin_option(role);
   if (role.oid() == kDatabaseOwnerRoleOid || member.oid() == kDatabaseOwnerRoleOid) {
@@ -107,7 +114,7 @@ void RoleEditor::add_member(const proto::Role& role, proto::Role& member, bool h
   }
   proto::Role::Membership& membership = is_new ? *member.add_memberships() : *existing;
   membership.set_role_oid(role.oid());
-  membership.set_grantor_oid(actor_.oid());
+  membership.set_grantor_oid(grantor_oid_);
   membership.set_has_admin_option(has_admin_option);
 }
 

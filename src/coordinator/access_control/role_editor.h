@@ -22,6 +22,8 @@ class RoleEditor {
   proto::Role& add_role(uint32_t oid, const std::string& name);
   void set_name(proto::Role& role, const std::string& name) const;
   void remove_role(uint32_t oid);
+  // Applies to later calls of add_member. Only a superuser can name another role than its own.
+  void set_grantor(const proto::Role& grantor);
   void add_member(const proto::Role& role, proto::Role& member, bool has_admin_option);
   void remove_member(const proto::Role& role, proto::Role& member, bool is_only_admin_option);
   Task<> store_changes() { return session_.access.store_roles(std::move(list_)); }
@@ -33,6 +35,7 @@ class RoleEditor {
   const std::shared_ptr<const RoleDirectory> original_;
   const proto::Role& actor_;
   proto::RoleList list_;
+  uint32_t grantor_oid_ = actor_.oid();
 };
 
 // Throws 42939 for a name with the prefix of the predefined roles.

@@ -35,6 +35,7 @@ struct GrantRoleStatement {
   std::vector<std::string> roles;
   std::vector<std::string> members;
   bool has_admin_option = false;
+  std::string grantor;
 };
 
 // CREATE ROLE or ALTER ROLE with options. The `list` of an option has roles.

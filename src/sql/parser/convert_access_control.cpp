@@ -48,9 +48,8 @@ ast::GrantStatement convert_grant(const GrantStmt& node) {
 }
 
 ast::GrantRoleStatement convert_grant_role(const GrantRoleStmt& node) {
-  if (node.grantor != nullptr) throw_unsupported("GRANTED BY for a role");
   return {!node.is_grant, convert_privileges(node.granted_roles), convert_roles(node.grantee_roles),
-          node.admin_opt};
+          node.admin_opt, node.grantor != nullptr ? convert_role(*node.grantor) : ""};
 }
 
 std::vector<ast::Option> convert_role_options(const List* list) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <list>
 #include <map>
 #include <string>
 #include <utility>
@@ -175,6 +176,16 @@ TEST(PgwireProtocol, EnforcesAuthenticationTimeoutAndConnectionLimit) {
   EXPECT_EQ(Client(server).exchange_bytes(SimulatedServer::get_login_bytes()), "RRRRE(53300).");
   EXPECT_EQ(Client(server).exchange_bytes("", 3s), ".");
   EXPECT_EQ(first.exchange_bytes(encode_query("terminate"), 2s), "CZE(25P03).");
+  Client(server).log_in();
+}
+
+TEST(PgwireProtocol, LimitsConnectionsThatHaveNotLoggedIn) {
+  SimulatedServer server({.max_connection_count = 100, .authentication_timeout = 1h});
+  std::list<Client> idle_clients;
+  while (idle_clients.size() < 100)
+    ASSERT_EQ(idle_clients.emplace_back(server).exchange_bytes(""), "");
+  EXPECT_EQ(Client(server).exchange_bytes(""), "E(53300).");
+  idle_clients.front().log_in();
   Client(server).log_in();
 }
 
