@@ -17,4 +17,5 @@ The current design keeps the text and the descriptor format, and resolves what c
 - A printed view gives unique aliases to later columns that could capture a reference.
 
 Its weakness is that each DDL statement must rewrite the text that it affects. A `regclass` literal that
-names an index does not follow a rename, and a printed `ROW(t.*)` includes later columns.
+names an index could not follow a rename, so a view with one is refused. A printed `*` over columns
+without unambiguous names still includes later columns.

@@ -12,6 +12,17 @@ namespace {
 
 using Kind = ast::AlterAction::Kind;
 
+// `kind` is kSetLogged or kSetUnlogged.
+void set_persistence(Kind kind, RelationDescriptor& relation) {
+  if (relation.persistence == RelationPersistence::kTemporary) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   R"(cannot change logged status of table "{}" because it is temporary)",
+                   relation.name);
+  }
+  relation.persistence =
+      kind == Kind::kSetLogged ? RelationPersistence::kPermanent : RelationPersistence::kUnlogged;
+}
+
 Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
                           std::span<const ast::AlterAction> actions) {
   RelationDescriptor changed = *entry;
@@ -22,6 +33,9 @@ Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
     if (action.kind == Kind::kSetOwner) continue;
     if (is_option && is_view) {
       apply_relation_options(action.options, action.kind == Kind::kResetOptions, changed);
+    } else if (entry->sequence &&
+               (action.kind == Kind::kSetLogged || action.kind == Kind::kSetUnlogged)) {
+      set_persistence(action.kind, changed);
     } else {
       const bool is_valid =
           (is_default && is_view) || (entry->kind == RelationKind::kIndex && is_option);
@@ -107,17 +121,39 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
       co_return apply_relation_options(action.options, action.kind == Kind::kResetOptions, table_);
     case Kind::kSetLogged:
     case Kind::kSetUnlogged:
-      if (table_.persistence == RelationPersistence::kTemporary) {
-        throw SqlError(SqlState::kInvalidTableDefinition,
-                       R"(cannot change logged status of table "{}" because it is temporary)",
-                       table_.name);
-      }
-      table_.persistence = action.kind == Kind::kSetLogged ? RelationPersistence::kPermanent
-                                                           : RelationPersistence::kUnlogged;
-      co_return;
+      co_return co_await change_persistence(action.kind);
     case Kind::kSetOwner:
       // change_owner runs it after the other actions.
       co_return;
+  }
+}
+
+Task<> TableAlteration::change_persistence(Kind kind) {
+  const RelationPersistence old_persistence = table_.persistence;
+  set_persistence(kind, table_);
+  if (table_.persistence == old_persistence) co_return;
+  // A logged table cannot reference an unlogged one.
+  std::vector<QualifiedName> linked_tables;
+  if (kind == Kind::kSetLogged) {
+    for (const ForeignKey& key : table_.foreign_keys) linked_tables.push_back(key.referenced_table);
+  } else {
+    for (const ReferencingKey& key : table_.referencing_keys) linked_tables.push_back(key.table);
+  }
+  std::erase(linked_tables, table_.get_qualified_name());
+  for (const QualifiedName& name : linked_tables) {
+    const DescriptorPtr linked_table =
+        co_await session_.catalog.lock_entry(session_.catalog.make_key(name));
+    if (!linked_table || linked_table->persistence != old_persistence) continue;
+    throw SqlError(
+        SqlState::kInvalidTableDefinition,
+        R"(cannot change logged status of table "{}" because of a foreign key with table "{}")",
+        table_.name, name.name);
+  }
+  const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_);
+  for (const DescriptorPtr& sequence : sequences) {
+    RelationDescriptor changed = *sequence;
+    set_persistence(kind, changed);
+    co_await session_.catalog.replace_entry(*sequence, std::move(changed));
   }
 }
 

@@ -26,6 +26,7 @@ class TableAlteration {
 
   // alter_table.cpp
   Task<> run_action(const ast::AlterAction& action);
+  Task<> change_persistence(ast::AlterAction::Kind kind);
   // Stores the changes so far, and tests the rows.
   Task<> store_changes();
   // Continues from the stored descriptor, which another function has changed after store_changes.

@@ -60,8 +60,14 @@ Task<> bind_relation_literals(SessionContext& session, RelationDescriptor& view)
     if (!relation) throw make_undefined_table_error(name);
     const QualifiedName source = relation->get_qualified_name();
     qualified_name = format_qualified_name(source);
-    if (relation->kind != RelationKind::kIndex &&
-        std::ranges::count(view.view_sources, source, &ViewSource::relation) == 0) {
+    // An index has no list of dependents, so the literal could not follow a rename.
+    if (relation->kind == RelationKind::kIndex) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     R"(a view with a regclass constant of index "{}" is not supported)",
+                     relation->name)
+          .with_hint("Cast the name to text first, so that each query resolves it.");
+    }
+    if (std::ranges::count(view.view_sources, source, &ViewSource::relation) == 0) {
       view.view_sources.push_back({.relation = source});
     }
   }

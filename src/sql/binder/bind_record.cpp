@@ -4,6 +4,8 @@
 #include "sql/functions/internal_functions.h"
 
 // Row constructors, whole-row references and field selection.
+#include "sql/binder/view_binder.h"
+
 namespace tessera {
 namespace {
 
@@ -15,8 +17,10 @@ ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression
   ExpressionList fields;
   for (const ast::Expression& field : expressions) {
     if (field.kind == Syntax::kStar) {
-      for (const Scope::Column& column : scope_.expand_star(field))
-        fields.push_back(column.make_value());
+      const std::vector<Scope::Column> columns = scope_.expand_star(field);
+      if (state_.view_recorder != nullptr)
+        state_.view_recorder->record_star(scope_, field, columns);
+      for (const Scope::Column& column : columns) fields.push_back(column.make_value());
     } else if (is_field_expansion(field)) {
       absl::c_move(builder_.expand_record(bind_expression(field.arguments[0])),
                    std::back_inserter(fields));

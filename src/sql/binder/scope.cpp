@@ -31,7 +31,8 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
                       std::span<const std::string> column_aliases, ColumnAccess access) {
   Relation entry{.name = alias.empty() ? relation.name : alias,
                  .table = relation.kind == RelationKind::kView ? nullptr : &relation,
-                 .first_column = column_count_};
+                 .first_column = column_count_,
+                 .row_source = &relation};
   if (alias.empty()) entry.schema = relation.schema;
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
@@ -53,6 +54,7 @@ void Scope::add_computed_view(const RelationDescriptor& view, std::string_view a
                               ExpressionList values, uint32_t column_count, ColumnAccess access) {
   const Mark start = get_mark();
   add_table(view, alias, {}, access);
+  relations_.back().row_source = nullptr;
   for (size_t index = 0; index < values.size(); ++index) {
     columns_[start.column_offset + index].merged_value = std::move(values[index]);
   }
@@ -217,7 +219,8 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   }
   WholeRow row{expand_star({.qualifier = std::string(relation_name)}), relation->is_scalar};
   // In a view, columns added after its definition have no names, but belong to the table's row.
-  if (const RelationDescriptor* table = relation->table; table != nullptr && table->version != 0) {
+  if (const RelationDescriptor* table = relation->row_source;
+      table != nullptr && table->version != 0) {
     uint32_t index =
         row.columns.empty() ? 0 : row.columns.back().index - relation->first_column + 1;
     for (; index < table->columns.size(); ++index) {

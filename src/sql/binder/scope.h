@@ -107,6 +107,8 @@ class Scope {
     std::string_view schema{};
     // A column that only an outer join makes NULL, or null.
     ExpressionPtr presence_marker = nullptr;
+    // The table or view whose columns all follow `first_column`, or null.
+    const RelationDescriptor* row_source = nullptr;
   };
   struct WholeRow {
     std::vector<Column> columns;

@@ -91,7 +91,11 @@ ast::AlterStatement SchemaChangeConverter::convert_alter_table(const AlterTableS
   std::multimap<Kind, const AlterTableCmd*> commands;
   for (const ListCell& cell : get_cells(node.cmds)) {
     const auto& command = cast_node<AlterTableCmd>(cell.ptr_value);
-    commands.emplace(convert_action_kind(command), &command);
+    const Kind action_kind = convert_action_kind(command);
+    // The actions that drop a property of a column run in their written order.
+    const bool drops_property =
+        action_kind >= Kind::kDropDefault && action_kind <= Kind::kDropIdentity;
+    commands.emplace(drops_property ? Kind::kDropDefault : action_kind, &command);
   }
   for (const auto& [action_kind, command] : commands) add_action(*command, statement);
   return statement;
