@@ -7,6 +7,7 @@
 
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
+#include "controller/failure_detector.h"
 #include "controller/leader_election.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
@@ -25,6 +26,7 @@ constexpr size_t kMaxNodeRecordSize = 400;
 // version. Answering each of those with another copy would fill the network.
 constexpr int kLargeDeltaRecordCount = 256;
 constexpr Duration kLargeDeltaTimeout = 2s;
+constexpr Duration kSuspicionEvaluationInterval = 10ms;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state,
@@ -108,11 +110,13 @@ class Controller::Service {
               caller, is_leader() ? monitor_.build_status(state_) : proto::ClusterStatusResponse());
         });
     rpc_node_.add_disconnect_handler([this](ConnectionId connection_id) {
-      monitor_.record_disconnect(connection_id);
+      if (const NodeId worker_id = monitor_.record_disconnect(connection_id))
+        request_probes(worker_id);
       large_delta_times_.erase(connection_id);
     });
     loop_.spawn_task(run_terms());
     loop_.spawn_task(run_monitor());
+    loop_.spawn_task(detect_failures());
   }
 
  private:
@@ -126,6 +130,7 @@ class Controller::Service {
         spdlog::info("{} is the leader", options_.name);
         has_state_ = false;
         monitor_ = {};
+        failure_detector_ = {};
         horizon_ = 0;
       }
       // These requests can be arbitrarily old. A client that still waits repeats its own.
@@ -219,6 +224,34 @@ class Controller::Service {
     }
   }
 
+  Task<> detect_failures() {
+    while (true) {
+      const TimePoint now = loop_.get_time();
+      co_await suspicion_reported_.wait_for_notification(
+          loop_, now + (failure_detector_.has_recent_suspicion(now) ? kSuspicionEvaluationInterval
+                                                                    : kMonitorTickInterval));
+      if (!is_leader()) continue;
+      const FailureDetector::Evaluation evaluation =
+          failure_detector_.evaluate_reports(state_, monitor_, loop_.get_time());
+      for (const NodeId worker_id : evaluation.probe_target_ids) request_probes(worker_id);
+      if (evaluation.has_new_failure) request_change();
+    }
+  }
+
+  // Idle nodes do not probe by themselves, or only rarely.
+  void request_probes(NodeId worker_id) {
+    if (!is_leader()) return;
+    proto::PeerProbeRequest request;
+    request.set_node_id(worker_id);
+    const std::vector<NodeId> peer_ids = list_replica_peers(state_, worker_id);
+    for (const auto& [id, node] : state_.nodes) {
+      if (id == worker_id || get_node_role(node) == NodeRole::kCoordinator ||
+          std::ranges::binary_search(peer_ids, id)) {
+        rpc_node_.send_to_connection(monitor_.get_connection(node), request);
+      }
+    }
+  }
+
   proto::NodeHeartbeatResponse handle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
                                                 ConnectionId connection_id) {
     proto::NodeHeartbeatResponse response;
@@ -251,6 +284,8 @@ class Controller::Service {
       return response;
     }
     monitor_.record_heartbeat(heartbeat, connection_id);
+    failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
+    if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
     // A drained shard accepts no writes until its next primary is appointed.
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
       request_change();
@@ -275,6 +310,8 @@ class Controller::Service {
   StoredState stored_state_{state_prefix_};
   bool has_state_ = false;
   NodeMonitor monitor_;
+  FailureDetector failure_detector_;
+  WaitQueue suspicion_reported_;
   std::map<ConnectionId, TimePoint> large_delta_times_;
   Timestamp horizon_ = 0;
   bool is_change_requested_ = false;

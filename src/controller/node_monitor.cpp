@@ -13,6 +13,11 @@ constexpr Duration kFailureTimeout = 1500ms;
 constexpr Duration kResponsiveTimeout = 800ms;
 // Well above the duration of a takeover, which includes the expiry of the previous lease.
 constexpr Duration kStallTimeout = 3s;
+constexpr Duration kSuspicionDuration = 1s;
+// The backoff doubles with each suspicion that begins within kFlappingPeriod of its end.
+constexpr Duration kFlappingPeriod = 30s;
+constexpr Duration kMinSuspicionBackoff = 2s;
+constexpr Duration kMaxSuspicionBackoff = 5min;
 constexpr Duration kSnapshotReportLifetime = 10s;
 // A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
 constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
@@ -27,9 +32,11 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
 
   NodeStatus& status = statuses_[heartbeat.node().id()];
   if (heartbeat.node().incarnation() == 0 ||
-      heartbeat.node().process_token() != status.heartbeat.node().process_token() ||
-      time_ - status.heartbeat_time >= kFailureTimeout) {
+      heartbeat.node().process_token() != status.heartbeat.node().process_token()) {
     status = {};
+  } else if (time_ - status.heartbeat_time >= kFailureTimeout || status.has_exited) {
+    status = {.suspicion_end_time = status.suspicion_end_time,
+              .suspicion_backoff = status.suspicion_backoff};
   }
   status.heartbeat = heartbeat;
   status.connection_id = connection_id;
@@ -48,10 +55,38 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   }
 }
 
-void NodeMonitor::record_disconnect(ConnectionId connection_id) {
+NodeId NodeMonitor::record_disconnect(ConnectionId connection_id) {
+  NodeId worker_id = 0;
   for (auto& [id, status] : statuses_) {
-    if (status.connection_id == connection_id) status.connection_id = 0;
+    if (status.connection_id != connection_id) continue;
+    status.connection_id = 0;
+    if (get_node_role(status.heartbeat.node()) == NodeRole::kWorker) worker_id = id;
   }
+  return worker_id;
+}
+
+bool NodeMonitor::record_exit_if_disconnected(const proto::ClusterNodeRecord& node) {
+  if (find_status(node) == nullptr || get_connection(node) != 0) return false;
+  statuses_.at(node.id()).has_exited = true;
+  return true;
+}
+
+void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node) {
+  if (find_status(node) == nullptr) return;
+  NodeStatus& status = statuses_.at(node.id());
+  if (!is_suspected(node)) {
+    const bool is_flapping =
+        time_ < status.suspicion_end_time + status.suspicion_backoff + kFlappingPeriod;
+    status.suspicion_backoff = is_flapping ? std::clamp(2 * status.suspicion_backoff,
+                                                        kMinSuspicionBackoff, kMaxSuspicionBackoff)
+                                           : Duration::zero();
+  }
+  status.suspicion_end_time = time_ + kSuspicionDuration;
+}
+
+bool NodeMonitor::is_suspected(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && time_ < status->suspicion_end_time;
 }
 
 std::vector<const proto::NodeHeartbeatRequest*> NodeMonitor::get_heartbeats() const {
@@ -86,7 +121,7 @@ bool NodeMonitor::has_initial_reports(const ClusterState& state) const {
 bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
   const NodeStatus* status = find_status(node);
   if (status == nullptr) return node.is_alive() && time_ < kFailureTimeout;
-  return time_ - status->heartbeat_time < kFailureTimeout;
+  return !status->has_exited && time_ - status->heartbeat_time < kFailureTimeout;
 }
 
 bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
@@ -97,9 +132,11 @@ bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
 
 bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                Duration duration) const {
-  if (!is_responsive(node)) return false;
+  if (!is_responsive(node) || is_suspected(node)) return false;
   const NodeStatus& status = *find_status(node);
   const Duration start_time = status.heartbeat_time - duration;
+  if (duration > 0s && start_time < status.suspicion_end_time + status.suspicion_backoff)
+    return false;
   const auto lagging = status.lagging_times.find(shard_id);
   return status.reporting_start_time <= start_time &&
          (lagging == status.lagging_times.end() || lagging->second < start_time);

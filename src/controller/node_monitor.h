@@ -26,7 +26,13 @@ class NodeMonitor {
   void advance_tick() { time_ += kMonitorTickInterval; }
   // `heartbeat` is from the process that is recorded for the node, or is about to replace it.
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat, ConnectionId connection_id);
-  void record_disconnect(ConnectionId connection_id);
+  // Returns the worker that used the connection, or 0.
+  NodeId record_disconnect(ConnectionId connection_id);
+  // If the connection of `node` has closed, returns true and makes is_alive false until its next
+  // heartbeat.
+  bool record_exit_if_disconnected(const proto::ClusterNodeRecord& node);
+  // Makes is_suspected true for the next second.
+  void record_suspicion(const proto::ClusterNodeRecord& node);
 
   // Returns the last heartbeat of each node.
   [[nodiscard]] std::vector<const proto::NodeHeartbeatRequest*> get_heartbeats() const;
@@ -39,7 +45,9 @@ class NodeMonitor {
   [[nodiscard]] bool is_alive(const proto::ClusterNodeRecord& node) const;
   // Stricter than is_alive: the process is connected and has sent a heartbeat recently.
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
-  // True if `node` is responsive and has reported for `duration` that its replica is not lagging.
+  [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
+  // True if `node` is responsive, and for `duration` has been neither suspected nor reported its
+  // replica as lagging. A node that is suspected repeatedly needs longer, unless `duration` is 0.
   [[nodiscard]] bool is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                   Duration duration) const;
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
@@ -68,6 +76,10 @@ class NodeMonitor {
     Duration heartbeat_time{};
     // The start of the current series of heartbeats of a registered process that has no long gap.
     Duration reporting_start_time = Duration::max();
+    bool has_exited = false;
+    Duration suspicion_end_time = Duration::min();
+    // Extends the wait for the return of primaries after a suspicion.
+    Duration suspicion_backoff{};
     // The last heartbeat that listed each shard as lagging.
     std::map<ShardId, Duration> lagging_times;
     // For each shard that the last heartbeat listed as unserved, the first one of that series.

@@ -68,7 +68,12 @@ class StatePlanner {
 
   void update_liveness() {
     for (auto& [id, node] : next_.nodes) {
-      if (node.is_removed() || node.is_alive() == monitor_.is_alive(node)) continue;
+      if (node.is_removed()) continue;
+      if (node.is_suspected() != monitor_.is_suspected(node)) {
+        node.set_is_suspected(!node.is_suspected());
+        change_.mark_changed(node);
+      }
+      if (node.is_alive() == monitor_.is_alive(node)) continue;
       node.set_is_alive(!node.is_alive());
       change_.mark_changed(node);
       spdlog::info("{} {}", node.name(),
@@ -129,7 +134,10 @@ class StatePlanner {
           move != next_.active_moves.end() && move->second.phase() != proto::ShardMove::QUEUED;
       NodeId target =
           is_moving ? choose_move_primary(change_, move->second, shard) : shard.replicas(0);
-      if (target == shard.primary() || !monitor_.is_responsive(next_.nodes.at(target))) target = 0;
+      if (target == shard.primary() || !monitor_.is_responsive(next_.nodes.at(target)) ||
+          next_.nodes.at(target).is_suspected()) {
+        target = 0;
+      }
       if (target != 0 && target != shard.transfer_target() && !is_moving &&
           (!is_caught_up(target, shard, kFailbackDelay) ||
            ++transfer_counts[shard.primary()] > kMaxConcurrentFailbackCount)) {
@@ -158,7 +166,8 @@ class StatePlanner {
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive();
     const bool is_primary_intact =
-        is_primary_alive && !has_restarted_primary(shard) &&
+        is_primary_alive && !next_.nodes.at(shard.primary()).is_suspected() &&
+        !has_restarted_primary(shard) &&
         !monitor_.is_stalled(next_.nodes.at(shard.primary()), shard.id());
     const NodeId preferred = shard.replicas(0);
     if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();
@@ -186,7 +195,7 @@ class StatePlanner {
       return std::tuple(!is_responsive(id), is_copying && std::ranges::count(old_replicas, id) == 0,
                         !is_caught_up(id, shard, 0s), primary_counts_[id]);
     });
-    // A restarted or stalled primary keeps the shard unless another replica is caught up.
+    // A live primary keeps the shard unless another replica is caught up.
     return is_primary_alive && !is_caught_up(best, shard, 0s) ? shard.primary() : best;
   }
 

@@ -7,6 +7,8 @@
 #include <deque>
 #include <optional>
 
+#include "metadata/health/failed_worker_filter.h"
+#include "metadata/health/peer_prober.h"
 #include "metadata/heartbeat.h"
 #include "metadata/map_file.h"
 
@@ -27,6 +29,8 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
+  request.set_sync_delay_nanoseconds(
+      std::max<uint64_t>(request.sync_delay_nanoseconds(), report.sync_delay.count()));
   for (const ShardProgress& progress : report.shard_progress) {
     proto::ShardProgressReport& entry = *request.add_shard_progress();
     entry.set_shard_id(progress.shard_id);
@@ -45,7 +49,7 @@ bool has_all_replica_nodes(const ClusterMap& map) {
   });
 }
 
-// All members other than `loops_` and `horizon_` belong to loop 0.
+// All members other than `loops_`, `horizon_` and `prober_` belong to loop 0.
 class HeartbeatClient final : public ClusterClient {
  public:
   HeartbeatClient(Runtime& runtime, RpcServer& rpc_server, NodeRole role,
@@ -54,7 +58,11 @@ class HeartbeatClient final : public ClusterClient {
         loop_(runtime.get_loop(0)),
         rpc_server_(rpc_server),
         rpc_node_(rpc_server.get_node(0)),
-        controller_addresses_(options.controller_addresses) {
+        controller_addresses_(options.controller_addresses),
+        prober_(rpc_server.get_monitor_node(), role, [this](PeerProber::Suspicions suspicions) {
+          loop_.post_callback(
+              [this, suspicions = std::move(suspicions)] { receive_suspicions(suspicions); });
+        }) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       loops_.emplace_back(rpc_server.get_node(index));
     }
@@ -68,7 +76,18 @@ class HeartbeatClient final : public ClusterClient {
     node_.set_process_token(loop_.generate_random());
     rpc_node_.register_handler<proto::ClusterMapDelta>(
         [this](const proto::ClusterMapDelta& delta, RpcCaller) { receive_delta(delta); });
+    rpc_node_.register_handler<proto::PeerProbeRequest>(
+        [this](const proto::PeerProbeRequest& request, RpcCaller) {
+          if (request.node_id() == node_.id()) return wake_sender();
+          prober_.watch_target(request.node_id());
+        });
     if (role == NodeRole::kWorker) {
+      rpc_node_.register_handler<proto::ClusterMapRequest>(
+          [this](const proto::ClusterMapRequest& request, RpcCaller caller) {
+            rpc_node_.send_response(caller, map_->version > request.map_version()
+                                                ? newest_map_.map()
+                                                : proto::ClusterMapDelta::default_instance());
+          });
       newest_map_ = map_file_.emplace(runtime.get_file_system()).load_map();
       free_byte_count_ = runtime.get_file_system().get_free_byte_count();
       loop_.spawn_task(measure_free_space());
@@ -89,8 +108,10 @@ class HeartbeatClient final : public ClusterClient {
 
  private:
   struct LoopState {
-    explicit LoopState(RpcNode& rpc_node) : view(rpc_node) {}
+    explicit LoopState(RpcNode& rpc_node) : view(rpc_node), failed_workers(rpc_node) {}
     ClusterView view;
+    // Coordinators only.
+    FailedWorkerFilter failed_workers;
     std::vector<std::function<void(LoopReport&)>> reporters;
   };
 
@@ -102,6 +123,8 @@ class HeartbeatClient final : public ClusterClient {
       const TimePoint next_heartbeat_time = loop_.get_time() + kHeartbeatInterval;
       is_heartbeat_requested_ = false;
       co_await build_request();
+      if (std::exchange(is_active_, false)) prober_.mark_active();
+      *request_.mutable_peer_health() = peer_health_;
       send_request();
       while (!is_heartbeat_requested_ &&
              co_await progress_.wait_for_notification(loop_, next_heartbeat_time)) {
@@ -135,17 +158,21 @@ class HeartbeatClient final : public ClusterClient {
 
   // Runs on loop `loop_index`.
   void collect_report(size_t loop_index) {
-    LoopReport report;
+    LoopReport report{.is_active = loops_[loop_index].view.take_usage_flag()};
     for (const auto& reporter : loops_[loop_index].reporters) reporter(report);
     loop_.post_callback([this, report = std::move(report)] {
       merge_report(report, request_);
+      is_active_ |= report.is_active;
       if (--missing_report_count_ == 0) progress_.notify_all();
     });
   }
 
   void send_request() {
     const TimePoint now = loop_.get_time();
-    if (now - leader_response_time_ > kLeaderSilenceTimeout) leader_index_.reset();
+    if (now - leader_response_time_ > kLeaderSilenceTimeout) {
+      leader_index_.reset();
+      if (is_coordinator() && !map_->shards.empty()) request_map_from_worker();
+    }
     if (now - std::max(leader_response_time_, missing_leader_log_time_) >
         kMissingLeaderLogInterval) {
       missing_leader_log_time_ = now;
@@ -164,6 +191,32 @@ class HeartbeatClient final : public ClusterClient {
                   leader_index_.reset();
                 }
               });
+    }
+  }
+
+  [[nodiscard]] bool is_coordinator() const { return !map_file_.has_value(); }
+
+  void request_map_from_worker() {
+    const ShardPlacement& shard = map_->shards[loop_.generate_random() % map_->shards.size()];
+    const NodeId worker_id = shard.replicas[loop_.generate_random() % shard.replicas.size()];
+    proto::ClusterMapRequest request;
+    request.set_map_version(map_->version);
+    rpc_node_.get_peer(map_->nodes.at(worker_id).rpc_address, 0)
+        .start_call<proto::ClusterMapDelta>(
+            request, kHeartbeatTimeout, [this](const RpcResult<proto::ClusterMapDelta>& result) {
+              if (result.status == RpcStatus::kOk) receive_delta(result.response);
+            });
+  }
+
+  void receive_suspicions(const PeerProber::Suspicions& suspicions) {
+    if (suspicions.empty() && peer_health_.suspicions().empty()) return;
+    peer_health_.mutable_suspicions()->Assign(suspicions.begin(), suspicions.end());
+    wake_sender();
+    if (!is_coordinator()) return;
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      runtime_.get_loop(index).post_callback([&state = loops_[index], suspicions] {
+        state.failed_workers.set_suspicions(suspicions);
+      });
     }
   }
 
@@ -210,6 +263,8 @@ class HeartbeatClient final : public ClusterClient {
     if (node_.incarnation() == 0) return;
 
     auto map = std::make_shared<ClusterMap>(*map_);
+    // A worker's whole map omits the removed nodes.
+    if (delta.base_version() == 0) map->nodes.clear();
     apply_map_delta(delta, *map);
     // The delta's base is another map of the same version, from before a restore of the metadata.
     is_whole_map_needed_ = !has_all_replica_nodes(*map);
@@ -243,10 +298,16 @@ class HeartbeatClient final : public ClusterClient {
       if (!map->shards.empty()) {
         if (map_file_ && !co_await try_save_map(*map_file_)) co_return;
         for (size_t index = 0; index < loops_.size(); ++index) {
-          runtime_.get_loop(index).post_callback(
-              [&view = loops_[index].view, map, node_id = node_.id(),
-               incarnation = node_.incarnation()] { view.install_map(map, node_id, incarnation); });
+          runtime_.get_loop(index).post_callback([&state = loops_[index], map, node_id = node_.id(),
+                                                  incarnation = node_.incarnation(),
+                                                  filters_workers = is_coordinator()] {
+            if (filters_workers) state.failed_workers.set_map(map);
+            state.view.install_map(map, node_id, incarnation);
+          });
         }
+        std::vector<NodeInfo> targets = list_probe_targets(*map, node_.id(), get_node_role(node_));
+        peer_health_.set_target_count(targets.size());
+        prober_.set_targets(std::move(targets));
       }
       installed_version_ = map->version;
     }
@@ -301,6 +362,10 @@ class HeartbeatClient final : public ClusterClient {
   size_t missing_report_count_ = 0;
   bool is_heartbeat_requested_ = false;
   WaitQueue progress_;
+
+  PeerProber prober_;
+  proto::PeerHealthReport peer_health_;
+  bool is_active_ = false;
 };
 
 }  // namespace

@@ -55,6 +55,10 @@ struct LoopReport {
   std::vector<ShardProgress> shard_progress;
   // Coordinators: the process has no id block yet, so it cannot run writes.
   bool is_starting = false;
+  // Workers: the loop has served requests recently, so the process probes its peers.
+  bool is_active = false;
+  // Workers: how long a write to the log currently waits for its sync.
+  Duration sync_delay{};
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.

@@ -23,6 +23,8 @@ struct NodeInfo {
   uint64_t incarnation = 0;
   // The controller's opinion, from heartbeats. Safety never depends on it.
   bool is_alive = false;
+  // The worker is slow or partly unreachable, so its primaries go to other replicas.
+  bool is_suspected = false;
   // The worker gets no new replicas, and its replicas are moved to other workers.
   bool is_draining = false;
 };
@@ -39,6 +41,8 @@ struct ShardPlacement {
   // If not 0, a planned transfer: the primary drains the shard once this replica has caught up, and
   // then reports ShardProgress::is_drained so that the controller appoints it.
   NodeId transfer_target = 0;
+  // The number of replicas, at the end of `replicas`, that an unfinished move has added.
+  uint32_t added_replica_count = 0;
 };
 
 // An immutable version of the cluster's metadata.
@@ -48,6 +52,20 @@ struct ClusterMap {
   std::vector<ShardPlacement> shards;
   std::map<NodeId, NodeInfo> nodes;
 };
+
+// False if the controller has lost so many replicas of the shard that no failover can restore it.
+inline bool has_live_majority(const ClusterMap& map, ShardId shard_id) {
+  const ShardPlacement& shard = map.shards[shard_id];
+  const auto is_majority_alive = [&](size_t replica_count) {
+    size_t live_count = 0;
+    for (size_t index = 0; index < replica_count; ++index) {
+      if (map.nodes.at(shard.replicas[index]).is_alive) ++live_count;
+    }
+    return live_count > replica_count / 2;
+  };
+  return is_majority_alive(shard.replicas.size()) ||
+         is_majority_alive(shard.replicas.size() - shard.added_replica_count);
+}
 
 // Returns the index of the event loop that owns `shard_id` on a worker with `loop_count` loops.
 constexpr uint32_t get_owning_loop(ShardId shard_id, size_t shard_count, size_t loop_count) {

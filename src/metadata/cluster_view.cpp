@@ -9,6 +9,7 @@ RpcPeer& ClusterView::get_shard_peer(NodeId node_id, ShardId shard_id) {
 }
 
 RpcPeer& ClusterView::get_primary_peer(ShardId shard_id) {
+  is_used_ = true;
   RpcPeer*& peer = primary_peers_[shard_id];
   if (peer == nullptr) peer = &get_shard_peer(map_->shards[shard_id].primary, shard_id);
   return *peer;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "metadata/cluster_map.h"
@@ -26,6 +27,8 @@ class ClusterView {
   RpcPeer& get_shard_peer(NodeId node_id, ShardId shard_id);
   // Like get_shard_peer for the shard's primary, in constant time.
   RpcPeer& get_primary_peer(ShardId shard_id);
+  // Returns whether get_primary_peer has been called since the last call of this method.
+  bool take_usage_flag() { return std::exchange(is_used_, false); }
 
   // Returns after the next map has been installed, or at `deadline`.
   WaitQueue::Awaiter wait_for_change(TimePoint deadline = TimePoint::max()) {
@@ -43,6 +46,7 @@ class ClusterView {
   uint64_t local_incarnation_ = 0;
   // Indexed by ShardId; null until first used with the current map.
   std::vector<RpcPeer*> primary_peers_;
+  bool is_used_ = false;
   std::vector<Callback> listeners_;
   WaitQueue changed_;
 };

@@ -26,6 +26,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .loop_count = node.loop_count(),
                             .incarnation = node.incarnation(),
                             .is_alive = node.is_alive(),
+                            .is_suspected = node.is_suspected(),
                             .is_draining = node.is_draining()};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
@@ -34,7 +35,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                                  .primary = shard.primary(),
                                  .primary_incarnation = shard.primary_incarnation(),
                                  .replicas = {shard.replicas().begin(), shard.replicas().end()},
-                                 .transfer_target = shard.transfer_target()};
+                                 .transfer_target = shard.transfer_target(),
+                                 .added_replica_count = shard.added_replica_count()};
   }
 }
 

@@ -12,18 +12,19 @@ inline constexpr uint32_t kReplicationProtocolVersion = 1;
 
 // The period of each loop's timer, which drives retries, heartbeats and commit notices.
 inline constexpr Duration kReplicationTickInterval = 100ms;
-inline constexpr Duration kLeaseRenewalInterval = 200ms;
-// For a loop that has served nothing for kCeilingIdleTimeout.
-inline constexpr Duration kIdleLeaseRenewalInterval = 600ms;
+// For a loop that has served nothing for kCeilingIdleTimeout. Its leases expire in between.
+inline constexpr Duration kIdleHeartbeatInterval = 600ms;
 
-// A grantor honors a lease for kLeaseGrantDuration from the arrival of a request. The holder uses
-// it for kLeaseHoldDuration from sending the request. The difference, and the equal margin in
-// add_drift_margin, tolerate monotonic clocks whose rates differ by up to 10%.
-inline constexpr Duration kLeaseGrantDuration = 1000ms;
-inline constexpr Duration kLeaseHoldDuration = 900ms;
+// Each request asks for a lease of a duration within these bounds. A restarted grantor assumes the
+// maximum, so it must never fall below what an earlier release granted: 1 s in release 0.1.
+inline constexpr Duration kMinLeaseDuration = 150ms;
+inline constexpr Duration kMaxLeaseDuration = 1s;
+// The grantor counts the duration from the arrival of the request, and the holder from sending it.
+// These margins tolerate monotonic clocks whose rates differ by up to 10%.
+constexpr Duration subtract_drift_margin(Duration duration) { return duration - duration / 10; }
 constexpr Duration add_drift_margin(Duration duration) { return duration + duration / 9; }
-// A primary stops serving once its lease has been expired for this long.
-inline constexpr Duration kLeaseLossTimeout = 1100ms;
+// A primary stops serving once no majority has responded to a request of this age or less.
+inline constexpr Duration kMajorityLossTimeout = 2s;
 
 // A loop in use raises its timestamp ceiling to kCeilingStep above its clock whenever less than
 // kCeilingHeadroom remains. It stops doing so kCeilingIdleTimeout after the last has_lease call.

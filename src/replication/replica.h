@@ -25,7 +25,8 @@ class Replica {
   // is committed if apply_entry delivers it before stop_primary; otherwise its outcome is unknown.
   virtual LogIndex append_entry(std::string payload) = 0;
   // True if no other primary can have committed an entry by now, and every later primary's clock
-  // will start above `timestamp`. Check it after reading and before answering. Cheap.
+  // will start above `timestamp`. Check it after reading and before responding. Cheap. If it
+  // is false, a renewal is requested.
   virtual bool has_lease(Timestamp timestamp) = 0;
   // Returns how long a new transaction must wait so that a move's target catches up; normally 0.
   virtual Duration get_write_delay() = 0;

@@ -43,7 +43,7 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       catch_up_limit_(options.catch_up_entry_bytes),
       worker_pinned_byte_count_(worker_pinned_byte_count),
       unapplied_limit_(options.unapplied_entry_bytes),
-      inherited_lease_bound_{get_time() + kLeaseGrantDuration, shared_log.get_recovered_ceiling()},
+      inherited_lease_bound_{get_time() + kMaxLeaseDuration, shared_log.get_recovered_ceiling()},
       log_writer_(shared_log, loop_index, [this] { request_flush(); }),
       copier_(*this, copy_rate_limiter) {
   shared_log.set_listener(loop_index, *this);
@@ -330,6 +330,8 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
 void ReplicationLoop::fill_report(LoopReport& report) {
   if (!get_view().has_map()) return;
+  report.is_active |= !is_idle(get_time());
+  report.sync_delay = log_writer_.sample_sync_delay(event_loop_);
   const ClusterMap& map = get_view().get_map();
   for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
     if (!owns_shard(shard_id)) continue;

@@ -7,7 +7,8 @@
 namespace tessera {
 
 void LeaseSession::renew_lease(const proto::ReplicationRequest& request, TimePoint now) {
-  expiry_ = now + kLeaseGrantDuration;
+  // The holder can still rely on an earlier, longer grant.
+  expiry_ = std::max(expiry_, now + Duration(request.lease_milliseconds() * 1ms));
   ceiling_ = std::max(ceiling_, request.timestamp_ceiling());
   while (acknowledged_count_ < request.revocation_count() && !unacknowledged_revocations_.empty()) {
     unacknowledged_revocations_.pop_front();

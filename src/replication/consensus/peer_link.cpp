@@ -7,6 +7,11 @@
 #include "replication/replication_loop.h"
 
 namespace tessera {
+namespace {
+
+constexpr int kLeaseDurationPerResponseTime = 3;
+
+}  // namespace
 
 PeerLink::PeerLink(ReplicationLoop& loop, const NodeInfo& node, RpcPeer& rpc_peer)
     : loop_(loop), rpc_peer_(rpc_peer) {
@@ -80,13 +85,29 @@ void PeerLink::add_appends(SentRequest& sent) {
 void PeerLink::handle_tick(TimePoint now) {
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
-  const Duration interval = loop_.is_idle(now) ? kIdleLeaseRenewalInterval : kLeaseRenewalInterval;
-  if (is_heartbeat_in_flight_ ||
-      (is_reachable_ && !is_congested_ && now - interval < heartbeat_time_)) {
-    return;
-  }
-  is_heartbeat_in_flight_ = true;
-  heartbeat_time_ = now;
+  // Unless appends have renewed it, a lease would expire before the next tick's response.
+  const bool is_due = loop_.is_idle(now)
+                          ? now - kIdleHeartbeatInterval >= heartbeat_time_
+                          : lease_expiry_ < now + kReplicationTickInterval +
+                                                (lease_duration_ - kReplicationTickInterval) / 2;
+  if (is_due || !is_reachable_ || is_congested_) send_heartbeat();
+  lease_duration_ = std::max(lease_duration_ - lease_duration_ / 16, kMinLeaseDuration);
+}
+
+void PeerLink::renew_lease() {
+  if (is_reachable_) send_heartbeat();
+}
+
+bool PeerLink::is_peer_down() const {
+  if (is_reachable_) return false;
+  const auto& nodes = loop_.get_view().get_map().nodes;
+  const auto entry = nodes.find(get_node_id());
+  return entry == nodes.end() || !entry->second.is_alive;
+}
+
+void PeerLink::send_heartbeat() {
+  if (std::exchange(is_heartbeat_in_flight_, true)) return;
+  heartbeat_time_ = loop_.get_time();
   send_request({.is_heartbeat = true});
 }
 
@@ -95,6 +116,8 @@ void PeerLink::send_request(SentRequest sent) {
   in_flight_byte_count_ += sent.entry_byte_count;
   if (sent.is_partial()) ++in_flight_partial_count_;
   request_.set_timestamp_ceiling(sent.ceiling);
+  request_.set_lease_milliseconds(lease_duration_ / 1ms);
+  sent.lease_duration = request_.lease_milliseconds() * 1ms;
   rpc_peer_.start_call<proto::ReplicationResponse>(
       request_, kNoTimeout,
       [this, sent = std::move(sent)](RpcResult<proto::ReplicationResponse> result) {
@@ -127,7 +150,15 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
     }
   }
   request_.set_revocation_count(std::max(request_.revocation_count(), response.revocation_count()));
-  lease_expiry_ = std::max(lease_expiry_, sent.send_time + kLeaseHoldDuration);
+  lease_expiry_ =
+      std::max(lease_expiry_, sent.send_time + subtract_drift_margin(sent.lease_duration));
+  contact_time_ = std::max(contact_time_, sent.send_time);
+  if (sent.is_heartbeat) {
+    const Duration response_time = loop_.get_time() - sent.send_time;
+    lease_duration_ =
+        std::clamp(kReplicationTickInterval + kLeaseDurationPerResponseTime * response_time,
+                   lease_duration_, kMaxLeaseDuration);
+  }
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   is_congested_ = response.is_congested();
 

@@ -37,11 +37,20 @@ class PeerLink {
   void enqueue_removal_query(ShardReplica& replica);
   // Keeps the lease and the ceiling renewed for the next two ticks.
   void mark_used() { remaining_used_ticks_ = 2; }
+  // Sends a heartbeat unless one is outstanding or the peer is unreachable.
+  void renew_lease();
 
   void send_requests();
   void handle_tick(TimePoint now);
 
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
+  // Returns when the latest request that has succeeded was sent.
+  [[nodiscard]] TimePoint get_contact_time() const { return contact_time_; }
+  [[nodiscard]] bool is_responsive(TimePoint now) const {
+    return now - kIdleHeartbeatInterval * 3 / 2 < contact_time_;
+  }
+  // True if the last request has failed, and the controller has lost the peer too.
+  [[nodiscard]] bool is_peer_down() const;
   [[nodiscard]] Timestamp get_granted_ceiling() const { return granted_ceiling_; }
   [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
   [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
@@ -62,6 +71,7 @@ class PeerLink {
     }
 
     TimePoint send_time;
+    Duration lease_duration{};
     Timestamp ceiling = 0;
     size_t entry_byte_count = 0;
     bool is_heartbeat = false;
@@ -72,6 +82,7 @@ class PeerLink {
 
   [[nodiscard]] bool can_send_appends() const;
   void add_appends(SentRequest& sent);
+  void send_heartbeat();
   void send_request(SentRequest sent);
   void handle_response(const SentRequest& sent, proto::ReplicationResponse& response);
   void handle_failure(const SentRequest& sent);
@@ -92,6 +103,9 @@ class PeerLink {
   int remaining_used_ticks_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();
 
+  TimePoint contact_time_ = TimePoint::min();
+  // A multiple of the recent response times, so that a grant is still valid when it arrives.
+  Duration lease_duration_ = kMinLeaseDuration;
   TimePoint lease_expiry_ = TimePoint::min();
   Timestamp sent_ceiling_ = 0;
   Timestamp granted_ceiling_ = 0;

@@ -24,6 +24,8 @@ ShardPrimary::ShardPrimary(ReplicationLoop& loop, ShardReplica& replica,
       start_index_(log_.get_last_index() + 1) {
   // Passes the earlier ceilings on to the replicas that catch up from this primary.
   loop_.request_ceiling(earlier_leases_.get_bound().ceiling);
+  // Ends the loop's idleness, so that this primary's lease is valid when the earlier ones expire.
+  loop_.use_ceiling(0, loop_.get_time());
 }
 
 void ShardPrimary::append_membership(const std::vector<NodeId>& members) {
@@ -225,10 +227,28 @@ bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {
   return grant_count >= majority_size_;
 }
 
+bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
+  if (is_lease_granted(now, timestamp)) return true;
+  for (const Follower& follower : followers_) {
+    if (follower.is_attached && follower.link->get_lease_expiry() <= now) {
+      follower.link->renew_lease();
+    }
+  }
+  return false;
+}
+
+bool ShardPrimary::has_majority(TimePoint now) const {
+  const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
+    return follower.is_member && follower.is_attached && !follower.link->is_peer_down() &&
+           follower.link->get_contact_time() > now - kMajorityLossTimeout;
+  });
+  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
+}
+
 bool ShardPrimary::has_lease(Timestamp timestamp) {
   const TimePoint now = loop_.get_time();
   loop_.use_ceiling(timestamp, now);
-  if (!is_lease_granted(now, timestamp)) return false;
+  if (!check_or_renew_lease(now, timestamp)) return false;
   served_timestamp_ = std::max(served_timestamp_, timestamp);
   return true;
 }
@@ -241,10 +261,10 @@ void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
 void ShardPrimary::start_serving_if_ready() {
   if (is_serving_ || log_.get_applied_index() < log_.get_last_index()) return;
   const TimePoint now = loop_.get_time();
-  if (!is_lease_granted(now, 0)) return;
+  if (!has_majority(now) || !check_or_renew_lease(now, 0)) return;
   if (!has_served_) {
     const LeaseBound bound = earlier_leases_.get_bound();
-    if (now < bound.expiry) return;
+    if (now < bound.expiry) return await_lease_expiry(bound.expiry);
     has_served_ = true;
     served_timestamp_ = bound.ceiling;
     loop_.get_context().clock.observe_timestamp(bound.ceiling);
@@ -252,6 +272,14 @@ void ShardPrimary::start_serving_if_ready() {
   is_serving_ = true;
   loop_.use_ceiling(loop_.get_context().clock.generate_timestamp(), now);
   replica_.get_state_machine().start_primary(replica_.get_epoch());
+}
+
+// The bound can only fall, and a late vote that lowers it calls start_serving_if_ready.
+void ShardPrimary::await_lease_expiry(TimePoint expiry) {
+  if (std::exchange(is_awaiting_lease_expiry_, true)) return;
+  loop_.get_event_loop().start_timer(expiry, [&replica = replica_] {
+    if (ShardPrimary* primary = replica.get_primary()) primary->start_serving_if_ready();
+  });
 }
 
 void ShardPrimary::stop_serving() {
@@ -270,7 +298,7 @@ void ShardPrimary::handle_tick(TimePoint now) {
       enqueue_follower(follower);
     }
   }
-  if (is_serving_ && !is_lease_granted(now - kLeaseLossTimeout, 0)) stop_serving();
+  if (is_serving_ && !has_majority(now)) stop_serving();
   start_serving_if_ready();
   if (!is_serving_) return;
   if (unreported_membership_index_ > 0 &&
@@ -302,7 +330,7 @@ void ShardPrimary::change_membership() {
     if (follower == followers_.end() ||
         (follower->match_index >= follower->catch_up_index &&
          follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
-         follower->link->get_lease_expiry() > loop_.get_time())) {
+         follower->link->is_responsive(loop_.get_time()))) {
       members.push_back(node_id);
       unreported_membership_index_ = log_.get_last_index() + 1;
       return append_membership(members);

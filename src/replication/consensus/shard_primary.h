@@ -96,8 +96,13 @@ class ShardPrimary {
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
   [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
+  // Returns is_lease_granted, and if that is false, renews the expired leases.
+  bool check_or_renew_lease(TimePoint now, Timestamp timestamp);
+  // True if a majority has responded within kMajorityLossTimeout, and is not known to be down.
+  [[nodiscard]] bool has_majority(TimePoint now) const;
   // False while a member is being added and no majority of the old members has synced that entry.
   [[nodiscard]] bool is_addition_known(LogIndex local_index) const;
+  void await_lease_expiry(TimePoint expiry);
   void change_membership();
   [[nodiscard]] const Follower* find_transfer_target() const;
   // Makes `transfer_target_` that of the placement, and ends a cutover to another target.
@@ -125,6 +130,7 @@ class ShardPrimary {
   std::optional<ShardCutover> cutover_;
   bool is_serving_ = false;
   bool has_served_ = false;
+  bool is_awaiting_lease_expiry_ = false;
   Timestamp served_timestamp_ = 0;
 };
 

@@ -44,7 +44,7 @@ void ShardPrimary::advance_move(TimePoint now) {
   }
   const Follower* target = find_transfer_target();
   if (target == nullptr || !target->is_member || !is_streaming(*target) || target->is_backlogged ||
-      target->link->get_lease_expiry() <= now || target->match_index < target->catch_up_index ||
+      !target->link->is_responsive(now) || target->match_index < target->catch_up_index ||
       log_.get_membership_index() > replica_.get_commit_index() ||
       !tracker.is_lag_small(target->node_id, target->match_index)) {
     return;

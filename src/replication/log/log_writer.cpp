@@ -40,6 +40,18 @@ void LogWriter::call_when_durable(Callback callback) {
   waiters_.push_back({opened_batch_count_, std::move(callback)});
 }
 
+Duration LogWriter::sample_sync_delay(EventLoop& loop) {
+  const TimePoint now = loop.get_time();
+  if (sample_start_time_) return std::max(sampled_sync_delay_, now - *sample_start_time_);
+  const Duration previous_delay = sampled_sync_delay_;
+  sample_start_time_ = now;
+  call_when_durable([this, &loop, now] {
+    sampled_sync_delay_ = loop.get_time() - now;
+    sample_start_time_.reset();
+  });
+  return previous_delay;
+}
+
 void LogWriter::submit_batch() {
   if (!std::exchange(is_batch_open_, false)) return;
   shared_log_.submit_batch(loop_index_, std::exchange(records_, {}), ceiling_);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "replication/log/shared_log.h"
@@ -20,6 +21,9 @@ class LogWriter {
   [[nodiscard]] Timestamp get_durable_ceiling() const { return durable_ceiling_; }
   // Runs `callback` once all earlier records and ceilings are durable, which can be at once.
   void call_when_durable(Callback callback);
+  // Returns how long the records of an earlier call have waited for their sync. Unless they still
+  // wait, it starts the next measurement.
+  Duration sample_sync_delay(EventLoop& loop);
 
   void submit_batch();
   void handle_durable_batches(size_t batch_count);
@@ -42,6 +46,8 @@ class LogWriter {
   uint64_t opened_batch_count_ = 0;
   uint64_t durable_batch_count_ = 0;
   std::deque<Waiter> waiters_;
+  std::optional<TimePoint> sample_start_time_;
+  Duration sampled_sync_delay_{};
 };
 
 }  // namespace tessera

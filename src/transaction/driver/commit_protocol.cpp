@@ -165,7 +165,7 @@ Task<proto::TransactionStatus> fetch_verdict(DriverContext& context, Transaction
         result.response.statuses(0).code() != proto::TransactionStatus::UNAVAILABLE) {
       co_return result.response.statuses(0);
     }
-  } while (co_await retry_pacer.wait_before_retry());
+  } while (co_await retry_pacer.wait_for_shard(get_home_shard(id)));
   co_return proto::TransactionStatus();
 }
 

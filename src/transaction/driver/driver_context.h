@@ -34,10 +34,15 @@ class RetryPacer {
     const TimePoint retry_time = now + delay_;
     // A new primary serves within a few round trips of its appointment.
     const bool has_map_changed = co_await context_.cluster_view.wait_for_change(retry_time);
-    delay_ = has_map_changed ? kMinDelay : std::min(delay_ + delay_ / 4, kMaxDelay);
+    delay_ = has_map_changed ? kMinDelay : std::min(delay_ + delay_ / 8, kMaxDelay);
     // The time for which this process was paused does not count.
     deadline_ += std::max(context_.loop.get_time(), retry_time) - retry_time;
     co_return true;
+  }
+  // The same after a failed attempt on `shard_id`. Returns false at once if no failover can help.
+  Task<bool> wait_for_shard(ShardId shard_id) {
+    if (!has_live_majority(context_.cluster_view.get_map(), shard_id)) co_return false;
+    co_return co_await wait_before_retry();
   }
   // Call it when the shard has shown that it is available.
   void restart_timeout() { deadline_ = TimePoint::max(); }

@@ -57,6 +57,11 @@ Task<std::vector<ShardId>> run_round(DriverSession& session,
       co_await session.wakeup.wait_for_notification(session.context.loop);
       round->wakeup = nullptr;
     }
+    std::erase_if(round->failed_shard_ids, [&](ShardId shard_id) {
+      if (has_live_majority(session.context.cluster_view.get_map(), shard_id)) return false;
+      round->missed_shard_ids.push_back(shard_id);
+      return true;
+    });
   } while (!round->failed_shard_ids.empty() && co_await retry_pacer.wait_before_retry());
   session.observe_timestamp(round->max_timestamp);
   std::ranges::copy(round->failed_shard_ids, std::back_inserter(round->missed_shard_ids));

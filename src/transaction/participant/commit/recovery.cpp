@@ -8,9 +8,25 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kPassInterval = 100ms;
+constexpr Duration kPassInterval = 200ms;
 // A prepared transaction with a connected coordinator is left alone for this long.
 constexpr Duration kPreparedTimeout = 1s;
+// The same while some shard is known to be unavailable.
+constexpr Duration kOutagePreparedTimeout = 100ms;
+// A home shard has had enough time to fail over.
+constexpr Duration kInDoubtTimeout = 4s;
+// A failed resolution is repeated after 1 / kRetryDelayDivisor of the transaction's age.
+constexpr int kRetryDelayDivisor = 8;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kEpochPollInterval = 20ms;
+
+bool has_unavailable_shard(const ClusterView& view) {
+  const ClusterMap& map = view.get_map();
+  return !std::ranges::all_of(map.nodes, [](const auto& entry) { return entry.second.is_alive; }) &&
+         !std::ranges::all_of(list_all_shards(view), [&map](ShardId shard_id) {
+           return has_live_majority(map, shard_id);
+         });
+}
 
 // Combines two responses about the votes of one transaction. VOTED means that all shards have
 // voted.
@@ -52,7 +68,29 @@ TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster
       [this](proto::CommitVoteRequest request, RpcCaller caller) {
         rpc_node_.get_loop().spawn_task(serve_vote_request(std::move(request), caller));
       });
+  cluster_view.add_listener(
+      [this] { has_unavailable_shard_ = has_unavailable_shard(cluster_view_); });
   rpc_node.get_loop().spawn_task(run_passes());
+}
+
+template <typename Response, typename Request>
+Task<Response> TransactionRecovery::call_primary(ShardId shard_id, Request request) {
+  struct Call {
+    std::optional<Response> response;
+    WaitQueue finished;
+  };
+  const auto call = std::make_shared<Call>();
+  const Epoch epoch = cluster_view_.get_map().shards[shard_id].epoch;
+  cluster_view_.get_primary_peer(shard_id).start_call<Response>(
+      request, kNoTimeout, [call](RpcResult<Response> result) {
+        call->response = std::move(result.response);
+        call->finished.notify_all();
+      });
+  EventLoop& loop = rpc_node_.get_loop();
+  while (!call->response && cluster_view_.get_map().shards[shard_id].epoch == epoch) {
+    co_await call->finished.wait_for_notification(loop, loop.get_time() + kEpochPollInterval);
+  }
+  co_return std::move(call->response).value_or(Response());
 }
 
 Task<> TransactionRecovery::run_passes() {
@@ -66,7 +104,8 @@ Task<> TransactionRecovery::run_passes() {
 
 void TransactionRecovery::start_pass() {
   EventLoop& loop = rpc_node_.get_loop();
-  const TimePoint overdue_time = loop.get_time() - kPreparedTimeout;
+  const TimePoint overdue_time =
+      loop.get_time() - (has_unavailable_shard_ ? kOutagePreparedTimeout : kPreparedTimeout);
   PeerGroups<std::vector<InDoubt>> batches;
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {
     for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
@@ -81,23 +120,41 @@ void TransactionRecovery::start_pass() {
     }
   }
   for (auto& [peer, batch] : batches.get_groups()) {
-    loop.spawn_task(ask_home_shards(*peer, std::move(batch)));
+    loop.spawn_task(ask_home_shards(std::move(batch)));
   }
 }
 
-Task<> TransactionRecovery::ask_home_shards(RpcPeer& peer, std::vector<InDoubt> batch) {
+Task<> TransactionRecovery::ask_home_shards(std::vector<InDoubt> batch) {
+  // A restored transaction can end only after its predecessors.
+  std::ranges::sort(batch, {}, [](const InDoubt& in_doubt) {
+    return in_doubt.transaction->commit.get_timestamp();
+  });
   proto::ResolveRequest request;
   for (const InDoubt& in_doubt : batch) request.add_transaction_ids(in_doubt.transaction->id);
-  const auto result = co_await peer.call_method<proto::ResolveResponse>(request);
+  const auto response = co_await call_primary<proto::ResolveResponse>(
+      get_home_shard(request.transaction_ids(0)), request);
+  EventLoop& loop = rpc_node_.get_loop();
+  Duration retry_delay = kPassInterval;
   for (int index = 0; index < request.transaction_ids_size(); ++index) {
     const auto& [primary, transaction] = batch[index];
     transaction->resolution.is_running = false;
-    const proto::TransactionStatus& status = index < result.response.statuses_size()
-                                                 ? result.response.statuses(index)
+    const proto::TransactionStatus& status = index < response.statuses_size()
+                                                 ? response.statuses(index)
                                                  : proto::TransactionStatus::default_instance();
+    const Duration age = loop.get_time() - transaction->commit.get_prepare_time();
     transaction->resolution.is_home_unavailable =
-        status.code() == proto::TransactionStatus::UNAVAILABLE;
+        status.code() == proto::TransactionStatus::UNAVAILABLE &&
+        (has_unavailable_shard_ || age > kInDoubtTimeout);
     if (is_final(status)) primary->finish_transaction(*transaction, get_outcome(status));
+    if (transaction->commit.is_prepared() &&
+        status.code() != proto::TransactionStatus::IN_PROGRESS) {
+      retry_delay = std::clamp(age / kRetryDelayDivisor, kMinRetryDelay, retry_delay);
+    }
+  }
+  if (retry_delay < kPassInterval && !std::exchange(is_retry_scheduled_, true)) {
+    co_await loop.sleep_for(retry_delay);
+    is_retry_scheduled_ = false;
+    request_pass();
   }
 }
 
@@ -129,7 +186,8 @@ Task<proto::TransactionStatus> TransactionRecovery::count_votes(
   request.set_force_abort(force_abort);
   for (size_t index = 0; index < shard_ids.size(); ++index) {
     request.set_shard_id(shard_ids[index]);
-    calls.start_task(fetch_vote(request), votes[index]);
+    calls.start_task(call_primary<proto::TransactionStatus>(shard_ids[index], request),
+                     votes[index]);
   }
   co_await calls.wait_for_tasks();
   proto::TransactionStatus status =
@@ -141,11 +199,6 @@ Task<proto::TransactionStatus> TransactionRecovery::count_votes(
     home.finish_transaction(*transaction, get_outcome(status));
   }
   co_return status;
-}
-
-Task<proto::TransactionStatus> TransactionRecovery::fetch_vote(proto::CommitVoteRequest request) {
-  RpcPeer& peer = cluster_view_.get_primary_peer(request.shard_id());
-  co_return (co_await peer.call_method<proto::TransactionStatus>(request)).response;
 }
 
 Task<> TransactionRecovery::serve_vote_request(proto::CommitVoteRequest request, RpcCaller caller) {

@@ -25,19 +25,25 @@ class TransactionRecovery {
 
   Task<> run_passes();
   void start_pass();
-  static Task<> ask_home_shards(RpcPeer& peer, std::vector<InDoubt> batch);
+  // The transactions of `batch` have home shards with the same primary loop.
+  Task<> ask_home_shards(std::vector<InDoubt> batch);
+  // Returns an empty response if the call fails, or if the shard gets another primary meanwhile.
+  template <typename Response, typename Request>
+  Task<Response> call_primary(ShardId shard_id, Request request);
   Task<> serve_request(proto::ResolveRequest request, RpcCaller caller);
   Task<proto::TransactionStatus> resolve_and_notify(std::shared_ptr<ShardParticipant> home,
                                                     TransactionId id, bool force_abort);
   // `home` has voted for the transaction. Finishes it there if the result is final.
   Task<proto::TransactionStatus> count_votes(ShardParticipant& home, TransactionId id,
                                              bool force_abort, proto::TransactionStatus home_vote);
-  Task<proto::TransactionStatus> fetch_vote(proto::CommitVoteRequest request);
   Task<> serve_vote_request(proto::CommitVoteRequest request, RpcCaller caller);
 
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;
   ShardSet& shards_;
+  // Some shard has no live majority, so no failover will end its transactions.
+  bool has_unavailable_shard_ = false;
+  bool is_retry_scheduled_ = false;
 };
 
 }  // namespace tessera

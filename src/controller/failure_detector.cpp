@@ -1,0 +1,182 @@
+#include "controller/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "controller/node_monitor.h"
+
+namespace tessera {
+namespace {
+
+// A suspected worker is asked for a heartbeat. Without one in this time, it is paused or cut off.
+constexpr Duration kResponseTimeout = 20ms;
+// Otherwise its observers must agree for this long.
+constexpr Duration kAgreementDuration = 300ms;
+constexpr Duration kProbeRequestInterval = 800ms;
+
+// A disk is slow if its syncs take this much longer than kSyncDelayFactor times those of any worker
+// that logs the same entries.
+constexpr Duration kSlowSyncDelay = 150ms;
+constexpr int kSyncDelayFactor = 4;
+constexpr Duration kSlowDiskDuration = 1500ms;
+// A peak halves in 5 heartbeats.
+constexpr int kPeakDecayDivisor = 8;
+
+// At most 1 in this many workers, and at least 1, are suspected at a time.
+constexpr size_t kSuspectedShareDivisor = 4;
+// An observer that suspects more than 1 in this many of its targets, and more than 1, is ignored.
+constexpr size_t kCredibleShareDivisor = 3;
+
+}  // namespace
+
+void FailureDetector::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
+                                       TimePoint now) {
+  const NodeId node_id = heartbeat.node().id();
+  if (heartbeat.peer_health().suspicions().empty()) {
+    reports_.erase(node_id);
+  } else {
+    reports_[node_id] = heartbeat.peer_health();
+  }
+  if (const auto episode = episodes_.find(node_id); episode != episodes_.end()) {
+    episode->second.has_responded = true;
+  }
+  DiskStatus& disk = disks_[node_id];
+  disk.sync_delay = Duration(heartbeat.sync_delay_nanoseconds());
+  disk.peak_sync_delay =
+      std::max(disk.sync_delay, disk.peak_sync_delay - disk.peak_sync_delay / kPeakDecayDivisor);
+  if (disk.sync_delay < kSlowSyncDelay) {
+    disk.slow_start_time.reset();
+  } else if (!disk.slow_start_time) {
+    disk.slow_start_time = now;
+  }
+}
+
+std::map<NodeId, FailureDetector::Evidence> FailureDetector::collect_evidence(
+    const ClusterState& state, const NodeMonitor& monitor) const {
+  std::map<NodeId, Evidence> evidence_by_worker;
+  for (const auto& [observer_id, report] : reports_) {
+    const auto observer = state.nodes.find(observer_id);
+    if (observer == state.nodes.end() || !monitor.is_responsive(observer->second)) continue;
+    std::vector<Evidence*> accused;
+    size_t unconfirmed_count = 0;
+    for (const proto::PeerSuspicion& suspicion : report.suspicions()) {
+      const auto entry = state.nodes.find(suspicion.node_id());
+      if (entry == state.nodes.end()) continue;
+      const proto::ClusterNodeRecord& worker = entry->second;
+      if (worker.incarnation() != suspicion.incarnation() || !monitor.is_alive(worker)) continue;
+      Evidence& evidence = evidence_by_worker[worker.id()];
+      evidence.is_unreachable |= suspicion.is_unreachable();
+      accused.push_back(&evidence);
+      if (!monitor.is_suspected(worker)) ++unconfirmed_count;
+    }
+    if (monitor.is_suspected(observer->second) ||
+        unconfirmed_count > std::max<size_t>(1, report.target_count() / kCredibleShareDivisor)) {
+      continue;
+    }
+    for (Evidence* evidence : accused) {
+      ++evidence->observer_count;
+      if (get_node_role(observer->second) == NodeRole::kCoordinator) ++evidence->coordinator_count;
+    }
+  }
+  return evidence_by_worker;
+}
+
+bool FailureDetector::confirm_suspicion(const Evidence& evidence, size_t live_coordinator_count,
+                                        Episode& episode, TimePoint now) {
+  const bool is_corroborated = evidence.observer_count >= 2;
+  if (!is_corroborated &&
+      evidence.coordinator_count < std::max<size_t>(1, live_coordinator_count)) {
+    episode.agreement_time.reset();
+    return false;
+  }
+  if (!episode.agreement_time) episode.agreement_time = now;
+  return now - *episode.agreement_time >= kAgreementDuration ||
+         (is_corroborated && !episode.has_responded &&
+          now - episode.probe_request_time >= kResponseTimeout);
+}
+
+std::vector<NodeId> FailureDetector::find_slow_disks(const ClusterState& state,
+                                                     const NodeMonitor& monitor, TimePoint now) {
+  std::erase_if(disks_, [&](const auto& entry) {
+    const auto node = state.nodes.find(entry.first);
+    return node == state.nodes.end() || !monitor.is_responsive(node->second);
+  });
+  std::vector<NodeId> worker_ids;
+  for (const auto& [worker_id, disk] : disks_) {
+    if (!disk.slow_start_time || now - *disk.slow_start_time < kSlowDiskDuration) continue;
+    std::optional<Duration> peer_delay;
+    for (const NodeId peer_id : list_replica_peers(state, worker_id)) {
+      if (!disks_.contains(peer_id) || monitor.is_suspected(state.nodes.at(peer_id))) continue;
+      peer_delay = std::max(peer_delay.value_or(0ms), disks_.at(peer_id).peak_sync_delay);
+    }
+    if (peer_delay && disk.sync_delay >= kSlowSyncDelay + kSyncDelayFactor * *peer_delay) {
+      worker_ids.push_back(worker_id);
+    }
+  }
+  return worker_ids;
+}
+
+FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState& state,
+                                                              NodeMonitor& monitor, TimePoint now) {
+  size_t live_coordinator_count = 0;
+  size_t live_worker_count = 0;
+  size_t suspected_count = 0;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.is_alive()) continue;
+    ++(get_node_role(node) == NodeRole::kWorker ? live_worker_count : live_coordinator_count);
+    if (monitor.is_suspected(node)) ++suspected_count;
+  }
+  Evaluation evaluation;
+  const auto suspect_worker = [&](const proto::ClusterNodeRecord& worker, std::string_view cause) {
+    if (!monitor.is_suspected(worker)) {
+      if (suspected_count >= std::max<size_t>(1, live_worker_count / kSuspectedShareDivisor))
+        return;
+      ++suspected_count;
+      evaluation.has_new_failure = true;
+      spdlog::warn("{} is suspected: {}", worker.name(), cause);
+    }
+    monitor.record_suspicion(worker);
+  };
+
+  const std::map<NodeId, Evidence> evidence_by_worker = collect_evidence(state, monitor);
+  std::erase_if(episodes_,
+                [&](const auto& entry) { return !evidence_by_worker.contains(entry.first); });
+  for (const auto& [worker_id, evidence] : evidence_by_worker) {
+    const proto::ClusterNodeRecord& worker = state.nodes.at(worker_id);
+    Episode& episode = episodes_.try_emplace(worker_id, Episode{.start_time = now}).first->second;
+    if (now - kProbeRequestInterval >= episode.probe_request_time) {
+      episode.probe_request_time = now;
+      episode.has_responded = false;
+      evaluation.probe_target_ids.push_back(worker_id);
+    }
+    if (evidence.is_unreachable && monitor.record_exit_if_disconnected(worker)) {
+      evaluation.has_new_failure = true;
+    } else if (confirm_suspicion(evidence, live_coordinator_count, episode, now)) {
+      suspect_worker(worker, "it does not respond to the probes of other nodes in time");
+    }
+  }
+  for (const NodeId worker_id : find_slow_disks(state, monitor, now)) {
+    suspect_worker(state.nodes.at(worker_id), "its log syncs take much longer than its peers'");
+  }
+  return evaluation;
+}
+
+bool FailureDetector::has_recent_suspicion(TimePoint now) const {
+  return std::ranges::any_of(episodes_, [now](const auto& entry) {
+    return now - entry.second.start_time < kProbeRequestInterval;
+  });
+}
+
+std::vector<NodeId> list_replica_peers(const ClusterState& state, NodeId worker_id) {
+  std::set<NodeId> peer_ids;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    if (std::ranges::count(shard.replicas(), worker_id) == 0) continue;
+    peer_ids.insert(shard.replicas().begin(), shard.replicas().end());
+  }
+  peer_ids.erase(worker_id);
+  return {peer_ids.begin(), peer_ids.end()};
+}
+
+}  // namespace tessera

@@ -1,0 +1,236 @@
+#include "metadata/health/peer_prober.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tessera {
+namespace {
+
+constexpr Duration kTickInterval = 25ms;
+constexpr Duration kProbeInterval = 50ms;
+// Keeps the cost independent of the number of targets.
+constexpr size_t kMaxRoutineProbesPerTick = 8;
+constexpr Duration kIdleProbeInterval = 250ms;
+constexpr Duration kActivityDuration = 1s;
+
+// These three are in addition to the target's allowance.
+constexpr Duration kProbeTimeout = 100ms;
+constexpr Duration kConnectingProbeTimeout = 250ms;
+constexpr Duration kSlowRoundTrip = 40ms;
+constexpr Duration kSlowSeriesDuration = 1s;
+
+// Bounds the effect of one probe that waited through a pause.
+constexpr Duration kMaxPeakRoundTrip = 250ms;
+// A peak halves in 44 probes.
+constexpr int kPeakDecayDivisor = 64;
+
+}  // namespace
+
+PeerProber::PeerProber(RpcNode& monitor_node, NodeRole role,
+                       std::function<void(Suspicions)> listener)
+    : rpc_node_(monitor_node),
+      loop_(monitor_node.get_loop()),
+      role_(role),
+      listener_(std::move(listener)) {
+  rpc_node_.register_handler<proto::PeerProbe>(
+      [this](const proto::PeerProbe& probe, RpcCaller caller) {
+        rpc_node_.send_response(caller, probe);
+      });
+  loop_.spawn_task(run_ticks());
+}
+
+void PeerProber::set_targets(std::vector<NodeInfo> nodes) {
+  loop_.post_callback([this, nodes = std::move(nodes)] { replace_targets(nodes); });
+}
+
+void PeerProber::mark_active() {
+  loop_.post_callback([this] {
+    activity_deadline_ = loop_.get_time() + kActivityDuration;
+    activated_.notify_all();
+  });
+}
+
+void PeerProber::watch_target(NodeId node_id) {
+  loop_.post_callback([this, node_id] {
+    const auto entry = targets_.find(node_id);
+    if (entry == targets_.end()) return;
+    Target& target = entry->second;
+    target.watch_deadline = loop_.get_time() + kActivityDuration;
+    if (!target.probe_age) send_probe(target);
+    activated_.notify_all();
+  });
+}
+
+void PeerProber::replace_targets(const std::vector<NodeInfo>& nodes) {
+  std::map<NodeId, Target> old_targets = std::exchange(targets_, {});
+  for (const NodeInfo& node : nodes) {
+    const auto old = old_targets.find(node.id);
+    if (old != old_targets.end() && old->second.node.incarnation == node.incarnation) {
+      targets_.insert(old_targets.extract(old));
+    } else {
+      targets_[node.id].node = node;
+    }
+  }
+  for (const auto& [id, target] : old_targets) rpc_node_.close_connections(target.node.rpc_address);
+  if (!old_targets.empty()) publish_suspicions();
+  activated_.notify_all();
+}
+
+Task<> PeerProber::run_ticks() {
+  while (true) {
+    const Duration interval = send_due_probes();
+    if (interval == kTickInterval) {
+      co_await loop_.sleep_for(interval);
+      update_normal_round_trip();
+      advance_probe_ages();
+      continue;
+    }
+    if (interval == kNoTimeout) {
+      // Open connections would exchange keepalives.
+      for (auto& [id, target] : targets_) {
+        if (!std::exchange(target.is_connected, false)) continue;
+        rpc_node_.close_connections(target.node.rpc_address);
+      }
+    }
+    co_await activated_.wait_for_notification(loop_, add_saturating(loop_.get_time(), interval));
+  }
+}
+
+void PeerProber::update_normal_round_trip() {
+  std::vector<Duration> peaks;
+  for (const auto& [id, target] : targets_) {
+    if (target.min_round_trip) peaks.push_back(target.peak_round_trip);
+  }
+  if (peaks.empty()) return;
+  const auto median = peaks.begin() + (std::ssize(peaks) - 1) / 2;
+  std::ranges::nth_element(peaks, median);
+  normal_round_trip_ = *median;
+}
+
+Duration PeerProber::get_allowance(const Target& target) const {
+  return 2 * target.min_round_trip.value_or(0ms) + 4 * normal_round_trip_;
+}
+
+void PeerProber::advance_probe_ages() {
+  for (auto& [id, target] : targets_) {
+    if (!target.probe_age || target.condition != Condition::kHealthy) continue;
+    *target.probe_age += kTickInterval;
+    const Duration timeout = target.is_connected ? kProbeTimeout : kConnectingProbeTimeout;
+    if (*target.probe_age >= timeout + get_allowance(target))
+      set_condition(target, Condition::kLate);
+  }
+}
+
+Duration PeerProber::send_due_probes() {
+  const TimePoint now = loop_.get_time();
+  Duration interval = kNoTimeout;
+  size_t routine_count = 0;
+  if (now < activity_deadline_) {
+    interval = kTickInterval;
+    routine_count = kMaxRoutineProbesPerTick;
+  } else if (role_ == NodeRole::kCoordinator) {
+    interval = kIdleProbeInterval;
+    if (now - kIdleProbeInterval >= idle_probe_time_) {
+      idle_probe_time_ = now;
+      routine_count = 1;
+    }
+  }
+  auto entry = targets_.upper_bound(last_routine_target_id_);
+  for (size_t count = 0; count < targets_.size(); ++count, ++entry) {
+    if (entry == targets_.end()) entry = targets_.begin();
+    Target& target = entry->second;
+    const bool is_watched = now < target.watch_deadline;
+    const bool is_suspected = target.condition != Condition::kHealthy;
+    if (!target.probe_age && now - kProbeInterval >= target.probe_time) {
+      if (is_watched || is_suspected) {
+        send_probe(target);
+      } else if (routine_count > 0) {
+        --routine_count;
+        last_routine_target_id_ = entry->first;
+        send_probe(target);
+      }
+    }
+    if (is_watched || (target.probe_age && !is_suspected)) interval = kTickInterval;
+    if (is_suspected) interval = std::min(interval, kIdleProbeInterval);
+  }
+  return interval;
+}
+
+void PeerProber::send_probe(Target& target) {
+  target.probe_age = Duration::zero();
+  target.probe_time = loop_.get_time();
+  rpc_node_.get_peer(target.node.rpc_address, kMonitorLoopIndex)
+      .start_call<proto::PeerProbe>(
+          proto::PeerProbe(), kNoTimeout,
+          [this, node_id = target.node.id,
+           probe_time = target.probe_time](const RpcResult<proto::PeerProbe>& result) {
+            const auto entry = targets_.find(node_id);
+            if (entry == targets_.end() || entry->second.probe_time != probe_time) return;
+            Target& probed = entry->second;
+            probed.probe_age.reset();
+            if (result.status == RpcStatus::kOk) return record_response(probed);
+            probed.is_connected = false;
+            // A lost connection says little, and the next probe opens another.
+            if (result.status != RpcStatus::kOutcomeUnknown) {
+              set_condition(probed, Condition::kUnreachable);
+            }
+          });
+}
+
+void PeerProber::record_response(Target& target) {
+  const TimePoint now = loop_.get_time();
+  // The first response of a connection includes the handshakes.
+  if (!std::exchange(target.is_connected, true)) return set_condition(target, Condition::kHealthy);
+  const Duration round_trip = now - target.probe_time;
+  target.min_round_trip = std::min(round_trip, target.min_round_trip.value_or(round_trip));
+  target.peak_round_trip =
+      std::clamp(round_trip, target.peak_round_trip - target.peak_round_trip / kPeakDecayDivisor,
+                 kMaxPeakRoundTrip);
+  if (round_trip < kSlowRoundTrip + get_allowance(target)) {
+    target.slow_start_time.reset();
+    return set_condition(target, Condition::kHealthy);
+  }
+  if (!target.slow_start_time) target.slow_start_time = now;
+  if (now - *target.slow_start_time >= kSlowSeriesDuration) set_condition(target, Condition::kLate);
+}
+
+void PeerProber::set_condition(Target& target, Condition condition) {
+  if (std::exchange(target.condition, condition) == condition) return;
+  // If the fault is here, the other targets soon fail too, and the controller ignores this node.
+  if (condition != Condition::kHealthy) mark_active();
+  publish_suspicions();
+}
+
+void PeerProber::publish_suspicions() {
+  Suspicions suspicions;
+  for (const auto& [id, target] : targets_) {
+    if (target.condition == Condition::kHealthy) continue;
+    proto::PeerSuspicion& suspicion = suspicions.emplace_back();
+    suspicion.set_node_id(id);
+    suspicion.set_incarnation(target.node.incarnation);
+    suspicion.set_is_unreachable(target.condition == Condition::kUnreachable);
+  }
+  listener_(std::move(suspicions));
+}
+
+std::vector<NodeInfo> list_probe_targets(const ClusterMap& map, NodeId node_id, NodeRole role) {
+  std::set<NodeId> target_ids;
+  for (const ShardPlacement& shard : map.shards) {
+    if (role == NodeRole::kCoordinator) {
+      target_ids.insert(shard.primary);
+    } else if (std::ranges::count(shard.replicas, node_id) > 0) {
+      target_ids.insert(shard.replicas.begin(), shard.replicas.end());
+    }
+  }
+  std::vector<NodeInfo> targets;
+  for (const auto& [id, node] : map.nodes) {
+    // A coordinator also probes the workers that can get primaries back.
+    const bool is_target = role == NodeRole::kCoordinator
+                               ? node.is_alive || target_ids.contains(id)
+                               : node.is_alive && target_ids.contains(id);
+    if (is_target && node.role == NodeRole::kWorker && id != node_id) targets.push_back(node);
+  }
+  return targets;
+}
+
+}  // namespace tessera
