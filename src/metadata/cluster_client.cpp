@@ -78,7 +78,7 @@ class HeartbeatClient final : public ClusterClient {
         [this](const proto::ClusterMapDelta& delta, RpcCaller) { receive_delta(delta); });
     rpc_node_.register_handler<proto::PeerProbeRequest>(
         [this](const proto::PeerProbeRequest& request, RpcCaller) {
-          if (request.node_id() == node_.id()) return wake_sender();
+          wake_sender();
           prober_.watch_target(request.node_id());
         });
     if (role == NodeRole::kWorker) {

@@ -44,8 +44,10 @@ class AsioRuntime : public ProcessRuntime {
     if (!options.data_directory.empty()) {
       file_system_ = create_posix_file_system(options.data_directory);
     }
-    while (loops_.size() < options.loop_count) {
-      loops_.push_back(std::make_unique<AsioLoop>(pools_, options.busy_poll_duration));
+    while (loops_.size() <= options.loop_count) {
+      const bool is_monitor = loops_.size() == options.loop_count;
+      loops_.push_back(
+          std::make_unique<AsioLoop>(pools_, is_monitor ? 0ns : options.busy_poll_duration));
       if (options.tls_context == nullptr) continue;
       loops_.back()->wrap_network([&](std::unique_ptr<Network> transport) {
         return create_tls_network(*loops_.back(), std::move(transport), options.tls_context,
@@ -60,8 +62,9 @@ class AsioRuntime : public ProcessRuntime {
   // A callback that is queued on one loop can own a stream of another.
   ~AsioRuntime() override { drop_queued_work(); }
 
-  [[nodiscard]] size_t get_loop_count() const override { return loops_.size(); }
+  [[nodiscard]] size_t get_loop_count() const override { return loops_.size() - 1; }
   EventLoop& get_loop(size_t loop_index) override { return *loops_.at(loop_index); }
+  EventLoop& get_monitor_loop() override { return *loops_.back(); }
   FileSystem& get_file_system() override {
     TESSERA_CHECK(file_system_ != nullptr, "data_directory is empty");
     return *file_system_;
@@ -79,10 +82,14 @@ class AsioRuntime : public ProcessRuntime {
   void run_loops() override {
     std::vector<std::thread> threads;
     threads.reserve(loops_.size());
-    for (size_t index = 0; index < loops_.size(); ++index) {
+    for (size_t index = 0; index < get_loop_count(); ++index) {
       threads.emplace_back(
           [this, index] { loops_[index]->run_loop(fmt::format("{}-{}", thread_name_, index)); });
     }
+    threads.emplace_back([this] {
+      set_current_thread_priority(ThreadPriority::kLowLatency);
+      loops_.back()->run_loop("monitor");
+    });
     wait_for_signal();
     main_context_.run();
 
@@ -123,6 +130,7 @@ class AsioRuntime : public ProcessRuntime {
   std::unique_ptr<FileSystem> file_system_;
   BlockingThreadPools pools_;
   BlockingThreadPool handshake_pool_;
+  // The last one is the monitor loop.
   std::vector<std::unique_ptr<AsioLoop>> loops_;
   // Runs on the thread that calls run_loops, and only waits for signals.
   boost::asio::io_context main_context_;

@@ -6,9 +6,6 @@
 namespace tessera {
 namespace {
 
-// A snapshot round stops waiting for a prepared transaction whose home shard has had enough time to
-// fail over.
-constexpr Duration kInDoubtTimeout = 4s;
 constexpr Duration kInDoubtPollInterval = 100ms;
 constexpr Duration kLoadUpdateInterval = 1s;
 
@@ -144,8 +141,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   for (const auto& [shard_id, transaction] : undecided) {
     while (!transaction->commit.has_ended()) {
       const TimePoint now = environment.loop.get_time();
-      if (transaction->resolution.is_home_unavailable &&
-          now - transaction->commit.get_prepare_time() > kInDoubtTimeout) {
+      if (transaction->resolution.is_home_unavailable) {
         response.add_missed_shard_ids(shard_id);
         break;
       }

@@ -345,8 +345,9 @@ TEST(Cutover, AutocommitInsertIntoTwoMovingShardsIsAtomic) {
       fmt::format("INSERT INTO accounts VALUES ({}, 1, ''), ({}, 1, '')", first.id, second.id);
   ASSERT_EQ(cluster.run_query(client, insert), "error 23505");
   ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts"), "");
-  for (SimulatedProcess* controller : cluster.controllers) {
-    cluster.simulator.block_link(*controller, cluster.coordinators[0].process);
+  // The coordinator's map stays stale until it has sent the statement.
+  for (SimulatedProcess* process : cluster.list_processes()) {
+    cluster.simulator.block_link(*process, cluster.coordinators[0].process);
   }
   for (const Account* account : {&first, &second}) {
     ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account->shard_id, *account->followers[0])),

@@ -65,8 +65,10 @@ TEST(ControllerBootstrap, StoresTheLargestShardCountInOneTransaction) {
 
 TEST_F(ControllerTest, SpreadsThePrimariesOfASilentWorkerAndReturnsThem) {
   worker_.process->crash_process({.is_silent = true});
-  EXPECT_FALSE(wait_until_deposed(worker_, 1200ms));
-  ASSERT_TRUE(wait_until_deposed(worker_, 600ms));
+  simulator_.run_for(1200ms);
+  EXPECT_TRUE(cluster_.get_map().nodes.at(worker_.get_id()).is_alive);
+  simulator_.run_for(600ms);
+  ASSERT_EQ(cluster_.count_primaries(worker_), 0);
   EXPECT_FALSE(cluster_.get_map().nodes.at(worker_.get_id()).is_alive);
   for (size_t index = 1; index < 4; ++index) {
     EXPECT_NEAR(cluster_.count_primaries(*cluster_.workers[index]), 16, 1);
