@@ -1,6 +1,6 @@
 // Measures contended transactions in the deterministic simulation, where code takes no time, so the
 // results show the protocol's round trips and syncs alone.
-// Usage: hot_row_benchmark [SQL that each session runs first]
+// Usage: hot_row_benchmark [CLIENT_COUNT [SQL that runs after the tables are created]]
 
 #include <absl/random/zipf_distribution.h>
 #include <fmt/core.h>
@@ -13,7 +13,7 @@
 namespace tessera {
 namespace {
 
-constexpr int kClientCount = 32;
+constexpr int kDefaultClientCount = 32;
 constexpr int kSellerCount = 1000;
 // Clients are next to their coordinator on every network.
 constexpr Duration kClientRoundTrip = 200us;
@@ -23,14 +23,13 @@ enum class Load : uint8_t { kCheckout, kTransfer, kAutocommit };
 
 class HotRowRun {
  public:
-  HotRowRun(Duration round_trip, std::string session_setup)
+  HotRowRun(Duration round_trip, const std::string& table_setup)
       : cluster_(/*seed=*/1, {.worker_count = 4,
                               .shard_count = 64,
                               .simulator = {.min_network_latency = round_trip / 2,
                                             .max_network_latency = round_trip / 2,
                                             .min_blocking_delay = kBlockingDelay,
-                                            .max_blocking_delay = kBlockingDelay}}),
-        session_setup_(std::move(session_setup)) {
+                                            .max_blocking_delay = kBlockingDelay}}) {
     SqlClient& client = open_client(cluster_);
     cluster_.simulator.run_task(
         client.get_loop(),
@@ -39,16 +38,16 @@ class HotRowRun {
                         "CREATE TABLE orders (id bigint PRIMARY KEY);"
                         "SELECT create_distributed_table('counters', 'id'), "
                         "create_distributed_table('orders', 'id');"
-                        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, {}) AS id",
-                        kSellerCount)));
+                        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, {}) AS id; {}",
+                        kSellerCount, table_setup)));
   }
   HotRowRun(const HotRowRun&) = delete;
   HotRowRun& operator=(const HotRowRun&) = delete;
   ~HotRowRun() { cluster_.simulator.crash_all_processes(); }
 
   // Returns commits per second.
-  double measure_load(Load load, Duration duration) {
-    for (int index = 0; index < kClientCount; ++index) {
+  double measure_load(Load load, int client_count, Duration duration) {
+    for (int index = 0; index < client_count; ++index) {
       SqlClient& client = open_client(cluster_, index % cluster_.coordinators.size());
       client.get_loop().spawn_task(run_client(client, load));
     }
@@ -73,7 +72,6 @@ class HotRowRun {
   }
 
   Task<> run_client(SqlClient& client, Load load) {
-    co_await client.execute_query(session_setup_);
     for (std::vector<std::string> statements = draw_statements(load);;) {
       try {
         for (const std::string& statement : statements) {
@@ -91,7 +89,6 @@ class HotRowRun {
   }
 
   SimulatedCluster cluster_;
-  std::string session_setup_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
   absl::zipf_distribution<int> sellers_{kSellerCount, 1.001};
   uint64_t order_count_ = 0;
@@ -104,12 +101,13 @@ class HotRowRun {
 int main(int argument_count, char** arguments) {
   using namespace tessera;  // NOLINT(google-build-using-namespace)
   spdlog::set_level(spdlog::level::off);
-  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11}\n", kClientCount, "round trip",
+  const int client_count = argument_count > 1 ? std::stoi(arguments[1]) : kDefaultClientCount;
+  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11}\n", client_count, "round trip",
              "one listing", "transfers", "autocommit");
-  for (const Duration round_trip : {200us, 1000us, 4000us}) {
+  for (const Duration round_trip : {200us, 1000us, 3000us}) {
     const auto measure_load = [&](Load load, int round_trip_count) {
-      return HotRowRun(round_trip, argument_count > 1 ? arguments[1] : "")
-          .measure_load(load, round_trip_count * (round_trip + kBlockingDelay));
+      return HotRowRun(round_trip, argument_count > 2 ? arguments[2] : "")
+          .measure_load(load, client_count, round_trip_count * (round_trip + kBlockingDelay));
     };
     fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f}\n", round_trip / 1us,
                measure_load(Load::kCheckout, 2000), measure_load(Load::kTransfer, 4000),

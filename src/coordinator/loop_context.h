@@ -12,6 +12,7 @@
 #include "coordinator/row_encoder.h"
 #include "coordinator/sequences/sequence_state.h"
 #include "coordinator/setting_definitions.h"
+#include "coordinator/speculation/speculation_policy.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "transaction/distributed_transaction.h"
@@ -50,6 +51,7 @@ struct LoopContext {
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
   RowEncoder row_encoder{};
+  SpeculationPolicy speculation_policy{};
   SequenceRanges sequence_ranges{};
   std::list<SessionActivity*> sessions{};
   std::unique_ptr<SpillStorage> spill_storage{};

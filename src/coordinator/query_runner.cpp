@@ -140,6 +140,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   if (!starts_plan && !portal.execution) co_return QueryProgress{};
   RowBatch batch;
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  TransactionSpeculation& speculation = session.transaction.get_speculation();
   for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
@@ -149,13 +150,20 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
+    const bool is_locked_write = starts_plan && portal.statistics == nullptr &&
+                                 plan->speculation.role != SpeculationRole::kOrderDependent;
+    if (!is_locked_write && speculation.has_candidates())
+      co_await speculation.require_exclusive_locks();
+    const bool allows_speculation = is_locked_write && speculation.allows_speculation(*plan);
     const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
     std::unique_ptr<SqlError> failure;
     if (starts_plan) {
       const bool fixes_snapshot = session.transaction.is_repeatable_read() &&
                                   !session.transaction.has_started() && !is_last_statement;
-      start_execution(session, portal, is_last_statement);
+      // A write after a speculative increment must not commit before its row count is known.
+      start_execution(session, portal, is_last_statement && !speculation.has_increments());
+      if (allows_speculation) transaction.allow_speculation();
       // The first query fixes the transaction's snapshot even if it reads no shard.
       if (fixes_snapshot) co_await transaction.acquire_snapshot({}, {});
     }
@@ -169,11 +177,22 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         has_more = co_await portal.execution->read_rows(
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
+        if (allows_speculation) {
+          speculation.record_results(statement.compiled->plan, portal.parameters, batch);
+        }
         writer.send_rows(batch);
         if (portal.cursor != nullptr) {
           co_await session.cursors.enforce_budget(*portal.cursor,
                                                   session.settings.get_values().work_memory);
         }
+      }
+      if (is_locked_write && portal.execution->get_affected_row_count() > 0) {
+        speculation.record_locked_write(*plan);
+      } else if (is_locked_write && speculation.has_candidates()) {
+        // No lock protects the absence of a matching row. The statement has had no effect.
+        const bool must_repeat = speculation.has_increments();
+        co_await speculation.require_exclusive_locks();
+        if (must_repeat) continue;
       }
       QueryProgress progress{.is_suspended = writer.get_row_count() == max_row_count,
                              .row_count = writer.get_row_count()};
@@ -185,7 +204,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       co_return progress;
     } catch (SqlError& error) {
       hide_row_values(session, *statement.compiled, error);
-      if (error.sqlstate != SqlState::kStalePlan && error.sqlstate != SqlState::kDeadlockDetected) {
+      if ((error.sqlstate != SqlState::kStalePlan &&
+           error.sqlstate != SqlState::kDeadlockDetected) ||
+          speculation.has_failed_revalidation()) {
         throw;
       }
       failure = std::make_unique<SqlError>(std::move(error));
@@ -203,6 +224,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         session.get_irreversible_call_count() != irreversible_call_count;
     if (has_visible_effect || stale_plan_count == kMaxPlanAttemptCount ||
         !co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate)) {
+      if (failure->sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
       throw SqlError(std::move(*failure));
     }
   }

@@ -5,21 +5,18 @@
 #include "types/time_zone.h"
 
 namespace tessera {
-namespace {
 
-Task<std::optional<Row>> read_first_row(std::unique_ptr<StatementExecution> execution) {
+Task<std::optional<Row>> read_first_row(StatementExecution& execution) {
   std::optional<Row> first_row;
   RowBatch batch;
   for (bool has_more = true; has_more;) {
-    has_more = co_await execution->read_rows(batch, kNoRowLimit);
+    has_more = co_await execution.read_rows(batch, kNoRowLimit);
     if (!first_row && batch.get_row_count() > 0) {
       first_row.emplace(batch.get_row(0).begin(), batch.get_row(0).end());
     }
   }
   co_return first_row;
 }
-
-}  // namespace
 
 SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
   owner.is_in_statement_ = true;
@@ -118,8 +115,9 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
 Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,
                                                       Row parameters,
                                                       std::optional<IsolationLevel> level) {
-  return read_first_row(
-      start_plan(std::move(plan), std::move(parameters), /*is_last_statement=*/false, level));
+  const auto execution =
+      start_plan(std::move(plan), std::move(parameters), /*is_last_statement=*/false, level);
+  co_return co_await read_first_row(*execution);
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan_separately(
@@ -164,12 +162,14 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
 }
 
 Task<> SessionTransaction::commit_transaction() {
+  speculation_.end_transaction(/*is_commit=*/true);
   transaction_timestamp_.reset();
   has_started_ = false;
   return transaction_->commit_transaction();
 }
 
 void SessionTransaction::abort_transaction() {
+  speculation_.end_transaction(/*is_commit=*/false);
   transaction_timestamp_.reset();
   has_started_ = false;
   transaction_->abort_transaction();

@@ -5,11 +5,15 @@
 
 #include "coordinator/loop_context.h"
 #include "coordinator/settings.h"
+#include "coordinator/speculation/transaction_speculation.h"
 #include "pgwire/session.h"
 #include "runtime/wait_queue.h"
 #include "sql/executor/statement_execution.h"
 
 namespace tessera {
+
+// Runs `execution` to its end and returns its first row, if any.
+Task<std::optional<Row>> read_first_row(StatementExecution& execution);
 
 // Runs the plans of one session in its current transaction, and cancels them.
 class SessionTransaction {
@@ -49,9 +53,11 @@ class SessionTransaction {
   // Throws 25006, naming `command`, in a read-only transaction.
   void check_writable(std::string_view command) const;
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
+  TransactionSpeculation& get_speculation() { return speculation_; }
 
   // Sets the innermost savepoint for later statements; 0 means none.
   void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
+  [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0; }
   // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
   // `level` replaces the transaction's isolation level.
   void begin_statement(bool is_last_statement = false,
@@ -93,6 +99,7 @@ class SessionTransaction {
   SessionServices& services_;
   SessionClient& client_;
   std::unique_ptr<DistributedTransaction> transaction_;
+  TransactionSpeculation speculation_{*this, loop_.speculation_policy};
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;

@@ -88,6 +88,15 @@ CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count)
   return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
 }
 
+// run_query examines the plannable statements.
+bool is_order_dependent_command(const CompiledStatement& compiled) {
+  using enum ast::TransactionStatement::Kind;
+  if (const auto* control = compiled.find_node<ast::TransactionStatement>()) {
+    return control->kind != kCommit && control->kind != kRollback;
+  }
+  return compiled.syntax != nullptr && !compiled.syntax->is_plannable();
+}
+
 class SqlSession final : public Session {
  public:
   SqlSession(LoopContext& loop, const SessionStartup& startup, SessionClient& client)
@@ -326,6 +335,10 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   context_.activity.record_statement(compiled->source->text);
   const auto* copy = compiled->find_node<ast::CopyStatement>();
+  if (auto& speculation = context_.transaction.get_speculation();
+      speculation.has_candidates() && is_order_dependent_command(*compiled)) {
+    co_await speculation.require_exclusive_locks();
+  }
   CommandTag tag;
   // Any other error would tell the client that a committed transaction has aborted.
   std::unique_ptr<SqlError> lost_result_error;

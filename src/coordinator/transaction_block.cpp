@@ -110,6 +110,7 @@ bool TransactionBlock::has_precommit_work() const {
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
+  co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.foreign_keys.run_deferred_checks();
   co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
   co_return co_await run_commit_actions(session_);

@@ -95,6 +95,15 @@ class DistributedTransaction : public ShardDispatcher {
   // Gives the current statement, which may lock rows but not write them, an earlier one's view.
   virtual void adopt_statement_view(StatementView view) = 0;
 
+  // Lets the current statement increment a hot row speculatively. It requires READ COMMITTED, and
+  // that there is no savepoint.
+  virtual void allow_speculation() = 0;
+  // Returns the number of statements that have made a speculative increment.
+  [[nodiscard]] virtual size_t count_speculative_increments() const = 0;
+  // Removes those increments, after locking the row of the first one exclusively. It is a statement
+  // of its own. The caller must then run those statements again, or abort.
+  virtual Task<> withdraw_speculative_increments() = 0;
+
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;
   virtual void abort_transaction() = 0;

@@ -199,6 +199,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
       co_return inherit_advisory_locks(context);
     case proto::ExecuteRequest::kWatchTransaction:
       co_return co_await watch_transaction(context);
+    case proto::ExecuteRequest::kWithdrawIncrements:
+      co_return co_await execution.get_speculative_writer().withdraw_increments();
     // These are complete.
     case proto::ExecuteRequest::kOpenRelation:
     case proto::ExecuteRequest::kWaitForWriters:
@@ -239,6 +241,7 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
   if (stream.execution.get_provisional_reader().has_provisional_reads())
     co_await stream.execution.get_provisional_reader().prepare_response(response);
   co_await stream.execution.get_context().confirm_leases();
+  response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);

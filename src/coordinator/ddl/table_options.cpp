@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include "coordinator/setting_definitions.h"
+#include "sql/plan/speculative_update.h"
 
 namespace tessera {
 namespace {
@@ -30,7 +31,7 @@ bool parse_escrow_option(const ast::Option& option, bool is_reset) {
 
 void validate_relation_option(std::string_view name, const std::string& value, RelationKind kind) {
   constexpr std::string_view kBooleanOptions[] = {"autovacuum_enabled", "vacuum_truncate",
-                                                  "user_catalog_table"};
+                                                  "user_catalog_table", kSpeculationOptionName};
   constexpr std::string_view kViewOptions[] = {"security_barrier", "security_invoker"};
   constexpr std::string_view kNumericPrefixes[] = {
       "autovacuum_vacuum_",    "autovacuum_analyze_",         "autovacuum_freeze_",
@@ -74,7 +75,10 @@ void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
     const std::string value = option.value.value_or("true");
     if (option.name == "oids" && parse_boolean_word(value) == false) continue;
     validate_relation_option(option.name, value, relation.kind);
-    relation.options[option.name] = value;
+    // The planner reads this option, so it is stored in one spelling.
+    relation.options[option.name] = option.name == kSpeculationOptionName
+                                        ? fmt::format("{}", parse_boolean_word(value) == true)
+                                        : value;
   }
 }
 

@@ -60,9 +60,12 @@ class OperatorFactory {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }
-    return add_returning(update.returning,
-                         create_update_operator(update, *get_scan().relation,
-                                                create_locked_input({kNoKeyUpdateLock}), context_));
+    OperatorPtr write = create_update_operator(update, *get_scan().relation,
+                                               create_locked_input({kNoKeyUpdateLock}), context_);
+    if (update.speculation && context_.access->can_speculate()) {
+      write = create_speculative_update_operator(update, get_scan(), std::move(write), context_);
+    }
+    return add_returning(update.returning, std::move(write));
   }
   OperatorPtr operator()(const DeleteNode& deletion) {
     return add_returning(deletion.returning,

@@ -24,6 +24,9 @@ enum class ShardOperation : uint8_t {
   // Each input is a sequence of encoded transaction ids. Shares their advisory locks, or throws
   // 40001 if the shard has lost one of them.
   kInheritAdvisoryLocks,
+  // Removes the transaction's speculative increments. A shard with a non-empty input first locks
+  // the row of its earliest one exclusively.
+  kWithdrawIncrements,
 };
 
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.

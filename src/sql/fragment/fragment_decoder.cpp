@@ -7,6 +7,7 @@
 #include "sql/plan/escrow_update.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/provisional_update.h"
+#include "sql/plan/speculative_update.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -84,6 +85,7 @@ class FragmentDecoder {
       const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
       if (update->strategy == UpdateNode::Strategy::kProvisional) {
         provisional_update = analyze_provisional_update(*root);
+        if (scan != nullptr) update->speculation = analyze_speculative_update(*update, *scan);
       } else if (update->strategy == UpdateNode::Strategy::kEscrow && scan != nullptr) {
         update->escrow = analyze_escrow_update(*update, *scan);
       }

@@ -7,6 +7,7 @@
 #include "sql/fragment/fragment_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
+#include "sql/plan/speculative_update.h"
 #include "sql/plan/update_strategy.h"
 
 namespace tessera {
@@ -175,6 +176,7 @@ std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition d
   auto plan = std::make_shared<StatementPlan>();
   static_cast<StatementDefinition&>(*plan) = std::move(definition);
   PlanFinalizer(*plan).finalize_plan();
+  plan->speculation = analyze_speculation_traits(*plan);
   return plan;
 }
 

@@ -45,42 +45,53 @@ std::optional<EscrowUpdate::Change> analyze_assignment(const Assignment& assignm
 
 }  // namespace
 
-std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& update,
-                                                          const ScanNode& scan) {
+std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update,
+                                              const RelationDescriptor& relation,
+                                              const std::vector<bool>& is_candidate_column) {
   // Index entries are computed from a row's exact values.
-  if (!update.indexes.empty()) return nullptr;
-  const RelationDescriptor& relation = *scan.relation;
-  if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_escrow)) return nullptr;
-  // The coordinator may have used escrow columns to select the keys.
-  if (scan.reads_input_keys) return nullptr;
+  if (!update.indexes.empty()) return std::nullopt;
   EscrowUpdate result;
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
-    result.is_escrow_column.push_back(relation.columns[index].is_escrow &&
+    result.is_escrow_column.push_back(is_candidate_column[index] &&
                                       !relation.is_key_column(index) &&
                                       !is_reference_column(relation, index));
   }
   const auto reads_escrow_column = [&](const ExpressionPtr& expression) {
-    return expression && uses_marked_column(*expression, result.is_escrow_column);
+    return uses_marked_column(*expression, result.is_escrow_column);
   };
-  if (reads_escrow_column(scan.filter) ||
-      std::ranges::any_of(update.returning, reads_escrow_column)) {
-    return nullptr;
-  }
+  if (std::ranges::any_of(update.returning, reads_escrow_column)) return std::nullopt;
 
   std::vector<bool> is_changed(relation.columns.size());
   for (const Assignment& assignment : update.assignments) {
-    if (!result.is_escrow_column[assignment.column_index]) return nullptr;
+    if (!result.is_escrow_column[assignment.column_index]) return std::nullopt;
     auto change = analyze_assignment(assignment, relation.columns[assignment.column_index].type);
-    if (!change || reads_escrow_column(change->operand)) return nullptr;
+    if (!change || reads_escrow_column(change->operand)) return std::nullopt;
     is_changed[assignment.column_index] = true;
     result.changes.push_back(std::move(*change));
   }
   for (const ExpressionPtr& check : update.check_constraints) {
     if (!uses_marked_column(*check, is_changed)) continue;
-    if (!can_evaluate_intervals(*check, result.is_escrow_column)) return nullptr;
+    if (!can_evaluate_intervals(*check, result.is_escrow_column)) return std::nullopt;
     result.affected_checks.push_back(check);
   }
-  return std::make_shared<const EscrowUpdate>(std::move(result));
+  return result;
+}
+
+std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& update,
+                                                          const ScanNode& scan) {
+  const RelationDescriptor& relation = *scan.relation;
+  if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_escrow)) return nullptr;
+  // The coordinator may have used escrow columns to select the keys.
+  if (scan.reads_input_keys) return nullptr;
+  std::vector<bool> is_declared(relation.columns.size());
+  for (size_t index = 0; index < is_declared.size(); ++index) {
+    is_declared[index] = relation.columns[index].is_escrow;
+  }
+  auto result = analyze_increment(update, relation, is_declared);
+  if (!result || (scan.filter && uses_marked_column(*scan.filter, result->is_escrow_column))) {
+    return nullptr;
+  }
+  return std::make_shared<const EscrowUpdate>(std::move(*result));
 }
 
 }  // namespace tessera

@@ -29,6 +29,12 @@ struct EscrowUpdate {
   ExpressionList affected_checks;
 };
 
+// Returns `update` as an increment of the columns in `is_candidate_column`, if its assignments,
+// RETURNING and constraints allow that. The caller examines the filter.
+std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update,
+                                              const RelationDescriptor& relation,
+                                              const std::vector<bool>& is_candidate_column);
+
 // Returns null if `update` of the rows of `scan` needs exclusive locks.
 std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& update,
                                                           const ScanNode& scan);

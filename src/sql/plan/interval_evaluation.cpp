@@ -153,6 +153,20 @@ class IntervalEvaluator {
   bool is_inconclusive_ = false;
 };
 
+TruthInterval evaluate_condition(const Expression& condition, const std::vector<bool>& is_variable,
+                                 std::span<const Value> lowest, std::span<const Value> highest,
+                                 EvaluationContext& context) {
+  constexpr TruthInterval kAnyResult{kFalse, kTrue};
+  IntervalEvaluator evaluator(is_variable, lowest, highest, context);
+  try {
+    const TruthInterval result = evaluator.evaluate_truth(condition);
+    return evaluator.is_inconclusive() ? kAnyResult : result;
+  } catch (const SqlError&) {
+    // The row that raises the error need not be a possible outcome.
+    return kAnyResult;
+  }
+}
+
 }  // namespace
 
 bool uses_marked_column(const Expression& expression, const std::vector<bool>& is_marked) {
@@ -174,16 +188,15 @@ CheckOutcome evaluate_check_intervals(const Expression& condition,
                                       const std::vector<bool>& is_variable,
                                       std::span<const Value> lowest, std::span<const Value> highest,
                                       EvaluationContext& context) {
-  IntervalEvaluator evaluator(is_variable, lowest, highest, context);
-  try {
-    const TruthInterval result = evaluator.evaluate_truth(condition);
-    if (evaluator.is_inconclusive()) return CheckOutcome::kAmbiguous;
-    if (result.lowest != kFalse) return CheckOutcome::kAlwaysPasses;
-    return result.highest == kFalse ? CheckOutcome::kAlwaysFails : CheckOutcome::kAmbiguous;
-  } catch (const SqlError&) {
-    // The row that raises the error need not be a possible outcome.
-    return CheckOutcome::kAmbiguous;
-  }
+  const TruthInterval result = evaluate_condition(condition, is_variable, lowest, highest, context);
+  if (result.lowest != kFalse) return CheckOutcome::kAlwaysPasses;
+  return result.highest == kFalse ? CheckOutcome::kAlwaysFails : CheckOutcome::kAmbiguous;
+}
+
+bool is_true_for_intervals(const Expression& condition, const std::vector<bool>& is_variable,
+                           std::span<const Value> lowest, std::span<const Value> highest,
+                           EvaluationContext& context) {
+  return evaluate_condition(condition, is_variable, lowest, highest, context).lowest == kTrue;
 }
 
 }  // namespace tessera

@@ -25,4 +25,9 @@ CheckOutcome evaluate_check_intervals(const Expression& condition,
                                       std::span<const Value> lowest, std::span<const Value> highest,
                                       EvaluationContext& context);
 
+// For a WHERE clause, which NULL does not pass. Only the result true is certain.
+bool is_true_for_intervals(const Expression& condition, const std::vector<bool>& is_variable,
+                           std::span<const Value> lowest, std::span<const Value> highest,
+                           EvaluationContext& context);
+
 }  // namespace tessera

@@ -256,6 +256,7 @@ struct ConflictAction {
 };
 
 struct EscrowUpdate;
+struct SpeculativeUpdate;
 
 // The root of a fragment. The input is a Scan, whose rows it locks. A row whose new value belongs
 // to another shard is only deleted, which requires a RelocateNode.
@@ -277,6 +278,8 @@ struct UpdateNode {
   std::shared_ptr<const EscrowUpdate> escrow = nullptr;
   IndexList indexes{};
   Strategy strategy = Strategy::kExclusive;
+  // For kProvisional, the worker sets it to the result of analyze_speculative_update.
+  std::shared_ptr<const SpeculativeUpdate> speculation = nullptr;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
@@ -448,6 +451,22 @@ struct StatementDefinition {
   std::shared_ptr<const StatementPlan> fallback = nullptr;
 };
 
+// What a statement means for a transaction with speculative increments (docs/hot-rows.md).
+enum class SpeculationRole : uint8_t {
+  // Its result can depend on the exclusive locks of the incremented rows.
+  kOrderDependent,
+  // If it affects a row, it would have the same result at any time until the transaction ends.
+  kLockedWrite,
+  // A kLockedWrite that is a SpeculativeUpdate.
+  kIncrement,
+};
+
+struct SpeculationTraits {
+  SpeculationRole role = SpeculationRole::kOrderDependent;
+  // For kIncrement: identifies the statement, whatever its parameters are.
+  uint64_t statement_hash = 0;
+};
+
 // Immutable and independent of parameter values and the shard count: any number of executions, on
 // any threads, can share one.
 struct StatementPlan : StatementDefinition {
@@ -468,6 +487,7 @@ struct StatementPlan : StatementDefinition {
   bool has_session_calls = false;
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;
+  SpeculationTraits speculation;
 
   // Whether the client gets a result set: SELECT, or RETURNING.
   [[nodiscard]] bool returns_rows() const {

@@ -88,6 +88,25 @@ enum class IncrementAction : uint8_t {
 // Sets the increment if it returns kApply. It can modify the outcomes, and throw SqlError.
 using IncrementCallback = absl::FunctionRef<IncrementAction(EscrowOutcomes&, Increment&)>;
 
+// A superset of some columns: indexes that differ by 64 share a bit.
+using ColumnMask = uint64_t;
+constexpr ColumnMask get_column_bit(uint32_t column_index) {
+  return ColumnMask{1} << (column_index % 64);
+}
+
+// What other increments of a row must preserve for a speculative increment to keep its result.
+struct SpeculationClaim {
+  ColumnMask changed_columns = 0;
+  ColumnMask read_columns = 0;
+  // How far each column's lowest outcome may fall and its highest may rise. NULL is no limit.
+  Increment lower_margin{};
+  Increment upper_margin{};
+};
+
+// Returns true, and sets the increment and the claim, if every outcome gives the same successful
+// result. It can modify the outcomes.
+using SpeculationCallback = absl::FunctionRef<bool(EscrowOutcomes&, Increment&, SpeculationClaim&)>;
+
 // A worker's side of one ShardRequest: the request's shards, as its transaction sees them. Only one
 // operation may be in progress at a time. All of them throw SqlError.
 class ShardAccess {
@@ -160,6 +179,15 @@ class ShardAccess {
   virtual Task<bool> increment_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
                                    std::string_view /*key*/, const Row& /*missing_values*/,
                                    IncrementCallback /*decide_increment*/) {
+    co_return false;
+  }
+  // False implies that try_speculative_increment would return false for every key.
+  [[nodiscard]] virtual bool can_speculate() { return false; }
+  // Increments a hot row of the request's relation and only shard under the escrow lock. It uses no
+  // snapshot. Returns false, without an effect, if the statement must run in the ordinary way.
+  virtual Task<bool> try_speculative_increment(std::string_view /*key*/,
+                                               const Row& /*missing_values*/,
+                                               SpeculationCallback /*decide_increment*/) {
     co_return false;
   }
   // Locks `key` and stores `value`, or deletes the row if it is empty, whether or not a row exists.

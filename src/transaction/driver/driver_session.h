@@ -55,6 +55,8 @@ struct TransactionRecord {
   absl::btree_map<ShardId, ReadSet> read_sets;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
+  // The shard of each speculative increment, in statement order.
+  absl::InlinedVector<ShardId, 4> speculative_shard_ids;
   RetryPolicy retry_policy;
 
   [[nodiscard]] bool has_home_participant() const {
@@ -71,6 +73,7 @@ struct StatementRecord {
   // A rollback is in progress, and cannot be canceled.
   bool is_rollback = false;
   std::unique_ptr<SqlError> cancellation;
+  bool allows_speculation = false;
 };
 
 // What a session's transaction, streams and commit protocol share.

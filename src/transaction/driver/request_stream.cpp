@@ -193,6 +193,7 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     run.set_is_repeatable_read(session_.statement.options.isolation_level !=
                                IsolationLevel::kReadCommitted);
     run.set_commits(can_commit_);
+    run.set_allows_speculation(session_.statement.allows_speculation);
     run.set_must_log_commit(session_.transaction.is_id_disclosed);
   } else if (is_rollback_) {
     request.mutable_roll_back();
@@ -206,6 +207,8 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     request.mutable_inherit_advisory_locks();
   } else if (request_.operation == ShardOperation::kWatchTransaction) {
     request.mutable_watch_transaction();
+  } else if (request_.operation == ShardOperation::kWithdrawIncrements) {
+    request.mutable_withdraw_increments();
   } else {
     auto& open = *request.mutable_open_relation();
     open.set_is_tentative(request_.is_tentative);
@@ -292,6 +295,9 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     proto::ExecuteResponse& response = result.response;
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
+    if (response.is_speculative()) {
+      session_.transaction.speculative_shard_ids.push_back(call->request.shards(0).shard_id());
+    }
     for (const TransactionId id : response.predecessor_ids()) {
       auto& known_ids = session_.transaction.predecessor_ids;
       if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);

@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/task_group.h"
@@ -148,6 +149,24 @@ class SessionTransaction final : public DistributedTransaction {
     if (stream) co_await stream->read_batch(batch);
     session_.statement.is_rollback = false;
     session_.transaction.retry_policy.record_undo();
+  }
+
+  void allow_speculation() override { session_.statement.allows_speculation = true; }
+
+  [[nodiscard]] size_t count_speculative_increments() const override {
+    return session_.transaction.speculative_shard_ids.size();
+  }
+
+  // All shards withdraw at once. Otherwise two transactions that share two rows would deadlock.
+  Task<> withdraw_speculative_increments() override {
+    const auto shard_ids = std::exchange(session_.transaction.speculative_shard_ids, {});
+    ShardRequest request{.takes_locks = true, .operation = ShardOperation::kWithdrawIncrements};
+    for (const ShardId shard_id : absl::btree_set<ShardId>(shard_ids.begin(), shard_ids.end())) {
+      request.shards.push_back({shard_id, shard_id == shard_ids.front() ? "first" : ""});
+    }
+    RequestStream stream(session_, std::move(request), std::nullopt);
+    std::string batch;
+    co_await stream.read_batch(batch);
   }
 
   Task<> commit_transaction() override {

@@ -3,6 +3,7 @@
 #include "transaction/participant/access/increment_writer.h"
 #include "transaction/participant/access/row_rechecker.h"
 #include "transaction/participant/access/row_writer.h"
+#include "transaction/participant/speculation/speculative_writer.h"
 
 namespace tessera {
 
@@ -20,6 +21,7 @@ class Execution final : public ShardAccess {
   ProvisionalReader& get_provisional_reader() { return provisional_; }
   SnapshotReader& get_snapshot_reader() { return reader_; }
   Locker& get_locker() { return locker_; }
+  SpeculativeWriter& get_speculative_writer() { return speculation_; }
 
   // Locks the request's relation on each shard, or only waits for undecided DDL if the request
   // takes no locks. Throws kStalePlan if the relation has another version.
@@ -38,6 +40,9 @@ class Execution final : public ShardAccess {
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            LockPolicy policy) override {
+    if (policy.mode != kKeyShareLock && speculation_.has_claim(shard_id, {relation_id, key})) {
+      return SpeculativeWriter::skip_row();
+    }
     return rechecker_.lock_row(shard_id, relation_id, key, policy);
   }
   void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -80,6 +85,11 @@ class Execution final : public ShardAccess {
                            const Row& missing_values, IncrementCallback decide_increment) override {
     return increments_.increment_row(shard_id, relation_id, key, missing_values, decide_increment);
   }
+  bool can_speculate() override { return speculation_.can_speculate(); }
+  Task<bool> try_speculative_increment(std::string_view key, const Row& missing_values,
+                                       SpeculationCallback decide_increment) override {
+    return speculation_.try_increment(key, missing_values, decide_increment);
+  }
   void accept_provisional_versions(const ProvisionalUpdate& update) override {
     provisional_.accept_provisional_versions(update);
   }
@@ -113,6 +123,7 @@ class Execution final : public ShardAccess {
   RowRechecker rechecker_{context_, locker_, reader_, provisional_};
   RowWriter writer_{context_, locker_, validator_};
   IncrementWriter increments_{context_, locker_, validator_, provisional_};
+  SpeculativeWriter speculation_{context_, locker_, increments_};
 };
 
 }  // namespace tessera

@@ -35,15 +35,7 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
     co_await locker_.acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) co_return false;
-    if (!entry.provisional_versions.empty())
-      co_await provisional_.wait_for_provisional_versions(target, entry);
-    if (!entry.escrow) {
-      // Without an EscrowRow no increment is pending, so the store has every committed one.
-      const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
-      if (!entry.escrow && newest.value) {
-        entry.escrow = std::make_unique<EscrowRow>(decode_row(*newest.value));
-      }
-    }
+    co_await load_escrow_row(target, row);
     const IncrementAction action = try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
       entry.escrow->set_missing_values(missing_values);
@@ -63,6 +55,19 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
   }
 }
 
+Task<> IncrementWriter::load_escrow_row(const RequestTarget& target, RowTable::iterator row) {
+  auto& [row_id, entry] = *row;
+  if (!entry.provisional_versions.empty())
+    co_await provisional_.wait_for_provisional_versions(target, entry);
+  if (entry.escrow) co_return;
+  // Without an EscrowRow no increment is pending, so the store has every committed one.
+  const RowVersion newest =
+      co_await context_.read_newest_version(target, row_id.first, row_id.second);
+  if (!entry.escrow && newest.value) {
+    entry.escrow = std::make_unique<EscrowRow>(decode_row(*newest.value));
+  }
+}
+
 IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowTable::iterator row,
                                                IncrementCallback decide_increment) {
   ShardTransaction& transaction = *target.transaction;
@@ -72,9 +77,7 @@ IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowT
   if (escrow == nullptr ||
       escrow->is_incremented_since(transaction.id, context_.request.command_id()) ||
       !history.is_complete_after(relation_id, context_.get_snapshot()) ||
-      history.find_change(relation_id, key, context_.get_snapshot()) ||
-      target.primary->get_state().get_increments().count_unmerged_increments(relation_id, key) >=
-          kMaxUnmergedIncrementCount) {
+      history.find_change(relation_id, key, context_.get_snapshot())) {
     return IncrementAction::kLockExclusively;
   }
   EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};
@@ -82,22 +85,34 @@ IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowT
   Increment increment;
   const IncrementAction action = decide_increment(outcomes, increment);
   if (action != IncrementAction::kApply) return action;
+  return buffer_increment(target, row, outcomes, increment) ? action
+                                                            : IncrementAction::kLockExclusively;
+}
 
+bool IncrementWriter::buffer_increment(const RequestTarget& target, RowTable::iterator row,
+                                       const EscrowOutcomes& outcomes, const Increment& increment) {
+  ShardTransaction& transaction = *target.transaction;
+  const auto& [relation_id, key] = row->first;
+  if (target.primary->get_state().get_increments().count_unmerged_increments(relation_id, key) >=
+      kMaxUnmergedIncrementCount) {
+    return false;
+  }
+  EscrowRow* escrow = row->second.escrow.get();
   // The log and the IncrementMerger each hold a copy of the row and of the increment.
   const size_t row_size = key.size() + sum_value_sizes(outcomes.current) +
                           sum_value_sizes(increment) - increment.size() * sizeof(Value);
   // The logged row and the transaction's total can each be as large as the bounds.
   if (row_size + sum_value_sizes(outcomes.lowest) + sum_value_sizes(outcomes.highest) >
       kMaxRowSize / 2) {
-    return IncrementAction::kLockExclusively;
+    return false;
   }
   context_.count_written_bytes(target, 2 * row_size);
   if (!escrow->add_pending_increment(transaction.id, context_.request.command_id(), increment)) {
-    return IncrementAction::kLockExclusively;
+    return false;
   }
   if (transaction.undo_log) transaction.undo_log->changed_rows.push_back(&row->second);
   transaction.writes.record_increment();
-  return IncrementAction::kApply;
+  return true;
 }
 
 }  // namespace tessera

@@ -17,6 +17,14 @@ class IncrementWriter {
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            const Row& missing_values, IncrementCallback decide_increment);
 
+  // For both, the transaction holds the escrow lock of `row`.
+  // Creates the EscrowRow, unless it exists or the row does not.
+  Task<> load_escrow_row(const RequestTarget& target, RowTable::iterator row);
+  // Returns false, and adds nothing, if the row, its backlog or the transaction's total is too
+  // large.
+  bool buffer_increment(const RequestTarget& target, RowTable::iterator row,
+                        const EscrowOutcomes& outcomes, const Increment& increment);
+
  private:
   // The transaction holds the escrow lock of `row`.
   IncrementAction try_increment(const RequestTarget& target, RowTable::iterator row,

@@ -123,6 +123,16 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
   }
 }
 
+void Locker::record_contention(const RequestTarget& target, RowTable::iterator row) {
+  HotRowSet& hot_rows = target.primary->get_locks().get_hot_rows();
+  const auto& run = context_.request.run_program();
+  if (!run.allows_speculation()) {
+    hot_rows.record_conflicting_request(row->first, run.commits());
+  } else if (row->second.lock.has_contenders(HotRowSet::kMinContenderCount)) {
+    hot_rows.mark_hot(row->first, context_.environment.loop.get_time());
+  }
+}
+
 Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId relation_id,
                                          std::string_view key, LockPolicy policy,
                                          bool accepts_provisional_version) {
@@ -137,6 +147,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const auto record_lock = [&] { target.transaction->locks.rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
+  if (policy.mode != kKeyShareLock) record_contention(target, row);
   if (accepts_provisional_version) release_row_early(row->second);
   // The writer of a provisional version counts as a holder.
   if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&

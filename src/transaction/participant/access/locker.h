@@ -23,6 +23,8 @@ class Locker {
   Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
                                    std::string_view key, LockPolicy policy,
                                    bool accepts_provisional_version = false);
+  // Tells the shard's HotRowSet that the request is about to lock `row`.
+  void record_contention(const RequestTarget& target, RowTable::iterator row);
   [[nodiscard]] uint64_t get_wait_count() const { return lock_wait_count_; }
 
  private:

@@ -35,6 +35,9 @@ class EscrowRow {
   [[nodiscard]] bool add_pending_increment(TransactionId id, uint32_t command_id,
                                            const Increment& increment);
 
+  // Return the bounds, which cover the pending increments of all transactions.
+  [[nodiscard]] const Row& get_lowest() const { return lowest_; }
+  [[nodiscard]] const Row& get_highest() const { return highest_; }
   [[nodiscard]] bool has_increment(TransactionId id) const { return reservations_.contains(id); }
   // Returns the total of the statements of `id` before `command_id`, or null if there is none.
   [[nodiscard]] const Increment* find_total_before(TransactionId id, uint32_t command_id) const;

@@ -39,7 +39,7 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
 
 bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return (holder.modes & get_conflicting_modes(mode)) != 0 &&
+    return (holder.modes & get_conflicting_modes(mode)) != 0 && !holder.is_suspended &&
            !is_same_owner(transaction, *holder.transaction);
   });
 }
@@ -57,6 +57,7 @@ void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
   auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
   if (holder == holders_.end()) holder = &holders_.emplace_back(Holder{&transaction, 0});
   holder->modes |= get_mode_bit(mode);
+  holder->is_suspended = false;
 }
 
 bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
@@ -113,10 +114,23 @@ void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) 
   grant_waiters();
 }
 
+void Lock::suspend_holder(const ShardTransaction& transaction) {
+  std::ranges::find(holders_, &transaction, &Holder::transaction)->is_suspended = true;
+  grant_waiters();
+}
+
+bool Lock::has_contenders(size_t count) const {
+  for (auto waiter = waiters_.begin(); count > 0 && waiter != waiters_.end(); ++waiter) --count;
+  for (const auto* holder = holders_.begin(); count > 0 && holder != holders_.end(); ++holder) {
+    if ((holder->modes & get_mode_bit(kEscrowLock)) != 0) --count;
+  }
+  return count == 0;
+}
+
 bool Lock::can_overtake(const LockWaiter& waiter) const {
   if (waiter.mode != LockMode::kRowExclusive) return false;
   bool has_tentative_blocker = false;
-  for (const auto& [holder, modes] : holders_) {
+  for (const auto& [holder, modes, is_suspended] : holders_) {
     const LockSet::TentativeLock& tentative = holder->locks.tentative_lock;
     const LockModes conflicts =
         holder == &waiter.transaction ? 0 : modes & get_conflicting_modes(waiter.mode);
@@ -161,8 +175,8 @@ void Lock::grant_waiters() {
 
 TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
   TransactionList blockers;
-  for (const auto& [holder, modes] : holders_) {
-    if ((modes & get_conflicting_modes(waiter.mode)) != 0 &&
+  for (const auto& [holder, modes, is_suspended] : holders_) {
+    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && !is_suspended &&
         !is_same_owner(waiter.transaction, *holder)) {
       blockers.push_back(holder);
     }

@@ -54,6 +54,8 @@ class Lock {
   struct Holder {
     ShardTransaction* transaction;
     LockModes modes;
+    // See suspend_holder.
+    bool is_suspended = false;
   };
   using Holders = absl::InlinedVector<Holder, 1>;
 
@@ -69,6 +71,9 @@ class Lock {
   void release_lock(const ShardTransaction& transaction);
   // Returns a holder to the modes that it had before an upgrade.
   void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
+  // Makes a holder whose upgrade is queued conflict with nothing until that is granted, so that
+  // several holders can upgrade in turn. Its request keeps transactions that are no holders out.
+  void suspend_holder(const ShardTransaction& transaction);
 
   // Whether `waiter` writes rows and is blocked only by a tentative holder or by the queue behind a
   // tentative request. DDL locks a table's shards one by one, so a writer that it waits for on one
@@ -85,6 +90,8 @@ class Lock {
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
+  // Whether at least `count` transactions wait for a row lock or hold it in escrow mode.
+  [[nodiscard]] bool has_contenders(size_t count) const;
   [[nodiscard]] const Holders& get_holders() const { return holders_; }
   // Returns the first holder that has one of `modes`, or null.
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;

@@ -60,6 +60,7 @@ void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterat
 void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
   RowEntry& entry = row->second;
   if (entry.escrow) entry.escrow->release_increments(transaction.id);
+  if (entry.claims) entry.claims->remove_claims(transaction.id);
   if (entry.is_writer(transaction)) {
     if (!entry.writes.empty()) entry.escrow.reset();
     entry.writes.clear();
@@ -94,7 +95,7 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
           undecided.push_back(writer->shared_from_this());
       }
       if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
-      for (const auto& [writer, modes] : row->second.lock.get_holders()) {
+      for (const auto& [writer, modes, is_suspended] : row->second.lock.get_holders()) {
         if (writer->commit.is_undecided() && writer->commit.get_timestamp() <= timestamp &&
             row->second.is_changed_under(modes, includes_increments) &&
             (undecided.empty() || undecided.back().get() != writer)) {

@@ -10,6 +10,7 @@
 
 #include "common/key_range.h"
 #include "transaction/participant/shard_transaction.h"
+#include "transaction/participant/speculation/hot_row_set.h"
 
 namespace tessera {
 
@@ -39,6 +40,7 @@ class LockTable {
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 
   RowTable& get_rows() { return rows_; }
+  HotRowSet& get_hot_rows() { return hot_rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);
   Lock& open_relation_lock(RelationId relation_id) { return relation_locks_[relation_id]; }
@@ -61,6 +63,7 @@ class LockTable {
 
   Transactions transactions_;
   RowTable rows_;
+  HotRowSet hot_rows_;
   absl::node_hash_map<RelationId, Lock> relation_locks_;
 };
 

@@ -13,6 +13,7 @@
 #include "common/ids.h"
 #include "transaction/participant/locks/escrow_row.h"
 #include "transaction/participant/locks/lock.h"
+#include "transaction/participant/speculation/claim_set.h"
 
 namespace tessera {
 
@@ -69,6 +70,8 @@ struct RowEntry {
   // Null until the row is incremented, and after any other write ends. A write in `writes` includes
   // its transaction's earlier increments, and replaces them.
   std::unique_ptr<EscrowRow> escrow;
+  // Null until one of those increments is speculative.
+  std::unique_ptr<ClaimSet> claims;
   // Oldest first. They precede `writes`.
   std::vector<ProvisionalVersion> provisional_versions;
 };

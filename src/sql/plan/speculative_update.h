@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "sql/plan/escrow_update.h"
+
+namespace tessera {
+
+// The boolean table option that enables speculative increments. It defaults to true.
+inline constexpr std::string_view kSpeculationOptionName = "speculative_increments";
+
+// An UPDATE of one row by its primary key that only adds to columns, and returns none of them.
+struct SpeculativeUpdate {
+  // Its escrow columns are exactly the changed ones.
+  EscrowUpdate increment;
+  ColumnMask changed_columns = 0;
+  // The unchanged columns that the filter, the operands, RETURNING or an affected CHECK use.
+  ColumnMask read_columns = 0;
+  // The changed columns that the filter uses. If there are any, can_evaluate_intervals holds for
+  // it.
+  std::vector<uint32_t> guard_columns{};
+};
+
+// Returns null unless `update` of the rows of `scan` has that form.
+std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const UpdateNode& update,
+                                                                    const ScanNode& scan);
+
+// The other fields of `plan` must be complete. It is not modified.
+SpeculationTraits analyze_speculation_traits(StatementPlan& plan);
+
+}  // namespace tessera

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/plan/shard_access.h"
+#include "transaction/participant/locks/escrow_row.h"
+
+namespace tessera {
+
+// The claims of one row's speculative increments.
+//
+// Invariant: no pending increment changes a column that another transaction's claim has read, and
+// the EscrowRow's bounds are within the limits of every claim, apart from later increments of the
+// claim's own transaction. So each statement has the same result in every commit order.
+class ClaimSet {
+ public:
+  // `escrow` already has the increment that `claim` belongs to. Returns false, and adds nothing, if
+  // that increment violates the invariant.
+  bool try_add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
+                     const EscrowRow& escrow);
+  void remove_claims(TransactionId id);
+  // Returns the command of the earliest claim of `id`, if it has one.
+  [[nodiscard]] std::optional<uint32_t> find_first_command(TransactionId id) const;
+
+ private:
+  struct ColumnLimits {
+    size_t column_index = 0;
+    Value lowest;
+    Value highest;
+  };
+  struct Entry {
+    TransactionId transaction_id = 0;
+    uint32_t command_id = 0;
+    ColumnMask changed_columns = 0;
+    ColumnMask read_columns = 0;
+    std::vector<ColumnLimits> limits{};
+  };
+
+  // Oldest first.
+  std::vector<Entry> entries_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,222 @@
+// Directed schedules for speculative increments.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+
+namespace tessera {
+namespace {
+
+using Reply = ScenarioCluster::Reply;
+
+constexpr char kWaits[] = "waits";
+constexpr char kPreparations[] =
+    "PREPARE sell(int, int) AS UPDATE stock SET available = available - $1 "
+    "  WHERE id = 1 AND available >= $2 RETURNING price;"
+    "PREPARE reprice(int) AS UPDATE stock SET price = price + $1 WHERE id = 1";
+constexpr char kCredit[] = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+// The table stock (id, available, price), whose row (1, 10, 7) is hot. EXECUTE is order-dependent,
+// so a transaction uses it only as its first statement.
+class Speculation : public testing::Test {
+ protected:
+  void create_hot_stock(const std::string& table_options = "") {
+    ASSERT_EQ(cluster_.run_with_retries(fmt::format(
+                  "DROP TABLE IF EXISTS notes, stock;"
+                  "CREATE TABLE stock (id int PRIMARY KEY, available int, price int) {};"
+                  "CREATE TABLE notes (id serial PRIMARY KEY, stock_id int REFERENCES stock,"
+                  "  created_at timestamptz);"
+                  "INSERT INTO stock VALUES (1, 10, 7); INSERT INTO notes VALUES (100)",
+                  table_options)),
+              "");
+    run_concurrently("EXECUTE reprice(0)");
+    run_concurrently("EXECUTE sell(0, 0)");
+  }
+  void run_concurrently(const std::string& statement) {
+    std::vector<SqlClient*> clients(8);
+    for (SqlClient*& client : clients) client = &open_session();
+    for (int round = 0; round < 24; ++round) {
+      std::vector<Reply> replies;
+      replies.reserve(clients.size());
+      for (SqlClient* client : clients) {
+        replies.push_back(ScenarioCluster::start_query(*client, "BEGIN;" + statement + ";COMMIT"));
+      }
+      for (const Reply& reply : replies)
+        ASSERT_FALSE(cluster_.wait_for_reply(reply).starts_with("error"));
+    }
+  }
+  SqlClient& open_session() {
+    SqlClient& client = open_client(cluster_);
+    EXPECT_EQ(cluster_.run_query(client, kPreparations), "");
+    return client;
+  }
+  // Returns kWaits after a timeout that is much shorter than a row stays hot.
+  std::string poll_reply(const Reply& reply) {
+    std::ignore = cluster_.simulator.run_until([&] { return reply->has_value(); }, 100ms);
+    return reply->value_or(kWaits);
+  }
+  std::string run_query(SqlClient& client, const std::string& text) {
+    return poll_reply(ScenarioCluster::start_query(client, text));
+  }
+  Reply start_blocked_query(SqlClient& client, const std::string& text) {
+    Reply reply = ScenarioCluster::start_query(client, text);
+    EXPECT_EQ(poll_reply(reply), kWaits) << text;
+    return reply;
+  }
+  SqlClient& begin_sale(int quantity = 1, int min_available = 1) {
+    SqlClient& client = open_session();
+    EXPECT_EQ(
+        run_query(client, fmt::format("BEGIN; EXECUTE sell({}, {})", quantity, min_available)),
+        "7");
+    return client;
+  }
+  void commit_transaction(SqlClient& client) { EXPECT_EQ(run_query(client, "COMMIT"), ""); }
+  std::string read_available() { return cluster_.run_with_retries("SELECT available FROM stock"); }
+
+  ScenarioCluster cluster_;
+};
+
+TEST_F(Speculation, OnlyLockedWritesRunWithoutTheExclusiveLock) {
+  const std::vector<std::pair<std::string, bool>> statements_and_waits = {
+      {kCredit, false},
+      {"INSERT INTO notes VALUES (1, 1, now()), (2, NULL, NULL) RETURNING id", false},
+      {"UPDATE accounts SET note = 'a' WHERE id = 2 RETURNING balance", false},
+      {"DELETE FROM accounts WHERE id = 3", false},
+      {"SELECT balance FROM accounts WHERE id = 1", true},
+      {"SELECT 1 FROM stock FOR UPDATE", true},
+      {"INSERT INTO notes DEFAULT VALUES", true},
+      {"INSERT INTO notes VALUES (1, NULL, clock_timestamp())", true},
+      {"INSERT INTO notes VALUES (1, NULL, statement_timestamp())", true},
+      {"INSERT INTO notes VALUES ((SELECT max(id) + 1 FROM notes))", true},
+      {"INSERT INTO notes SELECT max(id) + 1 FROM notes", true},
+      {"INSERT INTO notes VALUES (100) ON CONFLICT DO NOTHING", true},
+      {"UPDATE accounts SET note = 'a' WHERE id > 60", true},
+      {"UPDATE accounts SET note = 'a' WHERE id = 1000", true},
+      {"DELETE FROM accounts WHERE id = 1 AND balance < 0", true},
+      {"UPDATE stock SET price = 8 WHERE id = 1", true},
+      {"SAVEPOINT first", true}};
+  for (const auto& [statement, is_wait_expected] : statements_and_waits) {
+    SCOPED_TRACE(statement);
+    create_hot_stock();
+    SqlClient& first = begin_sale();
+    SqlClient& second = begin_sale();
+    const Reply reply = ScenarioCluster::start_query(second, statement);
+    EXPECT_EQ(poll_reply(reply) == kWaits, is_wait_expected);
+    commit_transaction(first);
+    EXPECT_FALSE(cluster_.wait_for_reply(reply).starts_with("error"));
+    commit_transaction(second);
+    EXPECT_EQ(read_available(), "8");
+  }
+}
+
+TEST_F(Speculation, RequiresHotRowReadCommittedAndTheTableOption) {
+  const auto expect_exclusion = [&](const std::string& prefix) {
+    SqlClient& holder = begin_sale();
+    SqlClient& waiter = open_session();
+    const Reply reply = start_blocked_query(waiter, prefix + "; EXECUTE sell(1, 1)");
+    run_query(holder, "ROLLBACK");
+    EXPECT_EQ(poll_reply(reply), "7");
+    commit_transaction(waiter);
+  };
+  create_hot_stock("WITH (speculative_increments = off)");
+  expect_exclusion("BEGIN");
+  create_hot_stock("WITH (speculative_increments = on)");
+  expect_exclusion("BEGIN ISOLATION LEVEL REPEATABLE READ");
+  expect_exclusion("BEGIN; SAVEPOINT first");
+  SqlClient& first = begin_sale();
+  commit_transaction(begin_sale());
+  commit_transaction(first);
+  cluster_.simulator.run_for(2s);
+  expect_exclusion("BEGIN");
+}
+
+TEST_F(Speculation, LaterIncrementCannotFalsifyAPendingGuard) {
+  create_hot_stock();
+  SqlClient& guarded = begin_sale(1, /*min_available=*/8);
+  const Reply reply = start_blocked_query(open_session(), "EXECUTE sell(3, 3)");
+  commit_transaction(guarded);
+  EXPECT_EQ(poll_reply(reply), "7");
+}
+
+TEST_F(Speculation, ReturnedColumnExcludesItsIncrements) {
+  create_hot_stock();
+  SqlClient& seller = begin_sale();
+  SqlClient& pricer = open_session();
+  const Reply price_reply = start_blocked_query(pricer, "EXECUTE reprice(1)");
+  commit_transaction(seller);
+  EXPECT_EQ(poll_reply(price_reply), "");
+
+  EXPECT_EQ(run_query(pricer, "BEGIN; EXECUTE reprice(1)"), "");
+  const Reply sale_reply = start_blocked_query(seller, "EXECUTE sell(1, 1)");
+  commit_transaction(pricer);
+  EXPECT_EQ(poll_reply(sale_reply), "9");
+}
+
+TEST_F(Speculation, TransactionsThatShareTwoRowsTakeTheLocksInTurn) {
+  create_hot_stock();
+  run_concurrently(kCredit);
+  run_concurrently("EXECUTE sell(0, 0)");
+  SqlClient& first = begin_sale();
+  SqlClient& second = begin_sale();
+  EXPECT_EQ(run_query(first, kCredit), "");
+  EXPECT_EQ(run_query(second, kCredit), "");
+  const Reply reply = start_blocked_query(first, "SELECT available FROM stock");
+  EXPECT_EQ(run_query(second, "SELECT available FROM stock FOR UPDATE"), "9");
+  commit_transaction(second);
+  EXPECT_EQ(poll_reply(reply), "8");
+  commit_transaction(first);
+}
+
+TEST_F(Speculation, QueuedTransactionKeepsItsReservation) {
+  create_hot_stock();
+  SqlClient& first = begin_sale(2, 2);
+  SqlClient& second = begin_sale(2, 2);
+  const Reply late_reply = start_blocked_query(open_session(), "EXECUTE sell(7, 7)");
+  const Reply reply = start_blocked_query(second, "SELECT available FROM stock");
+  commit_transaction(first);
+  EXPECT_EQ(poll_reply(reply), "6");
+  commit_transaction(second);
+  EXPECT_EQ(poll_reply(late_reply), "");
+  EXPECT_EQ(read_available(), "6");
+}
+
+TEST_F(Speculation, ExclusiveWriterForcesRevalidation) {
+  const std::vector<std::pair<std::string, std::string>> writes_and_replies = {
+      {"UPDATE stock SET available = 100", "99"},
+      {"UPDATE stock SET available = 0", "error 40001"},
+      {"UPDATE stock SET price = 8", "error 40001"},
+      {"DELETE FROM stock", "error 40001"}};
+  for (const auto& [write, expected_reply] : writes_and_replies) {
+    SCOPED_TRACE(write);
+    create_hot_stock();
+    SqlClient& reader = begin_sale();
+    SqlClient& writer = begin_sale();
+    const Reply reply = start_blocked_query(reader, "SELECT available FROM stock");
+    EXPECT_EQ(run_query(writer, write), "");
+    commit_transaction(writer);
+    EXPECT_EQ(poll_reply(reply), expected_reply);
+    run_query(reader, "ROLLBACK");
+  }
+}
+
+TEST_F(Speculation, StatementStopsSpeculatingAfterARevalidation) {
+  create_hot_stock();
+  SqlClient& reader = begin_sale();
+  EXPECT_EQ(run_query(reader, "SELECT available FROM stock"), "9");
+  commit_transaction(reader);
+  begin_sale();
+  start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
+}
+
+TEST_F(Speculation, TimeoutInTheQueueAbortsOnlyThatTransaction) {
+  create_hot_stock();
+  SqlClient& first = begin_sale();
+  SqlClient& second = open_session();
+  EXPECT_EQ(run_query(second, "SET lock_timeout = 10; BEGIN; EXECUTE sell(1, 1)"), "7");
+  EXPECT_EQ(run_query(second, "SELECT 1 FROM stock"), "error 55P03");
+  commit_transaction(first);
+  EXPECT_EQ(read_available(), "9");
+}
+
+}  // namespace
+}  // namespace tessera
