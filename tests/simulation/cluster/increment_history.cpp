@@ -60,8 +60,7 @@ std::optional<std::string> find_order_violation(const IncrementHistory& history)
     if (previous.size() + added.size() != prefix.size()) {
       return fmt::format("two reads disagree about the order of transactions {}", added);
     }
-    std::ranges::sort(added, {},
-                             [&](int index) { return history.transactions[index].end_time; });
+    std::ranges::sort(added, {}, [&](int index) { return history.transactions[index].end_time; });
     if (std::set<std::vector<int>> visited; !apply_in_valid_order(history, added, row, visited)) {
       return fmt::format(
           "no order of transactions {} gives their results from available={}, "

@@ -160,11 +160,21 @@ TEST_F(Speculation, TransactionsThatShareTwoRowsTakeTheLocksInTurn) {
   SqlClient& second = begin_sale();
   EXPECT_EQ(run_query(first, kCredit), "");
   EXPECT_EQ(run_query(second, kCredit), "");
-  const Reply reply = start_blocked_query(first, "SELECT available FROM stock");
-  EXPECT_EQ(run_query(second, "SELECT available FROM stock FOR UPDATE"), "9");
-  commit_transaction(second);
-  EXPECT_EQ(poll_reply(reply), "8");
+  const Reply first_reply = start_blocked_query(first, "SELECT available FROM stock FOR UPDATE");
+  const Reply second_reply = start_blocked_query(second, "SELECT available FROM stock");
+  EXPECT_EQ(poll_reply(first_reply), "9");
   commit_transaction(first);
+  EXPECT_EQ(poll_reply(second_reply), "8");
+  commit_transaction(second);
+}
+
+TEST_F(Speculation, IncrementAfterForeignKeyCheckDoesNotPassTheQueue) {
+  create_hot_stock();
+  SqlClient& first = open_session();
+  EXPECT_EQ(run_query(first, "BEGIN; INSERT INTO notes VALUES (1, 1); EXECUTE sell(1, 1)"), "7");
+  commit_transaction(begin_sale());
+  start_blocked_query(open_session(), "UPDATE stock SET price = 8");
+  start_blocked_query(open_session(), "BEGIN; INSERT INTO notes VALUES (2, 1); EXECUTE sell(1, 1)");
 }
 
 TEST_F(Speculation, QueuedTransactionKeepsItsReservation) {
@@ -191,8 +201,9 @@ TEST_F(Speculation, ExclusiveWriterForcesRevalidation) {
     create_hot_stock();
     SqlClient& reader = begin_sale();
     SqlClient& writer = begin_sale();
+    const Reply write_reply = start_blocked_query(writer, write);
     const Reply reply = start_blocked_query(reader, "SELECT available FROM stock");
-    EXPECT_EQ(run_query(writer, write), "");
+    EXPECT_EQ(poll_reply(write_reply), "");
     commit_transaction(writer);
     EXPECT_EQ(poll_reply(reply), expected_reply);
     run_query(reader, "ROLLBACK");

@@ -82,7 +82,7 @@ bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
 
 // A waiter that holds locks delays their queues too, and is what deadlocks consist of.
 Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
-  if (is_upgrade(waiter.transaction)) return waiters_.begin();
+  if (waiter.is_upgrade) return std::ranges::find(waiters_, false, &LockWaiter::is_upgrade);
   if (!waiter.holds_other_locks || wait_count_ < kHotLockWaitCount) return waiters_.end();
   const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
     return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
@@ -93,6 +93,7 @@ Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
 }
 
 void Lock::enqueue_waiter(LockWaiter& waiter) {
+  waiter.is_upgrade = is_upgrade(waiter.transaction);
   waiters_.insert(find_queue_position(waiter), waiter);
   if (wait_count_ < kHotLockWaitCount) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);

@@ -35,6 +35,8 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   bool is_deadlock_victim = false;
   // The transaction can block others while it waits.
   bool holds_other_locks = false;
+  // The transaction was a holder when it queued this request.
+  bool is_upgrade = false;
   // How often a later request has been queued directly before this one.
   uint8_t overtaken_count = 0;
   // Identifies this wait in deadlock probes.
@@ -46,8 +48,8 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 };
 
 // A lock whose requests wait for the conflicting holders, and for the conflicting requests before
-// them. A holder's upgrade goes to the front of the queue. Once the lock has been contended for a
-// while, requests of transactions that hold other locks overtake those that hold none, a bounded
+// them. A holder's upgrade waits behind earlier upgrades only. Once the lock has been contended for
+// a while, requests of transactions that hold other locks overtake those that hold none, a bounded
 // number of times.
 class Lock {
  public:

@@ -63,6 +63,12 @@ Task<bool> SpeculativeWriter::try_increment(std::string_view key, const Row& mis
   RowEntry& entry = row->second;
   const LockModes held_modes = entry.lock.get_modes(transaction);
   if ((held_modes & get_conflicting_modes(kEscrowLock)) != 0) co_return false;
+  // An upgrade after a foreign key check would pass the queue, and a stream of them would starve
+  // it.
+  if (held_modes == get_mode_bit(kKeyShareLock) && entry.lock.has_waiters() &&
+      entry.lock.find_holder(get_mode_bit(kEscrowLock)) != nullptr) {
+    co_return false;
+  }
 
   locker_.record_contention(target, row);
   const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
