@@ -55,6 +55,9 @@ class CursorTable {
   // `savepoint_number` is as in Portal.
   void add_cursor(const ast::DeclareCursorStatement& declaration, std::shared_ptr<Cursor> cursor,
                   uint64_t savepoint_number);
+  void attach_to_savepoint(const std::string& name, uint64_t savepoint_number) {
+    entries_.at(name).savepoint_number = savepoint_number;
+  }
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;

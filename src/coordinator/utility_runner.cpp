@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "coordinator/access_control/command_authorization.h"
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/buffered_rows.h"
 #include "coordinator/ddl/definition_runner.h"
@@ -106,6 +107,9 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .parameters = portal.parameters,
              .cursor = cursor.get()});
   if (plan.takes_locks) {
+    PreparedStatement& query = *cursor->source->statement;
+    if (!compiler_.is_current(query)) co_await compiler_.refresh_statement(query);
+    co_await authorize_statement(session_, query.compiled);
     // The first FETCH locks the rows, and skips those that the transaction has changed by then.
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     session_.transaction.begin_statement(/*is_last_statement=*/false);
@@ -113,7 +117,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
     std::vector<ShardId> shard_ids(transaction.get_shard_count());
     std::iota(shard_ids.begin(), shard_ids.end(), 0);
     co_await transaction.acquire_snapshot({}, shard_ids);
-    cursor->set_columns(plan.result_columns);
+    cursor->set_columns(query.compiled->plan->result_columns);
     cursor->source->view = transaction.get_statement_view();
   } else {
     // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
@@ -131,7 +135,15 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   if (!cursor.source || row_count == 0) co_return;
   cursor.has_failed = true;
   const std::shared_ptr<Portal> source = std::move(cursor.source);
+  const std::shared_ptr<const CompiledStatement> declared = source->statement->compiled;
   co_await run_query(session_, compiler_, *source, row_count, /*is_last_statement=*/false);
+  // A new plan resolves the names again.
+  if (source->view &&
+      !std::ranges::equal(declared->relations, source->statement->compiled->relations, {},
+                          &RelationDescriptor::oid, &RelationDescriptor::oid)) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "a name in the cursor's query refers to another relation than at DECLARE");
+  }
   if (source->execution) cursor.source = source;
   cursor.has_failed = false;
 }
@@ -139,6 +151,11 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
 Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
     const ast::FetchStatement& fetch) {
   Cursor& cursor = session_.cursors.get_cursor(fetch.name);
+  if (cursor.source && !cursor.source->has_started) {
+    // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.
+    portals_.attach_to_savepoint(*cursor.source);
+    session_.cursors.attach_to_savepoint(fetch.name, cursor.source->savepoint_number);
+  }
   co_await fill_cursor(cursor, cursor.count_missing_rows(fetch));
   co_return cursor.move_position(fetch);
 }

@@ -70,6 +70,8 @@ WITH removed AS (DELETE FROM accounts) SELECT 1
 WITH accounts AS (SELECT 1) SELECT * FROM accounts FOR UPDATE
 EXPLAIN TABLE accounts
 DECLARE held CURSOR WITH HOLD FOR TABLE accounts
+BEGIN; DECLARE locking CURSOR FOR SELECT * FROM accounts FOR UPDATE
+ROLLBACK
 COPY accounts TO STDOUT
 COPY (TABLE accounts) TO STDOUT
 COPY accounts FROM STDIN
@@ -183,6 +185,17 @@ ALTER TABLE notes OWNER TO auditor
 REVOKE ALL ON notes FROM clerk
 TABLE notes
 GRANT SELECT ON accounts TO readers
+
+-- Indexes and sequences need CREATE on the schema
+SET SESSION AUTHORIZATION owner_role
+REVOKE CREATE ON SCHEMA shop FROM clerk
+SET SESSION AUTHORIZATION clerk
+CREATE INDEX ON notes (id)
+ALTER TABLE notes ADD PRIMARY KEY (id)
+ALTER TABLE notes ADD code int UNIQUE
+ALTER TABLE notes ADD position serial
+ALTER TABLE notes ADD revision int NOT NULL
+ALTER TABLE notes ALTER revision ADD GENERATED ALWAYS AS IDENTITY
 
 -- Grant options and membership
 SET SESSION AUTHORIZATION owner_role

@@ -157,6 +157,40 @@ def test_constraint_error_omits_unreadable_values(admin, role):
     assert "hidden" not in str(error.value)
 
 
+@pytest.mark.parametrize("statement", [
+    "DELETE FROM parent",
+    "UPDATE child SET amount = 1",
+    "BEGIN; UPDATE child SET amount = 1; SET CONSTRAINTS ALL IMMEDIATE",
+    "CREATE TEMP TABLE copied AS WITH updated AS (UPDATE child SET amount = 0) SELECT 1",
+])
+def test_indirect_constraint_error_omits_unreadable_values(admin, role, statement):
+    def fetch_error_text():
+        admin.execute(f"SET ROLE {role}")
+        with pytest.raises(psycopg.IntegrityError) as error:
+            admin.execute(statement)
+        admin.execute("ROLLBACK; RESET ROLE")
+        return str(error.value)
+
+    admin.execute(f"""
+        CREATE SCHEMA {role} AUTHORIZATION {role}; SET search_path = {role};
+        CREATE TABLE parent (pin text PRIMARY KEY);
+        CREATE TABLE child (pin text REFERENCES parent INITIALLY DEFERRED,
+                            amount int CHECK (amount > 0), UNIQUE (pin, amount) INITIALLY DEFERRED);
+        GRANT UPDATE, DELETE ON parent, child TO {role};
+        INSERT INTO parent VALUES ('hidden');
+        INSERT INTO child VALUES ('hidden', 1), ('hidden', 2)""")
+    assert "hidden" not in fetch_error_text()
+    admin.execute(f"GRANT SELECT ON parent, child TO {role}")
+    assert "hidden" in fetch_error_text()
+
+
+def test_dropped_role_cannot_become_an_owner(shared_cluster, admin, role):
+    with shared_cluster.open_connection(1, user=role, password="secret") as client:
+        admin.execute(f"DROP ROLE {role}")
+        with pytest.raises(psycopg.errors.UndefinedObject):
+            client.execute("CREATE TEMP TABLE scratch (id int)")
+
+
 def test_unsupported_restrictions_are_refused(admin, role):
     admin.execute(f"CREATE TABLE {role} (id int)")
     admin.execute(f"CREATE VIEW {role}_view WITH (security_barrier) AS TABLE {role}")

@@ -8,6 +8,15 @@ namespace {
 
 using Source = SessionCatalog::Source;
 
+bool creates_index_or_sequence(const ast::AlterAction& action) {
+  using enum ast::AlterAction::Kind;
+  using enum ast::ColumnDefinition::Generation;
+  const auto generation = action.column.generation;
+  return action.constraints.primary_key || !action.constraints.unique_constraints.empty() ||
+         action.kind == kAddIdentity ||
+         (action.kind == kAddColumn && generation != kNone && generation != kStored);
+}
+
 // It skips an object that does not exist, which the command reports.
 class CommandAuthorizer {
  public:
@@ -23,7 +32,8 @@ class CommandAuthorizer {
         co_await check_privilege(like.table, kSelectPrivilege);
       co_await check_references(table->constraints);
     } else if (const auto* index = std::get_if<ast::CreateIndexStatement>(&node)) {
-      co_await check_ownership({.name = index->table});
+      const DescriptorPtr indexed_table = co_await check_ownership({.name = index->table});
+      co_await check_creation_in_schema(indexed_table);
     } else if (const auto* drop = std::get_if<ast::DropIndexStatement>(&node)) {
       for (const ast::TableName& name : drop->indexes) co_await check_removal({.name = name});
     } else if (const auto* reindex = std::get_if<ast::ReindexStatement>(&node)) {
@@ -50,7 +60,9 @@ class CommandAuthorizer {
     for (const ast::ObjectName& object : statement.objects) co_await check_removal(object);
   }
   Task<> operator()(const ast::AlterStatement& statement) {
-    co_await check_ownership(statement.object);
+    const DescriptorPtr entry = co_await check_ownership(statement.object);
+    if (std::ranges::any_of(statement.actions, creates_index_or_sequence))
+      co_await check_creation_in_schema(entry);
     for (const ast::AlterAction& action : statement.actions)
       co_await check_references(action.constraints);
     co_await check_creation(statement.object.kind);
@@ -58,9 +70,8 @@ class CommandAuthorizer {
   Task<> operator()(const ast::RenameStatement& statement) {
     const DescriptorPtr entry = co_await check_ownership(statement.object);
     co_await check_creation(statement.object.kind);
-    if (entry && !entry->schema.empty() && statement.part == ast::RenameStatement::Part::kName) {
-      co_await session_.access.require_schema_privilege(entry->schema, kCreatePrivilege);
-    }
+    if (statement.part == ast::RenameStatement::Part::kName)
+      co_await check_creation_in_schema(entry);
   }
   Task<> operator()(const ast::AlterSequenceStatement& statement) {
     co_await check_ownership(statement.object);
@@ -89,6 +100,12 @@ class CommandAuthorizer {
   Task<> check_schema_usage(const ast::TableName& name) {
     if (!name.schema.empty())
       co_await session_.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  }
+
+  // For a new name in the schema of `entry`, which can be null.
+  Task<> check_creation_in_schema(DescriptorPtr entry) {
+    if (entry && !entry->schema.empty())
+      co_await session_.access.require_schema_privilege(entry->schema, kCreatePrivilege);
   }
 
   Task<DescriptorPtr> lock_owned_entry(const ast::ObjectName& object) {

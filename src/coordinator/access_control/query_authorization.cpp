@@ -28,6 +28,12 @@ Privileges get_required_privileges(const RelationUse& use) {
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
 }
 
+bool has_row_values(const SqlError& error) {
+  constexpr SqlState kStates[] = {SqlState::kNotNullViolation, SqlState::kCheckViolation,
+                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation};
+  return std::ranges::count(kStates, error.sqlstate) > 0;
+}
+
 // Whether the role can write rows of `table`, directly or through a view.
 Task<bool> can_write_rows(SessionContext& session, const RoleRights& rights, DescriptorPtr table) {
   std::vector<QualifiedName> names{table->get_qualified_name()};
@@ -93,10 +99,26 @@ void hide_row_values(const SessionContext& session, const CompiledStatement& com
   if (role_oid == kBootstrapRoleOid ||
       (compiled.authorization.role_oid == role_oid && compiled.authorization.can_read_targets))
     return;
-  for (const SqlState state : {SqlState::kNotNullViolation, SqlState::kCheckViolation,
-                               SqlState::kUniqueViolation, SqlState::kForeignKeyViolation}) {
-    if (error.sqlstate == state) error.detail.clear();
+  if (has_row_values(error)) error.detail.clear();
+}
+
+Task<> run_hiding_row_values(SessionContext& session, Task<> task) {
+  std::unique_ptr<SqlError> violation;
+  try {
+    co_await std::move(task);
+    co_return;
+  } catch (SqlError& error) {
+    if (!has_row_values(error)) throw;
+    violation = std::make_unique<SqlError>(std::move(error));
   }
+  const RoleRights rights = co_await session.access.load_rights();
+  if (!rights.is_superuser()) {
+    const QualifiedName name{violation->schema_name, violation->table_name};
+    const DescriptorPtr table = co_await find_cached_entry(session, name);
+    if (!table || (rights.get_privileges(*table) & kSelectPrivilege) == 0)
+      violation->detail.clear();
+  }
+  throw SqlError(std::move(*violation));
 }
 
 Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence) {

@@ -28,6 +28,8 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
 // Removes the values of rows that the role may not read from an error of `compiled`.
 void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
                      SqlError& error);
+// Does the same for an error of `task`, whose writes or checks belong to no compiled statement.
+Task<> run_hiding_row_values(SessionContext& session, Task<> task);
 
 Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence);
 

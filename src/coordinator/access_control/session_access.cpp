@@ -80,6 +80,12 @@ Task<bool> SessionAccess::has_schema_privilege(std::string schema, Privileges pr
 }
 
 Task<> SessionAccess::require_schema_privilege(std::string schema, Privileges privilege) {
+  if (privilege == kCreatePrivilege &&
+      session_.settings.get_current_role().oid != kBootstrapRoleOid) {
+    // A dropped role keeps the privileges of PUBLIC, but must not become an owner.
+    const auto roles = co_await load_roles();
+    std::ignore = resolve_role(*roles, "");
+  }
   if (co_await has_schema_privilege(schema, privilege)) co_return;
   if (is_temporary_schema(schema)) {
     throw SqlError(SqlState::kInsufficientPrivilege,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include "coordinator/access_control/privilege_commands.h"
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/role_commands.h"
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/comment.h"
@@ -98,8 +99,11 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CreateTableAsStatement& statement) {
     session_.transaction.check_writable("CREATE TABLE AS");
-    const std::optional<uint64_t> row_count =
-        co_await create_table_as(session_, statement, parameter_types_, parameters_);
+    std::optional<uint64_t> row_count;
+    const auto create_table = [&]() -> Task<> {
+      row_count = co_await create_table_as(session_, statement, parameter_types_, parameters_);
+    };
+    co_await run_hiding_row_values(session_, create_table());
     co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/table_indexes.h"
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
@@ -197,7 +198,7 @@ Task<> ForeignKeyEnforcer::run_undeferred_checks() {
   const std::vector<ReferenceChange> checks = deferred_.take_immediate_checks();
   for (const ReferenceChange& check : checks) {
     if (!is_key_dropped(session_.catalog, check))
-      co_await run_check(check, /*can_be_outdated=*/true);
+      co_await run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
   }
 }
 

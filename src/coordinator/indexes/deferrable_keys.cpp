@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/session_context.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/global_index_requests.h"
@@ -61,7 +62,8 @@ Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
     }
     const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
     if (index != table->indexes.end() && (includes_deferred || !is_deferred(*table, *index))) {
-      co_await verify_keys(table, index - table->indexes.begin(), pending.operations);
+      Task<> verification = verify_keys(table, index - table->indexes.begin(), pending.operations);
+      co_await run_hiding_row_values(session_, std::move(verification));
     }
   }
 }

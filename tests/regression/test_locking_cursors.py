@@ -1,0 +1,21 @@
+"""FOR UPDATE cursors, which lock all of their rows in the first FETCH."""
+
+DECLARE = "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE"
+CREATE_JOBS = "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)"
+
+
+def test_cursor_returns_no_row_whose_lock_was_rolled_back(cluster):
+    session = cluster.open_session()
+    session.run_query(CREATE_JOBS)
+    session.run_query(f"{DECLARE}; SAVEPOINT first; FETCH all_jobs; RELEASE first")
+    assert session.run_query("SAVEPOINT second; ROLLBACK TO second; FETCH all_jobs") == [(2,)]
+    session.run_query(f"COMMIT; {DECLARE}; SAVEPOINT first; FETCH all_jobs; ROLLBACK TO first")
+    assert session.try_query("FETCH all_jobs").sqlstate == "34000"
+
+
+def test_cursor_reads_no_other_table_after_search_path_changes(cluster):
+    session = cluster.open_session()
+    session.run_query(CREATE_JOBS)
+    session.run_query("CREATE SCHEMA other; CREATE TABLE other.jobs AS SELECT 99 AS id")
+    session.run_query(f"{DECLARE}; SET LOCAL search_path = other")
+    assert session.try_query("FETCH all_jobs").sqlstate == "55000"

@@ -1,0 +1,61 @@
+// The uniqueness of transaction ids under random faults.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "simulation/environment.h"
+
+namespace tessera {
+namespace {
+
+void inject_fault(ScenarioCluster& cluster, const MetadataRecords& old_records) {
+  Simulator& simulator = cluster.simulator;
+  std::vector<SimulatedProcess*> processes = cluster.controllers;
+  for (auto& worker : cluster.workers) processes.push_back(&worker.process);
+  processes.push_back(&cluster.coordinators[0].process);
+  const auto draw_process = [&]() -> SimulatedProcess& {
+    return *processes[simulator.generate_random() % processes.size()];
+  };
+  SimulatedProcess& process = draw_process();
+  switch (simulator.generate_random() % 7) {
+    case 0:
+      return process.crash_process({.is_silent = simulator.generate_boolean(0.5)});
+    case 1:
+      if (process.is_running()) process.pause_process();
+      return;
+    case 2:
+      return simulator.block_link(process, draw_process());
+    case 3:
+      return cluster.metadata.restore_records(simulator.generate_boolean(0.5) ? old_records
+                                                                              : MetadataRecords());
+    case 4:
+      for (SimulatedProcess* restarted : processes) restarted->restart_process();
+      return;
+    default:
+      process.restart_process();
+  }
+}
+
+TEST(IdBlocks, IncreaseWithEachCoordinatorRestartUnderRandomFaults) {
+  for (const uint64_t seed : list_seeds(3)) {
+    ScenarioCluster cluster({.coordinator_count = 1}, seed);
+    const MetadataRecords old_records = cluster.metadata.get_records();
+    uint64_t previous_block = 0;
+    for (int round = 0; round < 8; ++round) {
+      SCOPED_TRACE(fmt::format("seed {}, round {}", seed, round));
+      const std::string id = cluster.run_with_retries("SELECT tessera_next_xact_id()");
+      ASSERT_EQ(id.find_first_not_of("0123456789"), std::string::npos) << id;
+      const uint64_t block = get_id_block(std::stoull(id));
+      ASSERT_GT(block, std::exchange(previous_block, block));
+      for (int step = 0; step < 4; ++step) {
+        cluster.coordinators[0].process.restart_process();
+        inject_fault(cluster, old_records);
+        cluster.simulator.run_for(cluster.simulator.generate_duration(0s, 2s));
+      }
+      cluster.heal_cluster();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tessera
