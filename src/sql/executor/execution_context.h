@@ -29,6 +29,8 @@ struct ExecutionContext : EvaluationContext {
   // Each partitioning of spilled rows needs another hash function.
   uint64_t partitioning_count = 0;
   size_t reserved_byte_count = 0;
+  // This many further ComputationSteps start on a thread pool instead of the event loop.
+  uint32_t pooled_step_count = 0;
   // On a worker: since the last batch. On a coordinator: the sum of the batches received.
   uint64_t affected_row_count = 0;
 

@@ -1,4 +1,5 @@
 #include "common/sql_error.h"
+#include "runtime/computation.h"
 #include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
@@ -10,6 +11,8 @@ namespace {
 
 using enum TypeId;
 using std::string_view;
+
+constexpr size_t kLongMatchSize = 16;
 
 // After a mismatch only the latest % needs to match more, so there is no deeper backtracking.
 template <bool kIsUtf8>
@@ -39,6 +42,8 @@ bool match_like(string_view text, string_view pattern) {
       continue;
     }
     if (!retry_pattern) return false;
+    // Only long partial matches make the time quadratic.
+    if (retry_text.size() - text.size() > kLongMatchSize) Computation::throw_if_interrupted();
     skip_character(retry_text);
     text = retry_text;
     pattern = *retry_pattern;

@@ -11,7 +11,7 @@ namespace {
 
 using std::string_view;
 
-constexpr size_t kMaxCompiledPatternCount = 8;
+constexpr size_t kMaxCompiledPatternCount = 32;
 // A further flag of cache entries.
 constexpr uint32_t kIsForAsciiText = 1U << 31;
 

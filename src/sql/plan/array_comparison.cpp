@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/computation.h"
 #include "sql/plan/evaluator.h"
 #include "types/array.h"
 
@@ -32,6 +33,7 @@ Value compare_with_elements(const Expression& node, const Value& operand, const 
       result =
           Value::from_bool(test_comparison(*function.comparison, compare_values(operand, element)));
     } else {
+      Computation::throw_if_interrupted();
       arguments[1] = element;
       result = function.implementation(arguments, context);
     }

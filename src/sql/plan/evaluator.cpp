@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/computation.h"
 #include "types/comparison.h"
 
 namespace tessera {
@@ -120,6 +121,7 @@ class Evaluator {
   void reject_long_call(std::span<const Value> arguments) const {
     constexpr size_t kMaxByteCount = size_t{256} << 10;
     constexpr size_t kMaxPairCount = size_t{32} << 20;
+    if (!context_.rejects_long_calls) return;
     size_t byte_count = 0;
     size_t pair_count = 0;
     for (const Value& argument : arguments) {
@@ -127,7 +129,7 @@ class Evaluator {
       pair_count += byte_count * size;
       byte_count += size;
     }
-    if (context_.rejects_long_calls && (byte_count > kMaxByteCount || pair_count > kMaxPairCount)) {
+    if (byte_count > kMaxByteCount || pair_count > kMaxPairCount) {
       throw LongCall();
     }
   }
@@ -151,6 +153,7 @@ class Evaluator {
     const ScalarFunction& function = *node.function;
     Arguments arguments;
     if (evaluate_arguments(node, arguments) && function.is_strict) return {};
+    Computation::throw_if_interrupted();
     reject_long_call(arguments);
     if (function.reads_types) return call_with_types(node, arguments);
     if (call_log_ == nullptr || function.volatility != Volatility::kVolatile) {

@@ -12,10 +12,6 @@ namespace tessera {
 class InMemorySpillStorage final : public SpillStorage {
  public:
   std::shared_ptr<SpillFile> create_file() override { return std::make_shared<StringFile>(*this); }
-  Task<> run_computation(Callback work) override {
-    work();
-    co_return;
-  }
 
   size_t written_byte_count = 0;
   size_t open_file_count = 0;

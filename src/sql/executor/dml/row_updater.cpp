@@ -28,18 +28,14 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
       })) {}
 
 void RowUpdater::compute_row(std::span<Value> row) {
-  if (!has_assigned_) {
-    if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
-    apply_assignments(row);
-    has_assigned_ = true;
-  }
+  if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
+  apply_assignments(row);
   for (const auto& [index, value] : assignments_) {
     if (relation_.columns[index].is_generated)
       row[index] = evaluate_expression(*value, row, context_);
   }
   check_row_constraints(relation_, check_constraints_, row.first(relation_.columns.size()),
                         context_);
-  has_assigned_ = false;
 }
 
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {

@@ -17,7 +17,7 @@ class RowUpdater {
              const ExpressionList& check_constraints, ExecutionContext& context);
 
   // `row` starts with the relation's columns, which get the assigned values and are checked. This
-  // is a step in the sense of long_calls.h.
+  // can run as a ComputationStep.
   void compute_row(std::span<Value> row);
   // Takes the row of the last compute_row. Returns false if that has changed a key of the row, in
   // which case nothing is written until change_key.
@@ -37,8 +37,6 @@ class RowUpdater {
   bool assigns_primary_key_;
   // An assigned column is part of a key or of a foreign key.
   bool compares_rows_;
-  // compute_row has stopped after apply_assignments.
-  bool has_assigned_ = false;
   Row old_row_;
   std::string new_key_;
   std::string stored_row_;

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/dml/row_updater.h"
 #include "sql/executor/index/index_writer.h"
-#include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
@@ -45,7 +45,7 @@ class InsertOperator final : public Operator {
         const auto step = [&] {
           check_row_constraints(relation_, node_.check_constraints, row_, context_);
         };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
         if (relation_.primary_key.empty()) {
           key_ = access.generate_row_key(shard_id_);
         } else {
@@ -111,13 +111,12 @@ class InsertOperator final : public Operator {
     const auto test_step = [&] {
       is_matching = evaluate_condition(action.condition, row, context_);
     };
-    if (!try_compute_on_loop(context_, test_step)) co_await compute_on_thread(context_, test_step);
+    co_await ComputationStep(context_, test_step);
     if (!is_matching) co_return false;
     RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
     index_writer_.record_old_row(conflict->key, row);
     const auto update_step = [&] { updater.compute_row(row); };
-    if (!try_compute_on_loop(context_, update_step))
-      co_await compute_on_thread(context_, update_step);
+    co_await ComputationStep(context_, update_step);
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
     if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);
@@ -170,7 +169,7 @@ class UpdateOperator final : public Operator {
       const std::string_view key = get_scanned_key(row);
       if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
       const auto step = [&] { updater_.compute_row(row); };
-      if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+      co_await ComputationStep(context_, step);
       if (!updater_.update_row(shard_id, key, row))
         co_await updater_.change_key(shard_id, key, row);
       if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id, row);

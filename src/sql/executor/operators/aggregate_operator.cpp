@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/distinct_operator.h"
 #include "sql/executor/operators/row_set.h"
@@ -68,7 +68,7 @@ class AggregateOperator final : public Operator {
     } else {
       co_await context_.yield_if_needed();
     }
-    output_groups(batch, max_row_count);
+    co_await ComputationStep(context_, [&] { output_groups(batch, max_row_count); });
     if (next_group_ < groups_.get_row_count()) co_return true;
     groups_.clear_rows();
     next_group_ = 0;
@@ -115,7 +115,7 @@ class AggregateOperator final : public Operator {
         consumed_row_count_ += input_rows_.get_row_count();
         next_row_ = 0;
         const auto step = [&] { consume_rows(index); };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
       }
       for (const Accumulator& accumulator : accumulators_) {
         if (accumulator.distinct_inputs) co_await accumulator.distinct_inputs->enforce_budget();
@@ -194,9 +194,7 @@ class AggregateOperator final : public Operator {
   }
 
   void accumulate_row(size_t group, std::span<Value> state, std::span<const Value> row) {
-    const size_t accumulator_count = accumulators_.size();
-    for (size_t index = next_accumulator_; index < accumulator_count; next_accumulator_ = ++index) {
-      Accumulator& accumulator = accumulators_[index];
+    for (Accumulator& accumulator : accumulators_) {
       const AggregateCall& call = *accumulator.call;
       if (node_.mode == AggregateMode::kFinal) {
         update_state(accumulator, state, call.function->combine,
@@ -213,7 +211,6 @@ class AggregateOperator final : public Operator {
       accumulator.inputs[0] = Value::from_integer(static_cast<int64_t>(group));
       accumulator.distinct_inputs->get_spool()->append_row(accumulator.inputs);
     }
-    next_accumulator_ = 0;
   }
 
   void update_state(const Accumulator& accumulator, std::span<Value> group_state,
@@ -281,9 +278,7 @@ class AggregateOperator final : public Operator {
   RowSet groups_;
   size_t next_group_ = 0;
   RowBatch input_rows_;
-  // Where consume_rows continues after a LongCall.
   size_t next_row_ = 0;
-  size_t next_accumulator_ = 0;
   RowBatch key_rows_;
   // Since `groups_` was empty.
   size_t consumed_row_count_ = 0;

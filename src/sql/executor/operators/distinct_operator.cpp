@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operators/row_set.h"
 #include "sql/executor/spill/row_spool.h"
 
@@ -26,9 +27,11 @@ class DistinctOperator final : public Operator {
     if (spilled_rows_) co_return co_await spilled_rows_->read_batch(batch, max_row_count);
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
     size_t kept_count = 0;
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      if (accept_row(batch.get_row(index))) batch.move_row(index, kept_count++);
-    }
+    co_await ComputationStep(context_, [&] {
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        if (accept_row(batch.get_row(index))) batch.move_row(index, kept_count++);
+      }
+    });
     batch.truncate_rows(kept_count);
     if (partitions_) {
       co_await partitions_->write_blocks();

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 
 namespace tessera {
 
@@ -25,7 +25,7 @@ Task<> JoinHashTable::index_rows(const RowBatch& rows, const ExpressionList& key
     const auto step = [&] {
       evaluate_expressions(key_expressions, rows.get_row(index), context_, key);
     };
-    if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+    co_await ComputationStep(context_, step);
     memory_.reserve_bytes(get_row_memory_size(key));
   }
   entries_.assign(row_count, {});

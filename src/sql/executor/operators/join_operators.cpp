@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/operators/join_hash_table.h"
@@ -22,6 +22,8 @@ constexpr size_t kMaxChunkRowCount = 8192;
 constexpr size_t kScannedRowsPerLookup = 8;
 // The rows and pairs that a join examines between two yields.
 constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
+// A condition that is too short to be detached can still take a millisecond.
+constexpr size_t kTestCountPerYield = 8;
 
 bool contains_join(const PlanNode& node) {
   return std::holds_alternative<JoinNode>(node.operation) ||
@@ -46,36 +48,36 @@ class RowPairing {
            (is_left && (join_.kind == JoinKind::kLeft || join_.kind == JoinKind::kAnti));
   }
 
-  // Returns nullopt if the result needs await_condition.
-  std::optional<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
-    if (!join_.condition) return true;
+  [[nodiscard]] bool has_condition() const { return join_.condition != nullptr; }
+  // Requires has_condition.
+  Task<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
     std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
-    std::optional<bool> result;
-    if (join_.condition->can_suspend()) return result;
-    try_compute_on_loop(context_,
-                        [&] { result = evaluate_condition(join_.condition, pair_, context_); });
-    return result;
-  }
-  // Tests the pair of the last test_condition.
-  Task<bool> await_condition() {
+    if (++test_count_ % kTestCountPerYield == 0) co_await context_.yield_if_needed();
     Value result;
     if (join_.condition->can_suspend()) {
       result = co_await evaluate_session_expression(*join_.condition, pair_, context_,
                                                     *context_.services);
     } else {
       const auto step = [&] { result = evaluate_expression(*join_.condition, pair_, context_); };
-      co_await compute_on_thread(context_, step);
+      co_await ComputationStep(context_, step);
     }
     co_return result.is_true();
   }
 
-  void append_pair(std::span<const Value> left, std::span<const Value> right,
-                   RowBatch& batch) const {
+  // Whether the pairs in `batch` have reached one of its limits.
+  [[nodiscard]] bool is_batch_full(const RowBatch& batch, size_t max_row_count) const {
+    return batch.get_row_count() >= max_row_count ||
+           (batch.get_row_count() > 0 && batch_byte_count_ >= kBatchByteCount);
+  }
+
+  void append_pair(std::span<const Value> left, std::span<const Value> right, RowBatch& batch) {
+    if (batch.get_row_count() == 0) batch_byte_count_ = 0;
     Value* output = batch.append_row().data();
     for (const uint32_t index : join_.output_columns) {
       const bool is_left = index < left_column_count_;
       const std::span<const Value> row = is_left ? left : right;
-      *output++ = row.empty() ? Value() : row[is_left ? index : index - left_column_count_];
+      *output = row.empty() ? Value() : row[is_left ? index : index - left_column_count_];
+      batch_byte_count_ += output++->get_memory_size();
     }
   }
 
@@ -84,6 +86,8 @@ class RowPairing {
   ExecutionContext& context_;
   size_t left_column_count_;
   Row pair_;
+  size_t test_count_ = 0;
+  size_t batch_byte_count_ = 0;
 };
 
 // Plans have no row estimates, so the join chooses its method from the rows that it has read. It
@@ -198,7 +202,7 @@ class JoinOperator final : public Operator {
         const auto step = [&] {
           evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
         };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
         // A key with a NULL matches nothing, so its row can be in any partition.
         const bool has_null = std::ranges::any_of(probe_key_, &Value::is_null);
         partitions.append_row(has_null ? row_count : hash_row(probe_key_), input.get_next_row());
@@ -268,7 +272,7 @@ class JoinOperator final : public Operator {
       co_await probe_->replace_rows(kBatchRowCount);
     }
     for (size_t step_count = 0; step_count < kMaxStepCount && probe_->has_next_row() &&
-                                batch.get_row_count() < max_row_count;
+                                !pairing_.is_batch_full(batch, max_row_count);
          ++step_count) {
       const std::span<const Value> row = probe_->get_next_row();
       if (!has_started_row_) {
@@ -276,7 +280,7 @@ class JoinOperator final : public Operator {
           evaluate_expressions(is_left_probed ? left_keys_ : right_keys_, row, context_,
                                probe_key_);
         };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
         candidate_ = table_.find_first_row(probe_key_);
         has_started_row_ = true;
         has_match_ = false;
@@ -298,9 +302,7 @@ class JoinOperator final : public Operator {
       const std::span<const Value> indexed_row = build_->get_rows().get_row(index);
       const std::span<const Value> left = is_left_probed ? row : indexed_row;
       const std::span<const Value> right = is_left_probed ? indexed_row : row;
-      std::optional<bool> is_matching = pairing_.test_condition(left, right);
-      if (!is_matching) is_matching = co_await pairing_.await_condition();
-      if (!*is_matching) continue;
+      if (pairing_.has_condition() && !co_await pairing_.test_condition(left, right)) continue;
       has_match_ = true;
       matched_count_ += is_matched_[index] ? 0 : 1;
       is_matched_[index] = true;
@@ -314,7 +316,7 @@ class JoinOperator final : public Operator {
     }
   }
 
-  void append_single_row(std::span<const Value> row, bool is_left, RowBatch& batch) const {
+  void append_single_row(std::span<const Value> row, bool is_left, RowBatch& batch) {
     is_left ? pairing_.append_pair(row, {}, batch) : pairing_.append_pair({}, row, batch);
   }
 
@@ -323,7 +325,7 @@ class JoinOperator final : public Operator {
     if (!pairing_.outputs_unmatched_row(is_left_indexed())) return true;
     for (; next_unmatched_index_ < is_matched_.size(); ++next_unmatched_index_) {
       if (is_matched_[next_unmatched_index_]) continue;
-      if (batch.get_row_count() == max_row_count) return false;
+      if (pairing_.is_batch_full(batch, max_row_count)) return false;
       append_single_row(build_->get_rows().get_row(next_unmatched_index_), is_left_indexed(),
                         batch);
     }
@@ -389,9 +391,7 @@ class LateralJoinOperator final : public Operator {
     bool has_more = co_await right_->read_batch(right_rows_, max_row_count);
     for (size_t index = 0; index < right_rows_.get_row_count(); ++index) {
       const std::span<const Value> right = right_rows_.get_row(index);
-      std::optional<bool> is_matching = pairing_.test_condition(left, right);
-      if (!is_matching) is_matching = co_await pairing_.await_condition();
-      if (!*is_matching) continue;
+      if (pairing_.has_condition() && !co_await pairing_.test_condition(left, right)) continue;
       has_match_ = true;
       if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
       if (pairing_.is_existence_test()) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/scan_cursors.h"
@@ -55,10 +55,7 @@ class ScanOperator final : public Operator {
     const auto step = [&] {
       decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
     };
-    if (!try_compute_on_loop(context_, step)) {
-      batch.remove_last_row();
-      co_await compute_on_thread(context_, step);
-    }
+    co_await ComputationStep(context_, step);
     remaining_row_count_ -= batch.get_row_count();
     if (remaining_row_count_ == 0) {
       cursor_.reset();
@@ -205,7 +202,7 @@ class LockOperator final : public Operator {
         const auto step = [&] {
           is_matching = decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_);
         };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
       }
       if (is_matching) {
         if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);

@@ -7,7 +7,7 @@
 #include <optional>
 #include <utility>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/merge_operator.h"
 
@@ -44,10 +44,7 @@ class SortOperator final : public Operator {
         has_more = co_await input_->read_batch(batch, kBatchRowCount);
         size_t row_index = 0;
         const auto step = [&] { store_rows(batch, row_index); };
-        if (!try_compute_on_loop(context_, step)) {
-          rows_.remove_last_row();
-          co_await compute_on_thread(context_, step);
-        }
+        co_await ComputationStep(context_, step);
         if (has_more ? memory_.should_spill() : !spilled_runs_.empty()) co_await spill_rows();
       }
       column_count_ = batch.get_column_count();

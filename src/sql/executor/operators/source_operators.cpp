@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 
 namespace tessera {
@@ -28,7 +28,7 @@ class ValuesOperator final : public Operator {
               co_await evaluate_session_expression(*expression, {}, context_, *context_.services);
         } else {
           const auto step = [&] { *output = evaluate_expression(*expression, {}, context_); };
-          if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+          co_await ComputationStep(context_, step);
         }
         byte_count += output++->get_memory_size();
       }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "sql/executor/long_calls.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
 #include "types/comparison.h"
@@ -30,7 +30,7 @@ class FilterOperator final : public Operator {
             co_await evaluate_session_expression(*condition_, row, context_, *context_.services);
       } else {
         const auto step = [&] { result = evaluate_expression(*condition_, row, context_); };
-        if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+        co_await ComputationStep(context_, step);
       }
       if (result.is_true()) batch.move_row(index, kept_count++);
     }
@@ -69,7 +69,7 @@ class ProjectOperator final : public Operator {
               co_await evaluate_session_expression(*expression, row, context_, *context_.services);
         } else {
           const auto step = [&] { *output = evaluate_expression(*expression, row, context_); };
-          if (!try_compute_on_loop(context_, step)) co_await compute_on_thread(context_, step);
+          co_await ComputationStep(context_, step);
         }
         byte_count += output++->get_memory_size();
       }

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/sql_error.h"
-#include "runtime/wait_queue.h"
 
 namespace tessera {
 
@@ -91,28 +90,13 @@ class DiskSpillStorage final : public SpillStorage {
         loop_, file_system_, fmt::format("{}/{}{}", kDirectory, name_prefix_, ++file_count_));
   }
 
-  // One at a time, so that the pool always has threads for reads.
-  Task<> run_computation(Callback work) override {
-    while (is_computing_) co_await computation_ended_.wait_for_notification(loop_);
-    is_computing_ = true;
-    std::exception_ptr error;
-    try {
-      co_await loop_.run_blocking(BlockingPool::kRead, std::move(work));
-    } catch (...) {
-      error = std::current_exception();
-    }
-    is_computing_ = false;
-    computation_ended_.notify_all();
-    if (error) std::rethrow_exception(error);
-  }
+  [[nodiscard]] EventLoop* get_loop() const override { return &loop_; }
 
  private:
   EventLoop& loop_;
   FileSystem& file_system_;
   const std::string name_prefix_;
   uint64_t file_count_ = 0;
-  bool is_computing_ = false;
-  WaitQueue computation_ended_;
 };
 
 }  // namespace

@@ -24,8 +24,8 @@ class SpillStorage {
   virtual ~SpillStorage() = default;
   // Uses the disk only when the file is written.
   virtual std::shared_ptr<SpillFile> create_file() = 0;
-  // Runs `work`, which would occupy the loop for too long, on another thread.
-  virtual Task<> run_computation(Callback work) = 0;
+  // The loop that runs each ComputationStep. If it is null, steps are plain calls.
+  [[nodiscard]] virtual EventLoop* get_loop() const { return nullptr; }
 };
 
 // Call it while the role is constructed. Removes the files that a crash has left.

@@ -44,7 +44,7 @@ Task<> RequestContext::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
   current_queue_ = &queue;
   co_await queue.wait_for_notification(environment.loop, deadline);
   current_queue_ = nullptr;
-  time_slice_.restart_slice();
+  time_slice_.resume_slice();
 }
 
 void RequestContext::check_target(const RequestTarget& target) const {
