@@ -13,16 +13,12 @@ namespace {
 
 // Ends a poll even if events arrive faster than they are recorded.
 constexpr size_t kMaxEventsPerPoll = 4096;
-// A loop polls without sleeping only after this many short waits, so an idle node never does.
-constexpr int kBusyWaitCount = 32;
-constexpr Duration kMaxShortWait = 1ms;
-constexpr Duration kContentionDuration = 100ms;
 
 }  // namespace
 
-AsioLoop::AsioLoop(BlockingThreadPools& pools, Duration busy_poll_duration)
+AsioLoop::AsioLoop(BlockingThreadPools& pools, BusyPollGroup& busy_poll_group)
     : pools_(pools),
-      busy_poll_duration_(busy_poll_duration),
+      busy_poll_policy_(busy_poll_group),
       context_(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO),
       work_guard_(context_.get_executor()),
       wake_timer_(context_),
@@ -112,8 +108,7 @@ void AsioLoop::poll_events() {
 void AsioLoop::wait_for_event(TimePoint deadline) {
   const TimePoint start_time = get_time();
   if (deadline <= start_time) return;
-  const bool is_busy = short_wait_count_ >= kBusyWaitCount && start_time >= contention_end_time_;
-  if (!(is_busy && poll_without_sleep(deadline)) && prepare_sleep()) {
+  if (!poll_without_sleep(start_time, deadline) && prepare_sleep()) {
     if (deadline < wake_time_) {
       wake_time_ = deadline;
       wake_timer_.expires_at(deadline);
@@ -123,15 +118,11 @@ void AsioLoop::wait_for_event(TimePoint deadline) {
     }
     context_.run_one();
   }
-  if (busy_poll_duration_ == Duration::zero()) return;
-  short_wait_count_ = get_time() - start_time < kMaxShortWait
-                          ? std::min(short_wait_count_ + 1, 4 * kBusyWaitCount)
-                          : short_wait_count_ / 2;
+  busy_poll_policy_.record_wait(start_time, get_time());
 }
 
-bool AsioLoop::poll_without_sleep(TimePoint deadline) {
-  TimePoint now = get_time();
-  for (const TimePoint end_time = now + busy_poll_duration_; now < end_time;) {
+bool AsioLoop::poll_without_sleep(TimePoint now, TimePoint deadline) {
+  for (const TimePoint end_time = now + busy_poll_policy_.get_poll_duration(now); now < end_time;) {
     if (now >= deadline || context_.poll_one() > 0 || !ready_watchers_.empty()) return true;
     {
       const std::lock_guard lock(posted_mutex_);
@@ -139,7 +130,8 @@ bool AsioLoop::poll_without_sleep(TimePoint deadline) {
     }
     std::this_thread::yield();
     const TimePoint previous_time = std::exchange(now, get_time());
-    if (now - previous_time > kMaxShortWait) contention_end_time_ = now + kContentionDuration;
+    if (now - previous_time > BusyPollPolicy::kMaxShortWait)
+      busy_poll_policy_.record_contention(now);
   }
   return false;
 }

@@ -12,6 +12,7 @@
 
 #include "runtime/background_queue.h"
 #include "runtime/blocking_thread_pool.h"
+#include "runtime/busy_poll_policy.h"
 #include "runtime/descriptor_watcher.h"
 #include "runtime/event_loop.h"
 #include "runtime/loop_thread.h"
@@ -31,8 +32,7 @@ using BlockingThreadPools = std::array<BlockingThreadPool, 4>;
 // batches grow with the load and no stage starves. It ends with at most one background slice.
 class AsioLoop : public EventLoop {
  public:
-  // See ProcessRuntimeOptions for `busy_poll_duration`.
-  AsioLoop(BlockingThreadPools& pools, Duration busy_poll_duration);
+  AsioLoop(BlockingThreadPools& pools, BusyPollGroup& busy_poll_group);
   ~AsioLoop() override { drop_queued_work(); }
 
   [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
@@ -77,18 +77,14 @@ class AsioLoop : public EventLoop {
   // Waits until there is I/O or a posted callback, or `deadline` has come.
   void wait_for_event(TimePoint deadline);
   // The same without sleeping, for a limited time. Returns false if the wait must go on.
-  bool poll_without_sleep(TimePoint deadline);
+  bool poll_without_sleep(TimePoint now, TimePoint deadline);
   // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
   bool prepare_sleep();
   // Returns whether there were any.
   bool run_posted_callbacks();
 
   BlockingThreadPools& pools_;
-  const Duration busy_poll_duration_;
-  // Grows with each short wait, and is halved by a long one.
-  int short_wait_count_ = 0;
-  // No busy polling before this time, because another thread has needed the core.
-  TimePoint contention_end_time_ = TimePoint::min();
+  BusyPollPolicy busy_poll_policy_;
   boost::asio::io_context context_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
   // Armed only before a sleep, and only if it would otherwise expire too late.

@@ -38,6 +38,7 @@ class AsioRuntime : public ProcessRuntime {
                 {"pool-background", options.background_thread_count, ThreadPriority::kBackground},
                 {"pool-compute", options.loop_count + 1, ThreadPriority::kComputation}}},
         handshake_pool_("pool-tls", options.loop_count),
+        busy_poll_group_{options.busy_poll_duration},
         signals_(main_context_) {
     TESSERA_CHECK(options.loop_count > 0, "loop_count is 0");
     raise_descriptor_limit();
@@ -47,7 +48,7 @@ class AsioRuntime : public ProcessRuntime {
     while (loops_.size() <= options.loop_count) {
       const bool is_monitor = loops_.size() == options.loop_count;
       loops_.push_back(
-          std::make_unique<AsioLoop>(pools_, is_monitor ? 0ns : options.busy_poll_duration));
+          std::make_unique<AsioLoop>(pools_, is_monitor ? monitor_poll_group_ : busy_poll_group_));
       if (options.tls_context == nullptr) continue;
       loops_.back()->wrap_network([&](std::unique_ptr<Network> transport) {
         return create_tls_network(*loops_.back(), std::move(transport), options.tls_context,
@@ -130,6 +131,8 @@ class AsioRuntime : public ProcessRuntime {
   std::unique_ptr<FileSystem> file_system_;
   BlockingThreadPools pools_;
   BlockingThreadPool handshake_pool_;
+  BusyPollGroup busy_poll_group_;
+  BusyPollGroup monitor_poll_group_{0ns};
   // The last one is the monitor loop.
   std::vector<std::unique_ptr<AsioLoop>> loops_;
   // Runs on the thread that calls run_loops, and only waits for signals.
