@@ -1,3 +1,5 @@
+include(${PROJECT_SOURCE_DIR}/cmake/optimization.cmake)
+
 add_tessera_library(common common
   fmt::fmt spdlog::spdlog protobuf::libprotobuf xxhash Threads::Threads
   absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
@@ -32,9 +34,7 @@ if(cli_sources)
     tessera_worker tessera_coordinator tessera_controller tessera_bench)
   target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
   set_target_properties(tessera PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-  if(NOT TESSERA_SANITIZERS)
-    target_link_libraries(tessera PRIVATE jemalloc)
-  endif()
+  optimize_program(tessera)
   add_dependencies(tessera check_layers)
 endif()
 
