@@ -122,13 +122,17 @@ class LocalCluster:
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
+    def get_shared_environment(self) -> dict[str, str]:
+        """Returns os.environ with the output of `cluster env`, which reaches any coordinator."""
+        words = shlex.split(self.run_command("env").stdout)
+        return {**os.environ, **dict(word.split("=", 1) for word in words if word != "export")}
+
     def get_environment(self, coordinator_index: int = 0) -> dict[str, str]:
         """Returns os.environ with the PG* variables for one coordinator."""
-        words = shlex.split(self.run_command("env").stdout)
-        variables = dict(word.split("=", 1) for word in words if word != "export")
+        port = self.port
         if coordinator_index != 0:
-            variables["PGPORT"] = str(self.get_nodes("coordinator")[coordinator_index]["port"])
-        return {**os.environ, **variables}
+            port = self.get_nodes("coordinator")[coordinator_index]["port"]
+        return {**self.get_shared_environment(), "PGPORT": str(port)}
 
     def get_connection_parameters(self, coordinator_index: int = 0) -> dict[str, Any]:
         """Returns libpq's keyword parameters for one coordinator."""

@@ -31,12 +31,16 @@ def read_thread_counters(pids: list[int]) -> Counter[str]:
     return counters
 
 
-def measure_run(cluster: LocalCluster, seconds: int, bench_flags: list[str]) -> str:
-    ports = [f"--connection=port={node['port']}" for node in cluster.get_nodes("coordinator")]
+def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
+                bench_flags: list[str]) -> str:
+    coordinators = [] if arguments.one_address else cluster.get_nodes("coordinator")
+    ports = [f"--connection=port={node['port']}" for node in coordinators]
+    seconds = arguments.seconds
     pids = list(cluster.get_pids().values())
     command = [str(TESSERA_BINARY), "bench", "run", "--json", "--progress=0", *ports, *bench_flags]
     command += [f"--duration={seconds}", f"--warmup={WARMUP_SECONDS}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.get_environment()) as bench:
+    environment = cluster.get_shared_environment()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as bench:
         # The sample starts late and ends early, because the logins take an unknown time.
         time.sleep(WARMUP_SECONDS + 1.5)
         before = read_thread_counters(pids)
@@ -52,7 +56,8 @@ def measure_run(cluster: LocalCluster, seconds: int, bench_flags: list[str]) -> 
         f"{total['tps']:.0f} tps, p50 {total['p50_ms']:.1f}, p99 {total['p99_ms']:.1f} ms,"
         f" {sum(costs[name] for name in groups):.0f} us"
         f" ({'+'.join(f'{costs[name]:.0f}' for name in groups)}), queued {costs['queued']:.0f},"
-        f" {counters['switches'] / transaction_count:.2f} switches"
+        f" {counters['switches'] / transaction_count:.2f} switches,"
+        f" {sum(counters[name] for name in groups) / 1e9 / sample_seconds:.1f} cores"
         + ("" if result["passed"] else " FAILED")
     )
 
@@ -66,6 +71,8 @@ def main() -> None:
     add_core_arguments(parser)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--buyers", type=int, default=1000000)
+    parser.add_argument("--one-address", action="store_true",
+                        help="connect as `cluster env` says, instead of to each coordinator's port")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE",
                         help="a flag of `cluster start`, such as worker_threads=3")
     parser.add_argument("runs", nargs="+", metavar="FLAGS",
@@ -75,8 +82,7 @@ def main() -> None:
     with run_default_cluster(arguments, **settings) as cluster:
         run_tessera("bench", "load", "--buyers", arguments.buyers, env=cluster.get_environment())
         for flags in arguments.runs:
-            print(f"{flags.strip()}: {measure_run(cluster, arguments.seconds, flags.split())}",
-                  flush=True)
+            print(f"{flags.strip()}: {measure_run(cluster, arguments, flags.split())}", flush=True)
 
 
 if __name__ == "__main__":

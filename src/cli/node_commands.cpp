@@ -52,6 +52,8 @@ struct NodeArguments {
   // Coordinators only.
   CoordinatorOptions coordinator{.sql_listen_address = "127.0.0.1:5433"};
   std::string password_path;
+  uint32_t spare_thread_count = 0;
+  std::vector<std::string> peer_lock_paths;
   // Workers only.
   uint64_t memory_size_mib = 0;
   uint64_t cache_size_mib = kMaxMemorySizeMib;
@@ -149,6 +151,19 @@ void run_controller(const NodeArguments& arguments) {
   serve_requests(*runtime, arguments);
 }
 
+// More busy loops than free cores would only make the batches smaller, so a coordinator uses its
+// spare loops only while a peer has stopped (journal/cores-follow-load.md).
+size_t count_usable_loops(const NodeArguments& arguments) {
+  try {
+    if (!std::ranges::all_of(arguments.peer_lock_paths, is_file_locked)) {
+      return arguments.thread_count + arguments.spare_thread_count;
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("--peer-lock-file: {}", error.what());
+  }
+  return arguments.thread_count;
+}
+
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
   check_advertised_address(arguments.node);
@@ -158,6 +173,7 @@ void run_coordinator(const NodeArguments& arguments) {
   options.password = read_password_file(arguments.password_path);
   options.tls_context = arguments.tls_context;
   options.is_tls_required = !arguments.is_insecure;
+  options.count_usable_loops = [&arguments] { return count_usable_loops(arguments); };
   std::optional<TemporaryDirectory> temporary_directory;
   std::optional<OpenFile> directory_lock;
   std::string data_directory = arguments.data_directory;
@@ -168,7 +184,7 @@ void run_coordinator(const NodeArguments& arguments) {
     flock(directory_lock->get_descriptor(), LOCK_EX);
   }
   const auto runtime =
-      create_process_runtime({.loop_count = arguments.thread_count,
+      create_process_runtime({.loop_count = arguments.thread_count + arguments.spare_thread_count,
                               .thread_name = "coordinator",
                               .data_directory = data_directory,
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
@@ -323,6 +339,14 @@ void add_coordinator_command(CLI::App& app) {
   add_member_flags(command, arguments);
   add_address_flag(command, "--sql-listen", arguments.coordinator.sql_listen_address,
                    "Address for PostgreSQL clients");
+  add_address_flag(command, "--shared-sql-listen", arguments.coordinator.shared_sql_listen_address,
+                   "Further address for them, which the coordinators of this machine share");
+  command
+      .add_option("--spare-threads", arguments.spare_thread_count,
+                  "Further event loops, which get new clients while a --peer-lock-file is unlocked")
+      ->check(CLI::Range(0U, kMaxThreadCount));
+  command.add_option("--peer-lock-file", arguments.peer_lock_paths,
+                     "File that another coordinator of this machine locks while it runs");
   command
       .add_option("--max-connections", arguments.coordinator.max_connection_count,
                   "Limit of the SQL clients of this coordinator")

@@ -5,6 +5,7 @@
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/session_activity.h"
+#include "coordinator/shared_address.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
@@ -65,19 +66,29 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }
   if (options.sql_listen_address.empty()) return;
-  components_->pgwire_server = create_pgwire_server(
-      runtime,
-      {.listen_address = options.sql_listen_address,
-       .user = options.user,
-       .password = options.password,
-       .find_verifier =
-           [this](size_t loop_index, std::string user) {
-             return find_role_verifier(components_->get_started_loop(loop_index), std::move(user));
-           },
-       .tls_context = options.tls_context,
-       .is_tls_required = options.is_tls_required,
-       .max_connection_count = options.max_connection_count},
-      *this);
+  PgwireOptions pgwire_options{
+      .listen_address = options.sql_listen_address,
+      .user = options.user,
+      .password = options.password,
+      .find_verifier =
+          [this](size_t loop_index, std::string user) {
+            return find_role_verifier(components_->get_started_loop(loop_index), std::move(user));
+          },
+      .count_usable_loops = options.count_usable_loops,
+      .tls_context = options.tls_context,
+      .is_tls_required = options.is_tls_required,
+      .max_connection_count = options.max_connection_count};
+  const bool has_shared_address = !options.shared_sql_listen_address.empty();
+  if (has_shared_address) {
+    pgwire_options.forward_cancel_request = [this](size_t loop_index, CancelKey key) {
+      return forward_cancel_request(*components_->loops[loop_index], key);
+    };
+  }
+  components_->pgwire_server = create_pgwire_server(runtime, pgwire_options, *this);
+  if (has_shared_address) {
+    serve_shared_address(runtime, components_->loops, *components_->pgwire_server,
+                         options.shared_sql_listen_address);
+  }
 }
 
 Coordinator::~Coordinator() = default;

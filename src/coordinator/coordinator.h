@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -14,11 +15,14 @@ struct CoordinatorOptions {
   NodeOptions node;
   // The "host:port" for PostgreSQL clients. Empty: sessions only come from create_session.
   std::string sql_listen_address;
+  // If not empty, a further address for them, on which the machine's other coordinators listen too.
+  std::string shared_sql_listen_address;
   // The bootstrap superuser and the first database.
   std::string user = "tessera";
   std::string password;
   std::string database = "tessera";
   // See PgwireOptions.
+  std::function<size_t()> count_usable_loops;
   std::shared_ptr<const TlsContext> tls_context;
   bool is_tls_required = false;
   size_t max_connection_count = kDefaultMaxConnectionCount;

@@ -35,7 +35,7 @@ struct RegisteredSession {
   TimerId cancel_timer_id = 0;
 };
 
-// Used only on its own event loop.
+// Used only on its own event loop, except for `stream_count`.
 struct LoopState {
   LoopState(EventLoop& loop, size_t index) : loop(loop), index(index), channels(loop) {}
 
@@ -47,8 +47,17 @@ struct LoopState {
         });
   }
 
+  bool cancel_statement(CancelKey key) {
+    const auto entry = sessions.find(key.process_id);
+    if (entry == sessions.end() || entry->second.secret != key.secret) return false;
+    entry->second.session->cancel_statement();
+    return true;
+  }
+
   EventLoop& loop;
   const size_t index;
+  // Includes connections that have not logged in. Loop 0 increments it.
+  std::atomic<size_t> stream_count = 0;
   ChannelGroup channels;
   // By process id, which modulo the loop count is `index`.
   absl::flat_hash_map<int32_t, RegisteredSession> sessions;
@@ -61,17 +70,16 @@ struct LoopState {
 struct CancelAwaiter : std::suspend_always {
   void await_suspend(std::coroutine_handle<> handle) {
     target.loop.post_callback([this, handle] {
-      const auto entry = target.sessions.find(key.process_id);
-      if (entry != target.sessions.end() && entry->second.secret == key.secret) {
-        entry->second.session->cancel_statement();
-      }
+      has_found_session = target.cancel_statement(key);
       source.post_callback([&loop = source, handle] { loop.schedule_coroutine(handle); });
     });
   }
+  [[nodiscard]] bool await_resume() const { return has_found_session; }
 
   EventLoop& source;
   LoopState& target;
   CancelKey key;
+  bool has_found_session = false;
 };
 
 class StreamPgwireServer : public PgwireServer {
@@ -84,18 +92,42 @@ class StreamPgwireServer : public PgwireServer {
       loop_states_.emplace_back(runtime.get_loop(index), index);
     }
     listener_ = runtime.get_loop(0).get_network().create_client_listener(
-        options_.listen_address, [this](std::unique_ptr<Stream> stream) {
-          LoopState& state = loop_states_[accepted_count_++ % loop_states_.size()];
-          state.loop.post_callback([this, &state, stream = std::move(stream)]() mutable {
-            state.loop.spawn_task(serve_connection(state, std::move(stream)));
-          });
-        });
+        options_.listen_address, std::bind_front(&StreamPgwireServer::assign_connection, this));
   }
 
   [[nodiscard]] size_t get_connection_count() const override { return connection_count_; }
+  void listen_on_shared_address(const std::string& address) override {
+    shared_listener_ = loop_states_[0].loop.get_network().create_shared_listener(
+        address, std::bind_front(&StreamPgwireServer::assign_connection, this));
+  }
+  bool cancel_statement(size_t loop_index, CancelKey key) override {
+    return loop_states_[loop_index].cancel_statement(key);
+  }
 
  private:
+  // Loops with equally many connections take turns.
+  LoopState& select_loop() {
+    const size_t loop_count =
+        options_.count_usable_loops ? options_.count_usable_loops() : loop_states_.size();
+    LoopState* selected = &loop_states_[next_loop_index_ % loop_count];
+    for (size_t offset = 1; offset < loop_count; ++offset) {
+      LoopState& state = loop_states_[(next_loop_index_ + offset) % loop_count];
+      if (state.stream_count < selected->stream_count) selected = &state;
+    }
+    next_loop_index_ = selected->index + 1;
+    return *selected;
+  }
+
+  void assign_connection(std::unique_ptr<Stream> stream) {
+    LoopState& state = select_loop();
+    ++state.stream_count;
+    state.loop.post_callback([this, &state, stream = std::move(stream)]() mutable {
+      state.loop.spawn_task(serve_connection(state, std::move(stream)));
+    });
+  }
+
   Task<> serve_connection(LoopState& state, std::unique_ptr<Stream> stream) {
+    const absl::Cleanup release_count = [&state] { --state.stream_count; };
     ClientChannel channel(state.channels, std::move(stream));
     try {
       std::optional<SessionStartup> startup = co_await run_login(state, channel);
@@ -127,7 +159,11 @@ class StreamPgwireServer : public PgwireServer {
     auto request = co_await read_startup_request(channel, options_.tls_context.get());
     if (const CancelKey* key = std::get_if<CancelKey>(&request)) {
       const size_t loop_index = static_cast<uint32_t>(key->process_id) % loop_states_.size();
-      co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
+      const bool has_found_session =
+          co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
+      if (!has_found_session && options_.forward_cancel_request) {
+        co_await options_.forward_cancel_request(state.index, *key);
+      }
       co_return std::nullopt;
     }
     if (options_.is_tls_required && !channel.is_confidential()) {
@@ -202,8 +238,9 @@ class StreamPgwireServer : public PgwireServer {
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> pending_login_count_ = 0;
   // Used only on loop 0.
-  size_t accepted_count_ = 0;
+  size_t next_loop_index_ = 0;
   std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Listener> shared_listener_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "pgwire/cancel_key.h"
 #include "pgwire/scram.h"
 #include "pgwire/session.h"
 #include "runtime/runtime.h"
@@ -26,6 +27,11 @@ struct PgwireOptions {
   // password. It can be null.
   std::function<Task<std::optional<ScramVerifier>>(size_t loop_index, std::string user)>
       find_verifier;
+  // Runs on the connection's loop for a CancelRequest that matches no session here. It can be null.
+  std::function<Task<>(size_t loop_index, CancelKey key)> forward_cancel_request;
+  // Runs on loop 0, and returns how many of the first loops a new connection can be assigned to.
+  // Null selects all loops.
+  std::function<size_t()> count_usable_loops;
   // If it is null, SSLRequest is declined.
   std::shared_ptr<const TlsContext> tls_context;
   // Whether a login that does not come over loopback gets 28000 unless it uses TLS.
@@ -41,12 +47,17 @@ struct PgwireOptions {
   std::function<void(std::span<char>)> secret_generator;
 };
 
-// Serves PostgreSQL's protocol, version 3.0, and assigns connections to the loops in turn.
+// Serves PostgreSQL's protocol, version 3.0, and assigns each connection to the usable loop that
+// has the fewest.
 class PgwireServer {
  public:
   virtual ~PgwireServer() = default;
   // Returns the number of logged-in clients. Thread-safe.
   [[nodiscard]] virtual size_t get_connection_count() const = 0;
+  // Also accepts clients on `address`; see Network::create_shared_listener. Call it on loop 0.
+  virtual void listen_on_shared_address(const std::string& address) = 0;
+  // Call it on loop `loop_index`. Returns false if no session of that loop has `key`.
+  virtual bool cancel_statement(size_t loop_index, CancelKey key) = 0;
 };
 
 // Sessions are owned by spawned tasks, so they are destroyed when the loops stop. Throws

@@ -1,21 +1,15 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 #include <variant>
 
+#include "pgwire/cancel_key.h"
 #include "pgwire/client_channel.h"
 #include "pgwire/scram.h"
 #include "pgwire/session.h"
 
 namespace tessera {
-
-// The contents of BackendKeyData and CancelRequest.
-struct CancelKey {
-  int32_t process_id = 0;
-  uint32_t secret = 0;
-};
 
 // Accepts SSLRequest unless `tls_context` is null, declines GSSENCRequest, negotiates the protocol
 // version, and returns the StartupMessage, which has a user name, or the CancelRequest. Throws

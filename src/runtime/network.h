@@ -70,6 +70,12 @@ class Network {
                                                            AcceptCallback callback) {
     return create_listener(address, std::move(callback));
   }
+  // Like create_client_listener, but other processes of this user can listen on `address` too. The
+  // kernel divides new connections among the listeners.
+  virtual std::unique_ptr<Listener> create_shared_listener(const std::string& address,
+                                                           AcceptCallback callback) {
+    return create_client_listener(address, std::move(callback));
+  }
   // Calls `callback` once, later, unless the loop stops first.
   virtual void connect_stream(const std::string& address, Duration timeout,
                               ConnectCallback callback) = 0;

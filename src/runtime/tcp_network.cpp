@@ -213,22 +213,11 @@ class TcpNetwork : public Network {
 
   std::unique_ptr<Listener> create_listener(const std::string& address,
                                             AcceptCallback callback) override {
-    const auto make_error = [&](std::string_view cause) {
-      return std::runtime_error(fmt::format("could not listen on {}: {}", address, cause));
-    };
-    const SocketAddress parsed = parse_socket_address(address);
-    try {
-      const tcp::endpoint endpoint =
-          *tcp::resolver(loop_.get_context())
-               .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
-               .begin();
-      tcp::acceptor acceptor(loop_.get_context(), endpoint, /*reuse_addr=*/true);
-      acceptor.non_blocking(true);
-      ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-      return std::make_unique<TcpListener>(loop_, acceptor.release(), std::move(callback));
-    } catch (const boost::system::system_error& error) {
-      throw make_error(error.code().message());
-    }
+    return open_listener(address, /*is_shared=*/false, std::move(callback));
+  }
+  std::unique_ptr<Listener> create_shared_listener(const std::string& address,
+                                                   AcceptCallback callback) override {
+    return open_listener(address, /*is_shared=*/true, std::move(callback));
   }
 
   void connect_stream(const std::string& address, Duration timeout,
@@ -246,6 +235,32 @@ class TcpNetwork : public Network {
   }
 
  private:
+  std::unique_ptr<Listener> open_listener(const std::string& address, bool is_shared,
+                                          AcceptCallback callback) {
+    const auto make_error = [&](std::string_view cause) {
+      return std::runtime_error(fmt::format("could not listen on {}: {}", address, cause));
+    };
+    const SocketAddress parsed = parse_socket_address(address);
+    try {
+      const tcp::endpoint endpoint =
+          *tcp::resolver(loop_.get_context())
+               .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
+               .begin();
+      tcp::acceptor acceptor(loop_.get_context(), endpoint.protocol());
+      acceptor.set_option(tcp::acceptor::reuse_address(true));
+      const int reuses_port = is_shared ? 1 : 0;
+      ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &reuses_port,
+                   sizeof(reuses_port));
+      acceptor.bind(endpoint);
+      acceptor.listen();
+      acceptor.non_blocking(true);
+      ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+      return std::make_unique<TcpListener>(loop_, acceptor.release(), std::move(callback));
+    } catch (const boost::system::system_error& error) {
+      throw make_error(error.code().message());
+    }
+  }
+
   AsioLoop& loop_;
 };
 

@@ -29,6 +29,10 @@ class TlsNetwork : public Network {
                                                    AcceptCallback callback) override {
     return transport_->create_listener(address, std::move(callback));
   }
+  std::unique_ptr<Listener> create_shared_listener(const std::string& address,
+                                                   AcceptCallback callback) override {
+    return transport_->create_shared_listener(address, std::move(callback));
+  }
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override;
 

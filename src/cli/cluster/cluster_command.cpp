@@ -65,6 +65,7 @@ void start_cluster(const ClusterArguments& arguments) {
   for (const LocalNode& node : layout.find_nodes(kCoordinatorRole)) {
     fmt::print("{} listens on {}\n", node.name, format_loopback_address(node.sql_port));
   }
+  fmt::print("All coordinators listen on {}\n", format_loopback_address(layout.shared_port));
   const std::string program = quote_for_shell(program_invocation_name);
   const std::string directory = quote_for_shell(arguments.data_directory);
   fmt::print("Connect: eval \"$({} cluster env --data-dir {})\" && psql\n", program, directory);
@@ -115,7 +116,7 @@ void print_environment(const ClusterArguments& arguments) {
   fmt::print(
       "export PGHOST={}\nexport PGPORT={}\nexport PGUSER={}\nexport PGPASSWORD={}\n"
       "export PGDATABASE={}\nexport PGSSLMODE=disable\n",
-      kLoopbackHost, layout.port, defaults.user,
+      kLoopbackHost, layout.shared_port != 0 ? layout.shared_port : layout.port, defaults.user,
       quote_for_shell(read_password_file(layout.get_password_path())), defaults.database);
 }
 

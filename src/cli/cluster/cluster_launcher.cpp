@@ -31,13 +31,13 @@ constexpr std::chrono::milliseconds kPortReleaseTimeout{500};
 constexpr std::chrono::seconds kCatchUpTimeout{10};
 constexpr size_t kLogExcerptLineCount = 5;
 
-void check_ports(const LocalNode& node) {
+void check_ports(std::string_view node_name, const std::vector<uint16_t>& ports) {
   const auto deadline = steady_clock::now() + kPortReleaseTimeout;
-  for (const uint16_t port : node.list_ports()) {
+  for (const uint16_t port : ports) {
     if (port == 0) continue;
     while (const std::error_code error = probe_port(port)) {
       if (steady_clock::now() > deadline) {
-        throw std::runtime_error(fmt::format("{} cannot listen on port {} of {}: {}", node.name,
+        throw std::runtime_error(fmt::format("{} cannot listen on port {} of {}: {}", node_name,
                                              port, kLoopbackHost, error.message()));
       }
       std::this_thread::sleep_for(kPollInterval);
@@ -121,7 +121,7 @@ class ClusterLauncher {
           continue;
         }
       }
-      check_ports(node);
+      check_ports(node.name, node.list_ports());
       const std::filesystem::path log_path = layout_.get_log_path(node);
       const uintmax_t log_offset = exists(log_path) ? file_size(log_path) : 0;
       children_[node.name] = {spawn_node(layout_, node, build_node_command(layout_, node)),
@@ -171,8 +171,14 @@ size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout) {
   // A busy port or a missing program is reported before any setting is recorded.
   for (const LocalNode& node : layout.nodes) {
     if (find_running_pid(layout, node)) continue;
-    check_ports(node);
+    check_ports(node.name, node.list_ports());
     build_node_command(layout, node);
+  }
+  // Otherwise the coordinators could share the port with those of another cluster.
+  if (std::ranges::none_of(layout.find_nodes(kCoordinatorRole), [&layout](const LocalNode& node) {
+        return find_running_pid(layout, node).has_value();
+      })) {
+    check_ports("the coordinators", {layout.shared_port});
   }
   // Nodes that run without the new certificates could not communicate with the others.
   if (!layout.has_certificates()) stop_nodes(layout, layout.nodes);

@@ -24,11 +24,11 @@ namespace tessera {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, internal_port, http_port,
                                                 sql_port, etcd_client_port, plaintext_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, initial_worker_count,
-                                   shard_count, replica_count, worker_thread_count,
-                                   coordinator_thread_count, memory_size_mib, cache_size_mib,
-                                   replacement_delay_seconds, decision_retention_seconds,
-                                   is_initialized, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_name, port, shared_port,
+                                   initial_worker_count, shard_count, replica_count,
+                                   worker_thread_count, coordinator_thread_count, has_spare_threads,
+                                   memory_size_mib, cache_size_mib, replacement_delay_seconds,
+                                   decision_retention_seconds, is_initialized, nodes)
 
 namespace {
 
@@ -52,7 +52,7 @@ std::string generate_random_hex(size_t byte_count) {
 }
 
 PortAllocator create_port_allocator(const ClusterLayout& layout) {
-  std::set<uint16_t> reserved_ports = {layout.port};
+  std::set<uint16_t> reserved_ports = {layout.port, layout.shared_port};
   for (const LocalNode& node : layout.nodes) {
     for (const uint16_t port : node.list_ports()) reserved_ports.insert(port);
   }
@@ -67,6 +67,10 @@ void add_etcd_tls_ports(ClusterLayout& layout) {
     node.etcd_client_port = ports.allocate_port();
     node.plaintext_peer_port = std::exchange(node.internal_port, ports.allocate_port());
   }
+}
+
+void add_shared_port(ClusterLayout& layout) {
+  if (layout.shared_port == 0) layout.shared_port = create_port_allocator(layout).allocate_port();
 }
 
 // Adds nodes of `role` until there are `node_count`.
@@ -113,6 +117,7 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
       .worker_thread_count = settings.worker_thread_count.value_or(worker_thread_count),
       .coordinator_thread_count = settings.coordinator_thread_count.value_or(
           std::max(remaining_core_count / coordinator_count, 1U)),
+      .has_spare_threads = !settings.coordinator_thread_count.has_value(),
       .memory_size_mib = memory_size_mib,
       .cache_size_mib = settings.cache_size_mib.value_or(memory_size_mib),
       .replacement_delay_seconds =
@@ -123,6 +128,7 @@ ClusterLayout create_layout(const fs::path& directory, const ClusterSettings& se
   add_nodes(layout, kControllerRole, kControllerCount);
   add_nodes(layout, kCoordinatorRole, coordinator_count);
   add_nodes(layout, kWorkerRole, size.worker_count);
+  add_shared_port(layout);
   return layout;
 }
 
@@ -163,13 +169,16 @@ ClusterLayout load_layout(const fs::path& directory) {
                     directory.string(), kLayoutFileName));
   }
   try {
-    const auto json = nlohmann::json::parse(read_file(path));
+    auto json = nlohmann::json::parse(read_file(path));
     if (json.at("format_version") != kFormatVersion &&
         json["format_version"] != kPlaintextFormatVersion) {
       throw std::runtime_error(fmt::format("\"{}\" has format version {}; expected {}",
                                            path.string(), json["format_version"].dump(),
                                            kFormatVersion));
     }
+    // Release 0.1 did not record these.
+    json.emplace("shared_port", 0);
+    json.emplace("has_spare_threads", false);
     auto layout = json.get<ClusterLayout>();
     layout.directory = fs::absolute(directory).lexically_normal();
     return layout;
@@ -195,6 +204,7 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
   check_setting(layout, "--decision-retention", settings.decision_retention_seconds,
                 layout.decision_retention_seconds);
   add_etcd_tls_ports(layout);
+  add_shared_port(layout);
   extend_role(layout, kCoordinatorRole, settings.coordinator_count);
   extend_role(layout, kWorkerRole, settings.worker_count);
   return layout;

@@ -56,11 +56,16 @@ struct ClusterLayout {
   std::filesystem::path directory;
   std::string cluster_name;
   uint16_t port = 0;
+  // All coordinators listen on it. 0 until a release after 0.1 has started the cluster.
+  uint16_t shared_port = 0;
   uint32_t initial_worker_count = 0;
   uint32_t shard_count = 0;
   uint32_t replica_count = 0;
   uint32_t worker_thread_count = 0;
   uint32_t coordinator_thread_count = 0;
+  // Whether the other coordinators use the cores of a stopped one. An explicit thread count is a
+  // limit.
+  bool has_spare_threads = false;
   uint64_t memory_size_mib = 0;
   uint64_t cache_size_mib = 0;
   uint32_t replacement_delay_seconds = 0;

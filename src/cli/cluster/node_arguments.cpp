@@ -109,6 +109,15 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
     add_flag("--threads", layout.coordinator_thread_count);
     add_flag("--sql-listen", format_loopback_address(node.sql_port));
     add_flag("--password-file", layout.get_password_path().string());
+    add_flag("--shared-sql-listen", format_loopback_address(layout.shared_port));
+    std::vector<LocalNode> peers = layout.find_nodes(kCoordinatorRole);
+    std::erase_if(peers, [&node](const LocalNode& peer) { return peer.name == node.name; });
+    if (layout.has_spare_threads && !peers.empty() &&
+        peers.size() <= layout.coordinator_thread_count) {
+      add_flag("--spare-threads", layout.coordinator_thread_count / peers.size());
+      for (const LocalNode& peer : peers)
+        add_flag("--peer-lock-file", layout.get_pid_path(peer).string());
+    }
   }
   return command;
 }

@@ -13,7 +13,7 @@ namespace tessera {
 namespace {
 
 constexpr int kFirstPort = 10000;
-// A default cluster needs 26 ports. A larger one continues into the following blocks.
+// A default cluster needs 27 ports. A larger one continues into the following blocks.
 constexpr int kBlockSize = 32;
 // A prime, so that SQL ports that differ by less than it get different blocks.
 constexpr int kBlockCount = 709;
