@@ -292,12 +292,20 @@ Task<Value> signal_backend(Call call) {
       call.session, static_cast<int32_t>(call.arguments[0].get_integer()), kIsTermination));
 }
 
+// Another session can have renamed the role.
+Task<Value> get_role_name(SessionContext& session, RoleIdentity identity) {
+  if (identity.oid == kBootstrapRoleOid) co_return Value::from_string(identity.name);
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role* role = roles->find_role(identity.oid);
+  co_return Value::from_string(role == nullptr ? identity.name : role->name());
+}
+
 Task<Value> get_current_user(Call call) {
-  co_return Value::from_string(call.session.settings.get_current_role().name);
+  return get_role_name(call.session, call.session.settings.get_current_role());
 }
 
 Task<Value> get_session_user(Call call) {
-  co_return Value::from_string(call.session.settings.get_values().session_role.name);
+  return get_role_name(call.session, call.session.settings.get_values().session_role);
 }
 
 Task<Value> get_database(Call call) {

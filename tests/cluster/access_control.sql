@@ -55,6 +55,10 @@ SET SESSION AUTHORIZATION clerk
 SELECT current_user, session_user, current_schema
 TABLE accounts
 TABLE shop.accounts
+SELECT 'calm'::shop.mood
+CREATE TEMP TABLE denied (mood shop.mood)
+CREATE TEMP VIEW denied AS TABLE shop.accounts
+VACUUM shop.accounts
 SET ROLE owner_role
 SET ROLE missing
 SELECT set_config('ROLE', 'owner_role', false)

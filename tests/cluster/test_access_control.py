@@ -184,6 +184,13 @@ def test_indirect_constraint_error_omits_unreadable_values(admin, role, statemen
     assert "hidden" in fetch_error_text()
 
 
+def test_session_sees_the_new_name_of_its_role(shared_cluster, admin, role):
+    with shared_cluster.open_connection(1, user=role, password="secret") as client:
+        admin.execute(f"ALTER ROLE {role} RENAME TO {role}_new")
+        names = client.execute("SELECT current_user, session_user").fetchone()
+        assert names == (f"{role}_new", f"{role}_new")
+
+
 def test_dropped_role_cannot_become_an_owner(shared_cluster, admin, role):
     with shared_cluster.open_connection(1, user=role, password="secret") as client:
         admin.execute(f"DROP ROLE {role}")

@@ -1,5 +1,6 @@
 #include "coordinator/access_control/command_authorization.h"
 
+#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/ddl/object_lookup.h"
 
@@ -24,6 +25,7 @@ class CommandAuthorizer {
       : session_(session), rights_(std::move(rights)) {}
 
   Task<> check_statement(const ast::Statement& statement) {
+    co_await authorize_qualified_names(session_, statement);
     const auto& node = statement.node;
     if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&node)) {
       co_await std::visit(*this, change->change->node);
@@ -41,6 +43,8 @@ class CommandAuthorizer {
     } else if (const auto* truncate = std::get_if<ast::TruncateStatement>(&node)) {
       for (const ast::TableName& name : truncate->tables)
         co_await check_privilege(name, kTruncatePrivilege);
+    } else if (const auto* vacuum = std::get_if<ast::VacuumStatement>(&node)) {
+      for (const ast::TableName& name : vacuum->tables) co_await check_schema_usage(name);
     } else if (const auto* lock = std::get_if<ast::LockTableStatement>(&node)) {
       Privileges privileges = kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
       if (lock->policy.mode == LockMode::kAccessShare) privileges = kSelectPrivilege;
@@ -89,10 +93,7 @@ class CommandAuthorizer {
     return check_creation(ast::ObjectKind::kDatabase);
   }
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::CreateViewStatement& statement) {
-    for (const ast::TableName& name : statement.query->referenced_tables)
-      co_await check_schema_usage(name);
-  }
+  Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }
 

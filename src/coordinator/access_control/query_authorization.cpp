@@ -84,11 +84,19 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
   co_return can_read_targets;
 }
 
+Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement) {
+  for (const ast::TableName& name : statement.referenced_tables) {
+    if (!name.schema.empty())
+      co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  }
+}
+
 Task<> authorize_statement(SessionContext& session,
                            std::shared_ptr<const CompiledStatement> compiled) {
   CompiledStatement::Authorization result{session.settings.get_current_role().oid};
   if (session.catalog.get_generation() != 0)
     result.cache_generation = session.loop.descriptor_cache.get_generation();
+  co_await authorize_qualified_names(session, *compiled->syntax);
   result.can_read_targets = co_await authorize_relation_uses(session, compiled->relation_uses);
   compiled->authorization = result;
 }

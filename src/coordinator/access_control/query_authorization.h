@@ -22,6 +22,9 @@ inline bool is_statement_authorized(const SessionContext& session,
 Task<> authorize_statement(SessionContext& session,
                            std::shared_ptr<const CompiledStatement> compiled);
 
+// Requires USAGE on the schemas that qualify the names of relations and types in `statement`.
+Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement);
+
 // Returns whether the role may also read every relation that is written.
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
 
