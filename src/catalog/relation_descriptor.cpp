@@ -141,6 +141,7 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
 
 // The fields that only DDL and the system catalogs use.
 void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
+  stored.set_lock_revocation_count(descriptor.lock_revocation_count);
   stored.set_owner_oid(descriptor.owner_oid);
   stored.set_encoded_roles(descriptor.encoded_roles);
   if (!descriptor.acl) return;
@@ -155,6 +156,7 @@ void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRel
 }
 
 void decode_access_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
+  descriptor.lock_revocation_count = stored.lock_revocation_count();
   descriptor.owner_oid = stored.owner_oid();
   descriptor.encoded_roles = stored.encoded_roles();
   if (!stored.has_acl()) return;

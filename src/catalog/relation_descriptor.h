@@ -81,6 +81,10 @@ enum class IndexState : uint8_t {
   // Writers only delete its entries: the first state of a concurrent build, and that of a failed
   // one.
   kDeleteOnly = 2,
+  // A concurrent drop passes through these two. Writers treat them like kBuilding and kDeleteOnly,
+  // but the index keeps its version on the shards, for the readers of the earlier state.
+  kDropping = 3,
+  kDroppingDeleteOnly = 4,
 };
 
 // A secondary index. It is in its table's schema.
@@ -110,6 +114,9 @@ struct IndexDescriptor {
   bool operator==(const IndexDescriptor&) const = default;
 
   [[nodiscard]] bool is_deferrable() const { return timing != ConstraintTiming::kNotDeferrable; }
+  [[nodiscard]] bool is_delete_only() const {
+    return state == IndexState::kDeleteOnly || state == IndexState::kDroppingDeleteOnly;
+  }
   // A deferrable constraint lets a transaction store duplicates for a while.
   [[nodiscard]] bool has_unique_entries() const { return is_unique && !is_deferrable(); }
 };
@@ -274,6 +281,9 @@ struct RelationDescriptor {
   std::optional<Acl> acl = std::nullopt;
   // For kRoleList.
   std::string encoded_roles;
+  // Incremented by a LOCK TABLE that could not wait for the readers on every coordinator. A
+  // transaction that has used the table with a lower count cannot use it again.
+  uint32_t lock_revocation_count = 0;
 
   bool operator==(const RelationDescriptor&) const = default;
 

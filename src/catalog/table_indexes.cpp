@@ -36,7 +36,9 @@ void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()>
 }
 
 RelationVersion get_index_storage(const IndexDescriptor& index) {
-  return {index.id, index.state == IndexState::kValid ? kValidIndexVersion : 0};
+  const bool is_unfinished =
+      index.state == IndexState::kBuilding || index.state == IndexState::kDeleteOnly;
+  return {index.id, is_unfinished ? 0 : kValidIndexVersion};
 }
 
 std::vector<RelationVersion> list_index_storage(const RelationDescriptor& table) {

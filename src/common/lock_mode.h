@@ -25,6 +25,8 @@ inline constexpr LockMode kUpdateLock = LockMode::kAccessExclusive;
 
 // The table lock of a change of its version that lets writers continue.
 inline constexpr LockMode kOnlineChangeLock = LockMode::kShareUpdateExclusive;
+// That of a change that excludes writers, but not row locks.
+inline constexpr LockMode kWriteBlockingChangeLock = LockMode::kShareRowExclusive;
 
 // A set with one bit for each LockMode.
 using LockModes = uint8_t;

@@ -4,6 +4,7 @@
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
+#include "coordinator/locks/lock_announcements.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/shared_address.h"
 #include "coordinator/sql_session.h"
@@ -38,6 +39,7 @@ struct Coordinator::Components {
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::optional<IdBlockClient> id_allocator;
+  SharedDescriptorCache shared_descriptor_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
   std::unique_ptr<PgwireServer> pgwire_server;
 };
@@ -59,7 +61,9 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
         create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options)));
     loop.spill_storage = create_spill_storage(runtime, index);
+    loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     register_catalog_handlers(loop);
+    register_lock_announcement_handler(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);
     register_activity_handler(loop);
     cluster_client->add_reporter(

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
+#include <set>
 
 #include "coordinator/access_control/role_cache.h"
 #include "coordinator/catalog/catalog_plans.h"
@@ -53,6 +55,8 @@ struct LoopContext {
   RowEncoder row_encoder{};
   SpeculationPolicy speculation_policy{};
   SequenceRanges sequence_ranges{};
+  // By table OID, the transactions that have announced ACCESS EXCLUSIVE: see AccessShareLocks.
+  std::map<uint32_t, std::set<TransactionId>> lock_announcements{};
   std::list<SessionActivity*> sessions{};
   std::unique_ptr<SpillStorage> spill_storage{};
 };

@@ -147,6 +147,12 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     if (starts_plan && !is_statement_authorized(session, *statement.compiled))
       co_await authorize_statement(session, statement.compiled);
     const StatementPlan* plan = statement.compiled->plan.get();
+    if (starts_plan && plan != nullptr &&
+        !session.access_share_locks.try_lock_tables(plan->relations)) {
+      co_await session.access_share_locks.lock_tables(plan->relations);
+      // The lock's holder can have changed the tables.
+      continue;
+    }
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);

@@ -9,7 +9,8 @@ void SavepointStack::create_savepoint(std::string name) {
        .portal_number = portals_.allocate_savepoint_number(),
        .settings = session_.settings.take_snapshot(),
        .catalog_changes = session_.catalog.get_changes(),
-       .deferred_checks = session_.foreign_keys.get_deferred_checks().create_mark()});
+       .deferred_checks = session_.foreign_keys.get_deferred_checks().create_mark(),
+       .access_share_lock_count = session_.access_share_locks.get_lock_count()});
   truncate_stack(savepoints_.size());
 }
 
@@ -41,6 +42,7 @@ void SavepointStack::start_rollback() {
   session_.catalog.restore_changes(savepoint.catalog_changes);
   session_.foreign_keys.get_deferred_checks().restore_mark(savepoint.deferred_checks);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
+  session_.access_share_locks.release_locks(savepoint.access_share_lock_count);
 }
 
 void SavepointStack::restore_outermost_modes() {

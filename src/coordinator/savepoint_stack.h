@@ -36,6 +36,7 @@ class SavepointStack {
     SessionSettings::Snapshot settings;
     SessionCatalog::Changes catalog_changes;
     DeferredChecks::Mark deferred_checks;
+    size_t access_share_lock_count = 0;
   };
 
   [[nodiscard]] size_t find_savepoint(std::string_view name) const;

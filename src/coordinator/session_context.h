@@ -7,6 +7,7 @@
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
 #include "coordinator/indexes/deferrable_keys.h"
+#include "coordinator/locks/access_share_locks.h"
 #include "coordinator/locks/advisory_locks.h"
 #include "coordinator/loop_context.h"
 #include "coordinator/session_activity.h"
@@ -45,6 +46,7 @@ struct SessionContext final : SessionServices {
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
+  AccessShareLocks access_share_locks{loop, transaction, settings};
   DeferrableKeys deferrable_keys{*this};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.

@@ -43,8 +43,8 @@ struct RelationChange {
   uint64_t old_version = 0;
   // 0 drops the relation and its rows. Equal to `old_version`: only takes the lock.
   uint64_t new_version = 0;
-  // Takes kOnlineChangeLock instead of the exclusive lock.
-  bool is_online = false;
+  // kAccessExclusive, kWriteBlockingChangeLock or kOnlineChangeLock.
+  LockMode lock_mode = LockMode::kAccessExclusive;
   // Only takes the lock, and lets writers through that would otherwise deadlock with this
   // transaction. Repeat the call without this flag before relying on the lock.
   bool is_tentative = false;
@@ -74,7 +74,7 @@ class DistributedTransaction : public ShardDispatcher {
   // It has no effect on commit_transaction.
   virtual void cancel_statement(SqlError error) = 0;
 
-  // Locks the relation exclusively on `shard_ids` and changes its version there at commit. Later
+  // Locks the relation on `shard_ids` and changes its version there at commit. Later
   // statements of this transaction see the new version.
   virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;
 

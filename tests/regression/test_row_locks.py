@@ -9,17 +9,15 @@ from servers import locate_keys
 
 
 @contextmanager
-def hold_row_in_doubt(cluster, reader):
+def hold_row_in_doubt(cluster):
     """Yields a row id and the future of a COMMIT that sets the row's price from 10 to 999. The
-    other participant of the COMMIT is paused. It can hold the catalog, so `reader` loads the table
-    first."""
+    other participant of the COMMIT is paused. It can hold the catalog."""
     writer = cluster.open_session()
     writer.run_query("""
         CREATE TABLE products (id int PRIMARY KEY, price int, charge int,
                                total int GENERATED ALWAYS AS (charge * 2) STORED);
         SELECT create_distributed_table('products', 'id');
         INSERT INTO products SELECT n, 10, 0 FROM generate_series(1, 50) n""")
-    reader.run_query("TABLE products")
     placements = locate_keys(writer, "products", range(1, 51))
     row, paused_row, *_ = {placement.primary: placement for placement in placements}.values()
     writer.run_query(
@@ -34,7 +32,7 @@ def test_returning_generated_column_is_not_dirty_read(cluster):
     returns a generated column that depends on the copy.
     """
     reader = cluster.open_session()
-    with hold_row_in_doubt(cluster, reader) as (row_id, commit):
+    with hold_row_in_doubt(cluster) as (row_id, commit):
         result = reader.try_query(
             f"BEGIN; UPDATE products SET charge = price WHERE id = {row_id} RETURNING total"
         )
@@ -50,7 +48,7 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     """
     session = cluster.open_session()
     session.run_query("SET lock_timeout = '100ms'")
-    with hold_row_in_doubt(cluster, session) as (row_id, _):
+    with hold_row_in_doubt(cluster) as (row_id, _):
         result = session.try_query(
             f"SELECT price FROM products WHERE id = {row_id} FOR UPDATE NOWAIT"
         )

@@ -70,3 +70,31 @@ def test_prepared_insert_obeys_check_added_after_rolled_back_ddl(server):
     admin.run_query("ALTER TABLE accounts ADD CHECK (cents >= 0)")
     assert session.try_query("EXECUTE add_account (2, -5)").sqlstate in ("23514", "40001")
     assert admin.run_query("TABLE accounts") == []
+
+
+def test_waiting_insert_follows_replaced_view(cluster):
+    admin, client = cluster.open_session(0), cluster.open_session(1)
+    admin.run_query("""
+        CREATE TABLE old_events (id int);
+        CREATE TABLE new_events (id int);
+        CREATE VIEW events AS TABLE old_events""")
+    admin.run_query("BEGIN; LOCK old_events IN EXCLUSIVE MODE")
+    insertion = client.start_query("INSERT INTO events VALUES (1)")
+    admin.run_query("CREATE OR REPLACE VIEW events AS TABLE new_events; COMMIT")
+    assert insertion.result().sqlstate is None
+    assert admin.run_query("TABLE events") == [(1,)]
+
+
+def test_shards_reject_table_that_user_schema_shadows(network_cluster):
+    """coordinator-2 never receives the invalidation."""
+    admin, client = network_cluster.open_session(0), network_cluster.open_session(1)
+    admin.run_query("CREATE TABLE notes AS SELECT 'public' AS schema_name")
+    admin.run_query("CREATE VIEW labels AS SELECT 'public' AS schema_name")
+    assert client.run_query("TABLE notes UNION TABLE labels") == [("public",)]
+    with network_cluster.partition_node("coordinator-2", peer_role="coordinator"):
+        admin.run_query("""
+            CREATE SCHEMA tessera;
+            CREATE TABLE tessera.notes AS SELECT 'tessera' AS schema_name;
+            CREATE VIEW tessera.labels AS SELECT 'tessera' AS schema_name""")
+        assert client.fetch_value("TABLE notes") == "tessera"
+        assert client.fetch_value("TABLE labels") == "tessera"

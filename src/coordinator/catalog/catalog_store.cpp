@@ -55,6 +55,12 @@ bool can_be_initial_entry(const CatalogKey& key) {
   return key.schema.empty() && (key.database_oid == 0 || key.name == "public");
 }
 
+// Such a cached entry does not expire, so that statements on tables do not depend on the catalog's
+// shard. For the absence of a schema, see SessionCatalog::search_schemas.
+bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
+  return entry ? entry->kind == RelationKind::kTable : key.schema.empty() && key.database_oid != 0;
+}
+
 // Returns the kIndex entries of `table`.
 CatalogStore::Changes list_index_entries(const RelationDescriptor& table) {
   CatalogStore::Changes entries;
@@ -116,23 +122,30 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
   }
 }
 
-Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source) {
+Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
+                                             TimePoint min_read_time) {
   if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
   DescriptorCache& cache = loop_.descriptor_cache;
   const TimePoint now = loop_.event_loop.get_time();
-  if (const auto* cached = source == Source::kCache ? cache.find_entry(key) : nullptr) {
-    // The absence of a schema does not expire: the default search_path has one that does not exist,
-    // and statements must not depend on the catalog's shard for that.
-    const bool is_lasting = cached->descriptor ? cached->descriptor->kind == RelationKind::kTable
-                                               : key.schema.empty() && key.database_oid != 0;
-    if (is_lasting || now - cached->read_time < kUncheckedEntryLifetime)
-      co_return cached->descriptor;
+  if (source == Source::kCache) {
+    const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
+      const DescriptorCache::Entry* cached = cache.find_entry(key);
+      if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
+      const bool is_recent = now - cached->read_time < kUncheckedEntryLifetime;
+      return is_recent || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
+    };
+    if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
+    cache.import_entry(key);
+    if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
   }
   if (can_be_initial_entry(key)) co_await initialize_catalog();
   const uint64_t generation = cache.get_generation();
+  const uint64_t shared_generation = cache.get_shared_generation();
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
       loop_.catalog_plans.select_row, make_key_parameters(key)));
-  cache.store_entry(key, {descriptor, now}, generation);
+  const DescriptorCache::Entry entry{descriptor, now, loop_.event_loop.get_time()};
+  cache.store_entry(key, entry, generation);
+  cache.export_entry(key, entry, shared_generation);
   co_return descriptor;
 }
 
@@ -254,6 +267,7 @@ Task<> CatalogStore::delete_entry(const RelationDescriptor& entry) {
 
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
   ++change_count_;
+  record_name_changes(old_entry, new_entry.get());
   Changes old_rows;
   if (old_entry != nullptr) {
     old_rows = list_index_entries(*old_entry);
@@ -282,6 +296,23 @@ Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorP
   for (const auto& [key, row] : old_rows) {
     co_await transaction_.run_plan(plans.delete_row, make_key_parameters(key));
     changes_[key] = nullptr;
+  }
+}
+
+void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
+                                       const RelationDescriptor* new_entry) {
+  const RelationDescriptor& entry = new_entry != nullptr ? *new_entry : *old_entry;
+  if (entry.persistence == RelationPersistence::kTemporary) return;
+  const bool keeps_name = old_entry != nullptr && new_entry != nullptr &&
+                          get_catalog_key(*old_entry) == get_catalog_key(*new_entry);
+  const bool adds_name = new_entry != nullptr && !keeps_name;
+  has_unchecked_changes_ |= adds_name || entry.kind != RelationKind::kTable;
+  if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
+    name_changes_.new_names.push_back(entry.get_qualified_name());
+  if (old_entry == nullptr || (keeps_name && old_entry->view_query == entry.view_query)) return;
+  for (const ViewSource& source : old_entry->view_sources) {
+    name_changes_.old_view_sources.push_back(
+        {entry.database_oid, source.relation.schema, source.relation.name});
   }
 }
 
@@ -356,8 +387,10 @@ Task<> CatalogStore::publish_changes() {
     // No other loop looks up this session's temporary relations.
     if ((key.schema.empty() ? key.name : key.schema) != temporary_schema_.name) keys.push_back(key);
   }
+  const bool waits_for_expiry = std::exchange(has_unchecked_changes_, false);
   if (keys.empty()) co_return;
-  co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys));
+  co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys),
+                                  waits_for_expiry);
 }
 
 }  // namespace tessera

@@ -32,12 +32,20 @@ class CatalogStore {
   enum class Source : uint8_t { kCache, kCatalog };
   // Null for a deleted entry.
   using Changes = std::map<CatalogKey, DescriptorPtr>;
+  // The input of reject_stale_names.
+  struct NameChanges {
+    std::vector<QualifiedName> new_names;
+    // The relations that replaced, renamed and dropped views used.
+    std::vector<CatalogKey> old_view_sources;
+  };
 
   CatalogStore(LoopContext& loop, SessionTransaction& transaction)
       : loop_(loop), transaction_(transaction) {}
 
-  // Both return null if there is no such entry.
-  Task<DescriptorPtr> find_entry(CatalogKey key, Source source);
+  // Both return null if there is no such entry. One that was cached before `min_read_time` is read
+  // again.
+  Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
+                                 TimePoint min_read_time = TimePoint::min());
   // Locks the entry until the transaction ends, and returns its newest version.
   Task<DescriptorPtr> lock_entry(CatalogKey key);
   // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
@@ -79,16 +87,21 @@ class CatalogStore {
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
+  // Returns those since the last call.
+  NameChanges take_name_changes() { return std::exchange(name_changes_, {}); }
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
   void restore_changes(const Changes& changes) {
     changes_ = changes;
+    name_changes_ = {};
     ++change_count_;
   }
   // Both end the transaction's changes. Call publish_changes if it may have committed.
   void discard_changes() {
     change_count_ += changes_.size();
     changes_.clear();
+    name_changes_ = {};
+    has_unchecked_changes_ = false;
     created_ids_.clear();
     locked_ids_.clear();
   }
@@ -105,6 +118,8 @@ class CatalogStore {
   // Throws 40001 if the enum of a column has changed since the column was bound.
   Task<> lock_column_enums(const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
+  void record_name_changes(const RelationDescriptor* old_entry,
+                           const RelationDescriptor* new_entry);
   void record_temporary_name(const RelationDescriptor& entry);
   // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
   Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
@@ -112,6 +127,9 @@ class CatalogStore {
   LoopContext& loop_;
   SessionTransaction& transaction_;
   Changes changes_;
+  NameChanges name_changes_;
+  // A loop that misses one of the changes would not learn of it from a shard.
+  bool has_unchecked_changes_ = false;
   uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;

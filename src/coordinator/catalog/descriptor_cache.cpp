@@ -8,6 +8,14 @@ constexpr size_t kMaxEntryCount = size_t{1} << 17;
 
 }  // namespace
 
+bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
+  if (left == right) return true;
+  return left && right && left->get_relation_version() == right->get_relation_version() &&
+         left->primary_key_name == right->primary_key_name &&
+         std::ranges::equal(left->indexes, right->indexes, {}, &IndexDescriptor::name,
+                            &IndexDescriptor::name);
+}
+
 const DescriptorCache::Entry* DescriptorCache::find_entry(const CatalogKey& key) const {
   const auto entry = entries_.find(key);
   return entry == entries_.end() ? nullptr : &entry->second;
@@ -20,7 +28,7 @@ void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t g
       cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
       return;
     }
-    invalidate_key(key);
+    erase_entry(key);
   }
   if (entries_.size() == kMaxEntryCount) {
     entries_.clear();
@@ -29,15 +37,53 @@ void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t g
   if (is_recent) entries_[key] = std::move(entry);
 }
 
-void DescriptorCache::invalidate_key(const CatalogKey& key) {
+void DescriptorCache::erase_entry(const CatalogKey& key) {
   entries_.erase(key);
   ++generation_;
+}
+
+void DescriptorCache::invalidate_key(const CatalogKey& key) {
+  erase_entry(key);
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_key(key);
+}
+
+void DescriptorCache::invalidate_all_keys() {
+  entries_.clear();
+  ++generation_;
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_all_keys();
 }
 
 void DescriptorCache::invalidate_descriptor(const DescriptorPtr& descriptor) {
   const CatalogKey key = get_catalog_key(*descriptor);
   const Entry* entry = find_entry(key);
-  if (entry != nullptr && is_same_version(entry->descriptor, descriptor)) invalidate_key(key);
+  if (entry != nullptr && is_same_version(entry->descriptor, descriptor)) erase_entry(key);
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_descriptor(descriptor);
+}
+
+uint64_t DescriptorCache::get_shared_generation() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->cache.get_generation();
+}
+
+void DescriptorCache::export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.store_entry(key, std::move(entry), shared_generation);
+}
+
+void DescriptorCache::import_entry(const CatalogKey& key) {
+  const std::scoped_lock lock(shared_->mutex);
+  const Entry* shared_entry = shared_->cache.find_entry(key);
+  if (shared_entry == nullptr) return;
+  Entry entry = *shared_entry;
+  // Loops must not contend for a reference count.
+  if (entry.descriptor) entry.descriptor = std::make_shared<RelationDescriptor>(*entry.descriptor);
+  store_entry(key, std::move(entry), generation_);
 }
 
 }  // namespace tessera

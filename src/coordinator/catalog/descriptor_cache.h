@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "catalog/relation_descriptor.h"
@@ -13,11 +14,9 @@ namespace tessera {
 
 using DescriptorPtr = std::shared_ptr<const RelationDescriptor>;
 
-// Whether both are null or both describe the same version of the same relation.
-inline bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
-  return left && right ? left->get_relation_version() == right->get_relation_version()
-                       : left == right;
-}
+// Whether both are null or both describe the same version of the same relation. Renaming an index
+// keeps the version on the shards, but counts here.
+bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right);
 
 // The primary key of a catalog entry: the fields of the same names in its descriptor.
 struct CatalogKey {
@@ -36,6 +35,8 @@ inline CatalogKey get_catalog_key(const RelationDescriptor& entry) {
   return {entry.database_oid, entry.schema, entry.name};
 }
 
+struct SharedDescriptorCache;
+
 // One event loop's committed descriptors. An entry can be stale: for a table, shards detect that
 // when a plan uses it.
 class DescriptorCache {
@@ -45,6 +46,8 @@ class DescriptorCache {
     DescriptorPtr descriptor;
     // When the catalog read started.
     TimePoint read_time{};
+    // When the first read of this version ended.
+    TimePoint load_time{};
   };
 
   // Changes whenever an entry is removed or replaced. Never 0.
@@ -57,16 +60,31 @@ class DescriptorCache {
   // invalidation has happened since, because the read may have preceded that change.
   void store_entry(const CatalogKey& key, Entry entry, uint64_t generation);
   void invalidate_key(const CatalogKey& key);
-  void invalidate_all_keys() {
-    entries_.clear();
-    ++generation_;
-  }
+  void invalidate_all_keys();
   // Invalidates the key of `descriptor` unless its entry has been replaced already.
   void invalidate_descriptor(const DescriptorPtr& descriptor);
 
+  // Invalidations then apply to `cache` too. The next three methods require it.
+  void set_shared_cache(SharedDescriptorCache& cache) { shared_ = &cache; }
+  [[nodiscard]] uint64_t get_shared_generation() const;
+  // Like store_entry, for the shared cache.
+  void export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation);
+  // Stores a copy of the shared cache's entry, if there is one.
+  void import_entry(const CatalogKey& key);
+
  private:
+  void erase_entry(const CatalogKey& key);
+
+  SharedDescriptorCache* shared_ = nullptr;
   absl::flat_hash_map<CatalogKey, Entry> entries_;
   uint64_t generation_ = 1;
+};
+
+// The second level behind the caches of a coordinator's loops, so that a table that one of them has
+// loaded is usable on all while the catalog's shard is unavailable.
+struct SharedDescriptorCache {
+  std::mutex mutex;
+  DescriptorCache cache;
 };
 
 }  // namespace tessera

@@ -1,48 +1,21 @@
 #include "coordinator/catalog/invalidation.h"
 
 #include "coordinator/catalog/invalidation.pb.h"
+#include "coordinator/coordinator_loops.h"
 #include "coordinator/session_context.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
 namespace {
 
-// One event loop of one incarnation of a coordinator.
-struct Recipient {
-  NodeId node_id = 0;
-  uint64_t incarnation = 0;
-  uint32_t loop_index = 0;
-};
-
-// Returns true if `recipient` has acknowledged `request`, or no longer exists.
-Task<bool> try_send_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                 Recipient recipient,
-                                 const proto::InvalidateTablesRequest& request) {
-  const auto& nodes = cluster_view.get_map().nodes;
-  const auto node = nodes.find(recipient.node_id);
-  if (node == nodes.end() || node->second.incarnation != recipient.incarnation) co_return true;
-  RpcPeer& peer = rpc_node.get_peer(node->second.rpc_address, recipient.loop_index);
-  const auto result =
-      co_await peer.call_method<proto::InvalidateTablesResponse>(request, kUncheckedEntryLifetime);
-  co_return result.status == RpcStatus::kOk;
-}
-
-Task<> retry_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view, Recipient recipient,
-                          proto::InvalidateTablesRequest request) {
-  while (!co_await try_send_invalidation(rpc_node, cluster_view, recipient, request))
-    co_await rpc_node.get_loop().sleep_for(kUncheckedEntryLifetime);
-}
-
-// Returns once `recipient` has dropped the entries, or they have expired.
-Task<> send_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view, Recipient recipient,
-                         const proto::InvalidateTablesRequest& request) {
-  EventLoop& loop = rpc_node.get_loop();
+Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
+                         const proto::InvalidateTablesRequest& request, bool waits_for_expiry) {
+  if (!recipient.is_alive && !waits_for_expiry) co_return recipient.peer->send_message(request);
   const TimePoint expiry_time = loop.get_time() + kUncheckedEntryLifetime;
-  if (co_await try_send_invalidation(rpc_node, cluster_view, recipient, request)) co_return;
-  // The cached absence of a schema does not expire.
-  if (std::ranges::any_of(request.keys(), [](const auto& key) { return key.schema().empty(); }))
-    loop.spawn_task(retry_invalidation(rpc_node, cluster_view, recipient, request));
-  if (loop.get_time() < expiry_time) co_await loop.sleep_for(expiry_time - loop.get_time());
+  const auto result = co_await recipient.peer->call_method<proto::InvalidateTablesResponse>(
+      request, kUncheckedEntryLifetime);
+  if (result.status != RpcStatus::kOk && waits_for_expiry && loop.get_time() < expiry_time)
+    co_await loop.sleep_for(expiry_time - loop.get_time());
 }
 
 Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
@@ -57,11 +30,8 @@ Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& reque
 Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
                          absl::FunctionRef<Task<>(RpcPeer&)> call) {
   TaskGroup calls(rpc_node.get_loop());
-  for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
-    if (node.role != NodeRole::kCoordinator || !node.is_alive) continue;
-    for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
-      calls.start_task(call(rpc_node.get_peer(node.rpc_address, loop_index)));
-    }
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view)) {
+    if (recipient.is_alive) calls.start_task(call(*recipient.peer));
   }
   co_await calls.wait_for_tasks();
 }
@@ -90,7 +60,7 @@ void register_catalog_handlers(LoopContext& loop) {
 }
 
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<CatalogKey> keys) {
+                              std::vector<CatalogKey> keys, bool waits_for_expiry) {
   proto::InvalidateTablesRequest request;
   for (CatalogKey& key : keys) {
     auto& encoded_key = *request.add_keys();
@@ -99,14 +69,8 @@ Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view
     encoded_key.set_name(std::move(key.name));
   }
   TaskGroup calls(rpc_node.get_loop());
-  for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
-    // A coordinator that is marked as dead can still serve its clients.
-    if (node.role != NodeRole::kCoordinator) continue;
-    for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
-      calls.start_task(send_invalidation(rpc_node, cluster_view,
-                                         {node_id, node.incarnation, loop_index}, request));
-    }
-  }
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view))
+    calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry));
   co_await calls.wait_for_tasks();
 }
 

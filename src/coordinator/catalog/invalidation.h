@@ -11,7 +11,7 @@
 namespace tessera {
 
 // How long a loop trusts a cached entry that no shard checks, such as a view or the absence of a
-// name. DDL is acknowledged this much later if a coordinator does not answer.
+// name. DDL on such entries is acknowledged this much later if a coordinator does not answer.
 inline constexpr Duration kUncheckedEntryLifetime = 1s;
 
 void register_catalog_handlers(LoopContext& loop);
@@ -20,9 +20,10 @@ void register_catalog_handlers(LoopContext& loop);
 Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
                          absl::FunctionRef<Task<>(RpcPeer&)> call);
 
-// Returns when every loop of every coordinator has answered, or after a timeout. Never throws.
+// With `waits_for_expiry`, returns when every loop of every coordinator has dropped the entries or
+// they have expired. Never throws.
 Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<CatalogKey> keys);
+                              std::vector<CatalogKey> keys, bool waits_for_expiry = true);
 
 // Returns the number of sessions in a database, on the loops that answer. With `terminates`, they
 // also start to close.

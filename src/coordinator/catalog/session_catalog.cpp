@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/access_control/session_access.h"
+#include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/binder/binder.h"
@@ -202,11 +203,15 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
                                                    Source source) {
   const std::span<const std::string> schemas =
       name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
+  const std::string* absent_schema = nullptr;
   for (const std::string& schema : schemas) {
     if (is_system_schema(schema)) continue;
     if (name.schema.empty() && schema == settings_.get_current_role().name) {
       CatalogKey schema_key = make_key({"", schema});
-      if (!co_await find_entry(std::move(schema_key), source)) continue;
+      if (!co_await find_entry(std::move(schema_key), source)) {
+        absent_schema = &schema;
+        continue;
+      }
     }
     CatalogKey key = make_key({schema, name.name});
     if (is_temporary_schema(schema)) {
@@ -223,9 +228,25 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
     if (entry && name.schema.empty()) {
       if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
     }
-    if (entry && (entry->kind == RelationKind::kEnum) == is_type) co_return entry;
+    if (!entry || (entry->kind == RelationKind::kEnum) != is_type) continue;
+    if (absent_schema != nullptr) {
+      CatalogKey schema_key = make_key({"", *absent_schema});
+      if (co_await find_entry(std::move(schema_key), Source::kCache, get_min_absence_time(*entry)))
+        co_return co_await search_schemas(name, is_type, Source::kCatalog);
+    }
+    co_return entry;
   }
   co_return nullptr;
+}
+
+// A relation that shadows a table gives it a new version (reject_stale_names), so an absence that
+// was read after the table's version holds for as long as shards accept that version.
+TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) const {
+  const TimePoint now = get_loop().event_loop.get_time();
+  if (entry.kind != RelationKind::kTable || has_changed_entry(entry))
+    return now - kUncheckedEntryLifetime;
+  const auto* cached = get_loop().descriptor_cache.find_entry(get_catalog_key(entry));
+  return cached != nullptr ? cached->load_time : now;
 }
 
 Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, bool is_type,

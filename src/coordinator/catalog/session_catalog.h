@@ -99,6 +99,9 @@ class SessionCatalog : public CatalogStore {
  private:
   // Returns the first type, or the first relation, that is called `name` in its schemas.
   Task<DescriptorPtr> search_schemas(const ast::TableName& name, bool is_type, Source source);
+  // Returns the time since which the "$user" schema must be known not to exist, for an unqualified
+  // name to mean `entry`.
+  [[nodiscard]] TimePoint get_min_absence_time(const RelationDescriptor& entry) const;
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
 
   const SessionSettings& settings_;

@@ -143,8 +143,13 @@ class ClientRowSource final : public RowSource {
 Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatement& statement) {
   session.transaction.check_writable("COPY FROM");
   // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
-  const DescriptorPtr tables[] = {
-      co_await session.catalog.find_table(statement.table, SessionCatalog::Source::kCatalog)};
+  DescriptorPtr tables[1];
+  while (true) {
+    tables[0] =
+        co_await session.catalog.find_table(statement.table, SessionCatalog::Source::kCatalog);
+    if (!tables[0] || session.access_share_locks.try_lock_tables(tables)) break;
+    co_await session.access_share_locks.lock_tables(tables);
+  }
   std::vector<RelationUse> uses;
   const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
   co_await authorize_relation_uses(session, uses);

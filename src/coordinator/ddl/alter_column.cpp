@@ -231,7 +231,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   } else if (type.id != column.type.id) {
     for (const CheckConstraint& check : table_.check_constraints) {
       if (check.is_validated && mentions_column(check.expression, column.name))
-        add_check_test(check);
+        add_check_test(check, /*is_enforced=*/false);
     }
   }
   convert_default(column, type, context);

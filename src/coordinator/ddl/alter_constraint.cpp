@@ -63,7 +63,8 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
   bind_constraints(constraints, session_.create_binding_context({}), table_);
   for (const CheckConstraint& check : table_.check_constraints) {
-    if (check.is_validated && std::ranges::count(old_checks, check) == 0) add_check_test(check);
+    if (check.is_validated && std::ranges::count(old_checks, check) == 0)
+      add_check_test(check, /*is_enforced=*/false);
   }
   if (constraints.primary_key) {
     co_await name_primary_key(session_, constraints, table_);
@@ -75,12 +76,13 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
   co_await reload_table();
 }
 
-void TableAlteration::add_check_test(const CheckConstraint& check) {
+void TableAlteration::add_check_test(const CheckConstraint& check, bool is_enforced) {
   SqlError error(SqlState::kCheckViolation,
                  R"(check constraint "{}" of relation "{}" is violated by some row)", check.name,
                  table_.name);
   error.constraint_name = check.name;
-  row_tests_.push_back({fmt::format("({}) IS FALSE", check.expression), std::move(error)});
+  row_tests_.push_back(
+      {fmt::format("({}) IS FALSE", check.expression), std::move(error), is_enforced});
 }
 
 Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {
@@ -148,7 +150,7 @@ Task<> TableAlteration::change_constraint(const ast::AlterAction& action) {
   const auto check =
       std::ranges::find(table_.check_constraints, action.name, &CheckConstraint::name);
   if (is_validation && check != table_.check_constraints.end()) {
-    if (!std::exchange(check->is_validated, true)) add_check_test(*check);
+    if (!std::exchange(check->is_validated, true)) add_check_test(*check, /*is_enforced=*/true);
     co_return;
   }
   co_await store_changes();

@@ -164,7 +164,8 @@ Task<> TableAlteration::store_changes() {
   } else if (table_ != *stored_) {
     stored_ = co_await store_table_version(session_, stored_, table_);
   }
-  if (!row_tests_.empty()) co_await lock_table_rows(session_, *stored_, "validating the rows of");
+  if (!std::ranges::all_of(row_tests_, &RowTest::is_enforced))
+    co_await lock_table_rows(session_, *stored_, "validating the rows of");
   for (const RowTest& test : std::exchange(row_tests_, {})) co_await test_rows(test);
   for (const uint32_t index : std::exchange(retyped_columns_, {})) {
     co_await revalidate_foreign_keys(session_, stored_, index);
@@ -184,7 +185,7 @@ Task<> TableAlteration::test_rows(const RowTest& test) {
                   format_name(stored_->name), test.condition);
   std::vector<DescriptorPtr> tables{stored_};
   const auto plan = co_await plan_definition_query(session_, query, std::move(tables));
-  if (!co_await session_.transaction.run_plan(plan)) co_return;
+  if (!co_await session_.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted)) co_return;
   SqlError error = test.error;
   error.schema_name = stored_->schema;
   error.table_name = stored_->name;

@@ -128,9 +128,10 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                    .table = make_table_name(target->get_qualified_name()),
                                    .source = select}};
   session.statement_uses_tables = true;
-  const auto execution = session.transaction.start_plan(
-      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan,
-      parameters);
+  const auto plan =
+      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan;
+  co_await session.access_share_locks.lock_tables(plan->relations);
+  const auto execution = session.transaction.start_plan(plan, parameters);
   RowBatch batch;
   while (co_await execution->read_rows(batch, kNoRowLimit)) {
   }

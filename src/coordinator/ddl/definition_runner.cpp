@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/catalog/stale_names.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/schema_change_runner.h"
 #include "coordinator/ddl/truncate.h"
@@ -9,11 +10,12 @@
 #include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
+namespace {
 
-Task<std::optional<std::string_view>> run_definition(SessionContext& session,
-                                                     const TransactionBlock& block,
-                                                     const CompiledStatement& compiled,
-                                                     const Row& parameters) {
+Task<std::optional<std::string_view>> dispatch_definition(SessionContext& session,
+                                                          const TransactionBlock& block,
+                                                          const CompiledStatement& compiled,
+                                                          const Row& parameters) {
   const ast::Statement& statement = *compiled.syntax;
   const absl::Cleanup cleanup = [&] { session.catalog.clear_definition_types(); };
   if (std::holds_alternative<ast::CreateTableStatement>(statement.node) ||
@@ -52,6 +54,17 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
     co_return "REINDEX";
   }
   co_return std::nullopt;
+}
+
+}  // namespace
+
+Task<std::optional<std::string_view>> run_definition(SessionContext& session,
+                                                     const TransactionBlock& block,
+                                                     const CompiledStatement& compiled,
+                                                     const Row& parameters) {
+  const auto command_tag = co_await dispatch_definition(session, block, compiled, parameters);
+  if (command_tag) co_await reject_stale_names(session);
+  co_return command_tag;
 }
 
 }  // namespace tessera

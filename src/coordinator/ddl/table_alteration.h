@@ -22,6 +22,8 @@ class TableAlteration {
   struct RowTest {
     std::string condition;
     SqlError error;
+    // Writers already reject such rows, so the test need not exclude them.
+    bool is_enforced = false;
   };
 
   // alter_table.cpp
@@ -55,7 +57,7 @@ class TableAlteration {
   Task<> drop_primary_key(bool is_cascading);
   Task<> drop_index(std::string name, bool is_cascading);
   Task<> change_constraint(const ast::AlterAction& action);
-  void add_check_test(const CheckConstraint& check);
+  void add_check_test(const CheckConstraint& check, bool is_enforced);
 
   SessionContext& session_;
   DescriptorPtr stored_;

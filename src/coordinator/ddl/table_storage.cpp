@@ -13,15 +13,48 @@ constexpr uint64_t kNoVersion = 0;
 constexpr uint64_t kFirstVersion = 1;
 
 Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
-                      uint64_t old_version, uint64_t new_version) {
+                      uint64_t old_version, uint64_t new_version,
+                      LockMode mode = LockMode::kAccessExclusive) {
+  if (old_version != kNoVersion) co_await session.access_share_locks.lock_table(relation);
   if (session.catalog.record_locked_relation(relation.id) && old_version != kNoVersion) {
     co_await change_table_storage(session, relation,
                                   {.relation_id = relation.id,
                                    .old_version = old_version,
                                    .new_version = old_version,
+                                   .lock_mode = mode,
                                    .is_tentative = true});
   }
-  co_await change_table_storage(session, relation, {relation.id, old_version, new_version});
+  co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
+}
+
+// Returns `table` without the properties that make no difference to the rows that a plan reads and
+// writes.
+RelationDescriptor strip_annotations(RelationDescriptor table) {
+  table.options.clear();
+  table.primary_key_name.clear();
+  for (IndexDescriptor& index : table.indexes) index.name.clear();
+  for (CheckConstraint& check : table.check_constraints) check.is_validated = false;
+  for (ForeignKey& key : table.foreign_keys) key.is_validated = false;
+  for (ReferencingKey& referencing : table.referencing_keys) referencing.key.is_validated = false;
+  return table;
+}
+
+// Whether `changed` is `table` with further indexes or foreign keys.
+bool adds_only_keys(const RelationDescriptor& table, RelationDescriptor changed) {
+  const auto remove_additions = [](const auto& old_items, auto& items) {
+    items.resize(std::min(items.size(), old_items.size()));
+  };
+  remove_additions(table.indexes, changed.indexes);
+  remove_additions(table.foreign_keys, changed.foreign_keys);
+  remove_additions(table.referencing_keys, changed.referencing_keys);
+  return changed == table;
+}
+
+LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescriptor& changed) {
+  // The caller has changed something that the table depends on.
+  if (changed == table) return LockMode::kAccessExclusive;
+  if (strip_annotations(changed) == strip_annotations(table)) return kOnlineChangeLock;
+  return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
 Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDescriptor target,
@@ -113,8 +146,24 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table) 
   return change_version(session, table, table.version, table.version);
 }
 
+// A mode that blocks no statement needs only the first shard, which every other mode includes.
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy) {
+  ShardRequest request{
+      .relation = table.get_relation_version(), .takes_locks = true, .relation_lock = policy};
+  for (const ShardId shard_id :
+       list_relation_shards(table, session.loop.cluster_view.get_shard_count())) {
+    request.shards.push_back({.shard_id = shard_id});
+    if (policy.mode < LockMode::kShare) break;
+  }
+  session.transaction.begin_statement();
+  const std::unique_ptr<ShardStream> stream =
+      session.transaction.get_distributed_transaction().start_request(std::move(request));
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
 Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
-                       std::string_view action) {
+                       std::string_view action, LockMode mode) {
   // The rows must be read at a snapshot that is taken after the lock, unless nobody else can have
   // written them.
   if (session.transaction.is_repeatable_read() && !session.catalog.has_created_relation(table.id)) {
@@ -122,14 +171,29 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                    "{} an existing table under REPEATABLE READ is not supported", action)
         .with_hint("Use a READ COMMITTED transaction.");
   }
-  return lock_on_shards(session, table);
+  return change_version(session, table, table.version, table.version, mode);
 }
 
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed) {
-  changed.version = session.catalog.allocate_version();
-  co_await change_version(session, *table, table->version, changed.version);
+  const LockMode mode = choose_lock_mode(*table, changed);
+  if (mode == kOnlineChangeLock) {
+    co_await session.access_share_locks.lock_table(*table);
+    co_await lock_on_shards(session, *table, {mode});
+  } else {
+    changed.version = session.catalog.allocate_version();
+    co_await change_version(session, *table, table->version, changed.version, mode);
+  }
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
+}
+
+Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table) {
+  RelationDescriptor changed = *table;
+  changed.version = session.catalog.allocate_version();
+  co_await session.access_share_locks.lock_table(*table);
+  co_await change_table_storage(session, *table,
+                                {table->id, table->version, changed.version, kOnlineChangeLock});
+  co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

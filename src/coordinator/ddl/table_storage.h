@@ -25,17 +25,22 @@ Task<> change_table_storage(SessionContext& session, const RelationDescriptor& t
                             RelationChange change);
 Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
 Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
-// Excludes all other transactions from the table, so that later statements of this one see its
+// Excludes all other writers from the table, so that later statements of this one see its
 // final rows. Throws 0A000, naming `action`, if the transaction's snapshot could miss some.
 Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
-                       std::string_view action);
+                       std::string_view action, LockMode mode = LockMode::kAccessExclusive);
 // Takes the same lock, for a caller that reads no rows.
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table);
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy);
 
 // Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
-// The stored rows stay as they are.
+// The stored rows stay as they are. A change of only options, index names and the validity of
+// constraints keeps the version, and takes kOnlineChangeLock. Adding only indexes and foreign keys
+// takes kWriteBlockingChangeLock.
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed);
+// Gives `table` a new version with the same definition, under SHARE UPDATE EXCLUSIVE.
+Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
 
 // By column index, SQL expressions over the old row.
 using ColumnValues = std::map<uint32_t, std::string>;

@@ -33,6 +33,7 @@ Task<std::unique_ptr<SqlError>> run_transaction(SessionContext& session, Task<> 
     failure = std::make_unique<SqlError>(std::move(error));
     session.transaction.abort_transaction();
   }
+  session.access_share_locks.release_locks();
   // After an error, the outcome can be unknown.
   if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
   co_return failure;

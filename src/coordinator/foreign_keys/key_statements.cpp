@@ -195,6 +195,7 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     std::shared_ptr<const StatementPlan> plan;
     try {
       plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
+      co_await session_.access_share_locks.lock_tables(plan->relations);
       co_return co_await read_all_rows(
           session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level));
     } catch (SqlError& error) {

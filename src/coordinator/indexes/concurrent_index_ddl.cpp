@@ -14,19 +14,21 @@ namespace {
 // Each further attempt needs another change of the table's definition.
 constexpr int kMaxBackfillAttemptCount = 100;
 
+SqlError make_dropped_index_error(const IndexDescriptor& index) {
+  return {SqlState::kObjectNotInPrerequisiteState,
+          R"(index "{}" was dropped, or its table rewritten, during the statement)", index.name};
+}
+
 uint32_t get_position(const RelationDescriptor& table, const IndexDescriptor& index) {
   const auto found = std::ranges::find(table.indexes, index.id, &IndexDescriptor::id);
-  if (found == table.indexes.end()) {
-    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                   R"(index "{}" was dropped, or its table rewritten, during the statement)",
-                   index.name);
-  }
+  if (found == table.indexes.end()) throw make_dropped_index_error(index);
   return found - table.indexes.begin();
 }
 
 // Two successive versions of the table can be in use at once, so an index passes through states of
 // which each is compatible with the one before. An entry is never written while some writer would
-// not delete it, and the backfill starts only once every writer inserts entries.
+// not delete it, and the backfill starts only once every writer inserts entries. A removal
+// passes through the states in reverse.
 class ConcurrentIndexChange {
  public:
   ConcurrentIndexChange(SessionContext& session, DescriptorPtr table)
@@ -62,12 +64,22 @@ class ConcurrentIndexChange {
   Task<> publish_index(const IndexDescriptor& index, const IndexDescriptor* replaced_index) {
     co_await change_table(
         [&](RelationDescriptor& table) { return mark_valid(index, replaced_index, table); });
-    if (replaced_index != nullptr) co_await discard_late_entries(*replaced_index);
+    if (replaced_index != nullptr) co_await remove_index(*replaced_index, IndexState::kDropping);
   }
 
-  Task<> remove_index(const IndexDescriptor& index) {
-    co_await change_table([&](RelationDescriptor& table) { return erase_index(index, table); });
-    co_await discard_late_entries(index);
+  // If the index is in `established_state`, no open transaction has written it in another one.
+  Task<> remove_index(const IndexDescriptor& index, IndexState established_state) {
+    while (true) {
+      co_await change_table([&](RelationDescriptor& table) {
+        return advance_removal(index, established_state, table);
+      });
+      const auto stored = std::ranges::find(table_->indexes, index.id, &IndexDescriptor::id);
+      if (stored == table_->indexes.end()) break;
+      established_state = stored->state;
+    }
+    // Writers that still had the index can have written tombstones after its removal.
+    co_await run_own_transaction(
+        session_, [&] { return change_table_storage(session_, *table_, {index.id, 0, 0}); });
   }
 
  private:
@@ -99,30 +111,37 @@ class ConcurrentIndexChange {
   // Shards refuse to read the index at a snapshot before this transaction.
   Task<> mark_valid(const IndexDescriptor& index, const IndexDescriptor* replaced_index,
                     RelationDescriptor& table) {
+    IndexDescriptor& new_index = table.indexes[get_position(table, index)];
+    if (new_index.state != IndexState::kBuilding) throw make_dropped_index_error(index);
+    new_index.state = IndexState::kValid;
     if (replaced_index != nullptr) {
-      const IndexDescriptor old_index = table.indexes[get_position(table, *replaced_index)];
-      co_await erase_index(old_index, table);
-      IndexDescriptor& new_index = table.indexes[get_position(table, index)];
-      new_index.name = old_index.name;
-      new_index.oid = old_index.oid;
-      new_index.is_constraint = old_index.is_constraint;
+      IndexDescriptor& original = table.indexes[get_position(table, *replaced_index)];
+      // The original keeps its name and OID, and the copy gets the old entries.
+      std::swap(original.id, new_index.id);
+      std::swap(original.state, new_index.state);
+      if (new_index.state == IndexState::kValid) new_index.state = IndexState::kDropping;
+      new_index.name =
+          co_await session_.catalog.choose_relation_name(table.schema, original.name, "", "ccold");
     }
-    co_await assign_state(index, IndexState::kValid, table);
     co_await change_table_storage(session_, table, {index.id, 0, kValidIndexVersion});
   }
 
-  // Plans that read the index become stale as this transaction commits.
-  Task<> erase_index(const IndexDescriptor& index, RelationDescriptor& table) {
+  // A state that a concurrent or interrupted statement has stored is kept for one more version, to
+  // wait for the writers of the state before it.
+  Task<> advance_removal(const IndexDescriptor& index, IndexState established_state,
+                         RelationDescriptor& table) {
     const auto stored = table.indexes.begin() + get_position(table, index);
-    const RelationChange change{index.id, get_index_storage(*stored).version, 0};
-    table.indexes.erase(stored);
-    co_await change_table_storage(session_, table, change);
-  }
-
-  // Writers that still had the index can have written entries after its removal.
-  Task<> discard_late_entries(const IndexDescriptor& index) {
-    co_await run_own_transaction(
-        session_, [&] { return change_table_storage(session_, *table_, {index.id, 0, 0}); });
+    if (stored->state != established_state) co_return;
+    if (stored->is_delete_only()) {
+      const RelationChange change{index.id, get_index_storage(*stored).version, 0};
+      table.indexes.erase(stored);
+      co_await change_table_storage(session_, table, change);
+    } else if (stored->state == IndexState::kValid) {
+      stored->state = IndexState::kDropping;
+    } else {
+      stored->state = stored->state == IndexState::kDropping ? IndexState::kDroppingDeleteOnly
+                                                             : IndexState::kDeleteOnly;
+    }
   }
 
   SessionContext& session_;
@@ -140,7 +159,7 @@ Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, Inde
 Task<> remove_index_concurrently(SessionContext& session, DescriptorPtr table,
                                  IndexDescriptor index) {
   ConcurrentIndexChange change(session, std::move(table));
-  co_await change.remove_index(index);
+  co_await change.remove_index(index, IndexState::kValid);
 }
 
 Task<> rebuild_index_concurrently(SessionContext& session, DescriptorPtr table,

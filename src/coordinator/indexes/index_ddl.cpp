@@ -111,7 +111,9 @@ Task<DescriptorPtr> store_built_index(SessionContext& session, DescriptorPtr tab
   IndexDescriptor& index = changed.indexes[position];
   index.id = session.loop.id_allocator.allocate_unique_id();
   index.state = IndexState::kValid;
-  co_await lock_table_rows(session, *table, "indexing");
+  const bool is_new = position == table->indexes.size();
+  co_await lock_table_rows(session, *table, "indexing",
+                           is_new ? kWriteBlockingChangeLock : LockMode::kAccessExclusive);
   co_await change_table_storage(session, *table, {index.id, 0, kValidIndexVersion});
   table = co_await store_table_version(session, table, std::move(changed));
   co_await build_index(session, table, position);

@@ -10,6 +10,7 @@ namespace {
 // Together they outlast a failover.
 constexpr int kMaxAttemptCount = 100;
 constexpr Duration kRetryDelayStep = 5ms;
+constexpr int kMaxResolutionAttemptCount = 10;
 
 class OnlineChange {
  public:
@@ -37,7 +38,7 @@ class OnlineChange {
 
   Task<> change_version(uint64_t new_version) {
     return change_table_storage(session_, *table_,
-                                {table_->id, table_->version, new_version, /*is_online=*/true});
+                                {table_->id, table_->version, new_version, kOnlineChangeLock});
   }
 
   Task<> add_version(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
@@ -55,18 +56,21 @@ class OnlineChange {
     co_await change_version(table_->version);
   }
 
-  // It holds no lock, so it cannot be part of a deadlock.
+  // This is a lock wait, because a writer can be waiting for a session-level advisory lock.
   Task<> wait_for_writers() {
-    ShardRequest request{.waits_for_writers_of = table_->id};
+    ShardRequest request{.takes_locks = true, .waits_for_writers_of = table_->id};
     for (const ShardId shard_id :
          list_relation_shards(*table_, session_.loop.cluster_view.get_shard_count())) {
       request.shards.push_back({.shard_id = shard_id});
     }
     session_.transaction.begin_statement();
-    const auto stream =
+    auto stream =
         session_.transaction.get_distributed_transaction().start_request(std::move(request));
     std::string batch;
     co_await stream->read_batch(batch);
+    stream.reset();
+    // There is nothing to commit.
+    session_.transaction.abort_transaction();
   }
 
   SessionContext& session_;
@@ -74,6 +78,39 @@ class OnlineChange {
   uint32_t oid_;
   DescriptorPtr table_;
 };
+
+// Returns kUnknown if the home shard of `id` stays unavailable, or the statement is canceled.
+Task<TransactionStatus> resolve_step(SessionContext& session, TransactionId id) {
+  for (int attempt_count = 0; attempt_count < kMaxResolutionAttemptCount; ++attempt_count) {
+    try {
+      co_await session.transaction.sleep_for(attempt_count * kRetryDelayStep);
+      co_return co_await session.transaction.get_distributed_transaction().resolve_transaction(
+          id, /*force_abort=*/true);
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kSerializationFailure) break;
+    }
+  }
+  co_return TransactionStatus::kUnknown;
+}
+
+// Never throws 08007, whose transaction id would not tell the client the outcome of its statement.
+Task<> commit_step(SessionContext& session) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  TransactionId id = 0;
+  if (transaction.has_transaction_id()) id = co_await transaction.acquire_transaction_id();
+  try {
+    co_return co_await session.transaction.commit_transaction();
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
+  }
+  const TransactionStatus status = co_await resolve_step(session, id);
+  if (status == TransactionStatus::kCommitted) co_return;
+  throw SqlError(status == TransactionStatus::kAborted ? SqlState::kSerializationFailure
+                                                       : SqlState::kObjectNotInPrerequisiteState,
+                 "could not complete the concurrent index operation: shard {} was unavailable",
+                 get_home_shard(id))
+      .with_hint("Check pg_index.indisvalid, and drop or reindex an invalid index.");
+}
 
 }  // namespace
 
@@ -84,13 +121,14 @@ Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> 
     try {
       session.transaction.get_distributed_transaction().mark_internal();
       co_await work();
-      co_await session.transaction.commit_transaction();
+      co_await commit_step(session);
     } catch (const SqlError& failure) {
       error = std::current_exception();
       is_retryable = failure.sqlstate == SqlState::kSerializationFailure ||
                      failure.sqlstate == SqlState::kDeadlockDetected;
     }
     session.transaction.abort_transaction();
+    session.access_share_locks.release_locks();
     // After an error, the outcome can be unknown.
     if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
     if (!error) co_return;

@@ -12,8 +12,10 @@ ShardId get_lock_shard(const DistributedTransaction& transaction, const std::str
   return get_shard_for_value(Value::from_string(key), transaction.get_shard_count());
 }
 
-Task<bool> request_lock(DistributedTransaction& transaction, const AdvisoryLocks::LockId& id,
-                        bool waits) {
+}  // namespace
+
+Task<bool> request_advisory_lock(DistributedTransaction& transaction,
+                                 const AdvisoryLocks::LockId& id, bool waits) {
   const auto& [key, is_shared] = id;
   // kShareLock would overtake waiting requests, which PostgreSQL's advisory locks do not.
   const std::string policy{
@@ -26,8 +28,6 @@ Task<bool> request_lock(DistributedTransaction& transaction, const AdvisoryLocks
   std::string batch;
   co_return co_await stream->read_batch(batch);
 }
-
-}  // namespace
 
 std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> numbers) {
   std::string key;
@@ -43,7 +43,7 @@ SqlError AdvisoryLocks::make_lost_lock_error() {
 }
 
 Task<bool> AdvisoryLocks::acquire_transaction_lock(LockId id, bool waits) {
-  co_return co_await request_lock(transaction_.get_distributed_transaction(), id, waits);
+  co_return co_await request_advisory_lock(transaction_.get_distributed_transaction(), id, waits);
 }
 
 Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
@@ -59,7 +59,7 @@ Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
                    .hold_count = 1};
   lock.holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
   transaction_.throw_if_canceled();
-  if (!co_await request_lock(*lock.holder, id, waits)) co_return false;
+  if (!co_await request_advisory_lock(*lock.holder, id, waits)) co_return false;
   lock.watch =
       lock.holder->start_request({.shards = {{.shard_id = get_lock_shard(*lock.holder, id.first)}},
                                   .operation = ShardOperation::kWatchTransaction});

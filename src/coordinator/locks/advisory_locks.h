@@ -47,6 +47,10 @@ class AdvisoryLocks {
   std::map<LockId, SessionLock> session_locks_;
 };
 
+// Acquires a lock for `transaction`. Returns false if it is not available and `waits` is false.
+Task<bool> request_advisory_lock(DistributedTransaction& transaction,
+                                 const AdvisoryLocks::LockId& id, bool waits);
+
 // `numbers` are one bigint or two integers, which are separate key spaces.
 std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> numbers);
 

@@ -45,7 +45,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indisprimary", relation.is_primary_key()},
                 {"indimmediate", !index.is_deferrable()},
                 {"indisvalid", index.state == IndexState::kValid},
-                {"indisready", index.state != IndexState::kDeleteOnly},
+                {"indisready", !index.is_delete_only()},
                 {"indkey", make_array(column_numbers, 0)},
                 {"indcollation", make_array(collations, 0)},
                 {"indclass", make_array(Row(index.keys.size(), Value::from_integer(0)), 0)},

@@ -56,7 +56,7 @@ std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
   std::vector<uint32_t> arbiters;
   bool has_valid_arbiter = false;
   for (const BoundIndex& index : indexes) {
-    if (!index.descriptor.is_unique || index.descriptor.state == IndexState::kDeleteOnly) continue;
+    if (!index.descriptor.is_unique || index.descriptor.is_delete_only()) continue;
     if (keys.empty() || (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
                          implies_predicate(condition, index.predicate))) {
       arbiters.push_back(accept_arbiter(index));

@@ -22,7 +22,7 @@ void append_columns(std::span<const uint32_t> columns, std::span<const Value> ro
 
 bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value> old_row,
                        std::span<const Value> new_row) {
-  return !old_row.empty() && !new_row.empty() &&
+  return !new_row.empty() &&
          absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
 }
 
@@ -32,6 +32,16 @@ void encode_change(RelationId relation_id, Kind kind, uint32_t key_index, const 
   encode_value(Value::from_integer(static_cast<int64_t>(kind)), output);
   encode_value(Value::from_integer(key_index), output);
   encode_row(values, output);
+}
+
+void encode_referencing_write(const RelationDescriptor& relation, uint32_t key_index,
+                              std::span<const Value> row, std::string& output) {
+  const ForeignKey& key = relation.foreign_keys[key_index];
+  KeyValues values;
+  append_columns(key.columns, row, values);
+  const size_t null_count = std::ranges::count_if(values, &Value::is_null);
+  if (null_count >= (key.is_match_full ? values.size() : 1)) return;
+  encode_change(relation.id, Kind::kReferencingWrite, key_index, values, output);
 }
 
 bool assigns_reference_column(const RelationDescriptor& relation,
@@ -104,7 +114,7 @@ bool can_change_references(const PlanNode& node) {
 
 void encode_reference_changes(const RelationDescriptor& relation, std::span<const Value> old_row,
                               std::span<const Value> new_row, std::string& output) {
-  for (uint32_t index = 0; !old_row.empty() && index < relation.referencing_keys.size(); ++index) {
+  for (uint32_t index = 0; index < relation.referencing_keys.size(); ++index) {
     const std::vector<uint32_t>& columns = relation.referencing_keys[index].key.referenced_columns;
     if (are_columns_equal(columns, old_row, new_row)) continue;
     KeyValues values;
@@ -115,13 +125,18 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
                   index, values, output);
   }
   for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
-    const ForeignKey& key = relation.foreign_keys[index];
-    if (are_columns_equal(key.columns, old_row, new_row)) continue;
-    KeyValues values;
-    append_columns(key.columns, new_row, values);
-    const size_t null_count = std::ranges::count_if(values, &Value::is_null);
-    if (null_count >= (key.is_match_full ? values.size() : 1)) continue;
-    encode_change(relation.id, Kind::kReferencingWrite, index, values, output);
+    if (!are_columns_equal(relation.foreign_keys[index].columns, old_row, new_row))
+      encode_referencing_write(relation, index, new_row, output);
+  }
+}
+
+// The check of a relocated row locks its referenced row, so that a referential action waits and
+// finds it on its new shard. It could fail only for a row that a NOT VALID key exempts.
+void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
+                                bool is_relocated, std::string& output) {
+  for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
+    if (!is_relocated || relation.foreign_keys[index].is_validated)
+      encode_referencing_write(relation, index, row, output);
   }
 }
 

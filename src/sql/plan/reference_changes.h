@@ -50,10 +50,13 @@ bool has_changed_key(const RelationDescriptor& relation, std::span<const Value> 
 // Whether `node` itself can call encode_reference_changes with a result.
 bool can_change_references(const PlanNode& node);
 
-// Appends the changes of one row to `output`. `old_row` is empty for an insertion, and `new_row`
-// for a deletion.
+// Appends the changes of one row to `output`. `new_row` is empty for a deletion.
 void encode_reference_changes(const RelationDescriptor& relation, std::span<const Value> old_row,
                               std::span<const Value> new_row, std::string& output);
+// The same for an insertion. With `is_relocated`, it completes an update that moves the row to
+// another shard, whose changes have been encoded.
+void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
+                                bool is_relocated, std::string& output);
 // Adds the encoded changes of a statement with `plan` to `changes`. Returns the bytes that adds.
 size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,
                                 std::vector<ReferenceChange>& changes);

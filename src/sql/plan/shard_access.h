@@ -203,11 +203,6 @@ class ShardAccess {
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 
-  // Whether the transaction sees no version of the relation on the shard.
-  virtual bool is_relation_missing(ShardId /*shard_id*/, RelationId /*relation_id*/) {
-    return false;
-  }
-
   // Lets other requests run if this one has used its time slice. Throws if it has been canceled.
   virtual Task<> yield_if_needed() = 0;
   // Reads the monotonic clock.

@@ -71,7 +71,8 @@ uint64_t RequestStream::get_victim_rank() const {
   const TransactionRecord& transaction = session_.transaction;
   const bool is_retryable = request_.has_ordered_rows && shard_count_ > 1 &&
                             transaction.retry_policy.has_ordered_retry(command_id_);
-  return transaction.start_time | (transaction.has_changed_relation ? 0 : kOrdinaryVictimRank) |
+  const bool is_ddl = transaction.has_changed_relation || request_.waits_for_writers_of != 0;
+  return transaction.start_time | (is_ddl ? 0 : kOrdinaryVictimRank) |
          (is_retryable ? kRetryableVictimRank : 0);
 }
 
@@ -368,7 +369,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
-  if (!can_resend(call, status) || !co_await retry_pacer_.wait_before_retry() ||
+  if (!can_resend(call, status) || !co_await retry_pacer_.wait_for_shard(first_shard_id) ||
       !can_resend(call, status)) {
     throw make_unreachable_error(first_shard_id, error);
   }

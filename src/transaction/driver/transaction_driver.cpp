@@ -283,7 +283,7 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> lock_shards(RelationChange change, std::span<const ShardId> shard_ids) {
     ShardRequest request{.relation = {change.relation_id, change.old_version}, .takes_locks = true};
     request.is_tentative = change.is_tentative;
-    if (change.is_online) request.relation_lock = {kOnlineChangeLock};
+    request.relation_lock = {change.lock_mode};
     for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
     join_shards(request);
     RequestStream stream(session_, std::move(request), change.new_version);

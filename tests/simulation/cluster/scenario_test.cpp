@@ -166,7 +166,7 @@ TEST(Scenario, OutdatedEntryOfADroppedIndexIsNoUniqueViolation) {
   ASSERT_EQ(cluster.wait_for_reply(insertions[0]), "");
   ASSERT_EQ(cluster.run_with_retries("DELETE FROM cards WHERE id = 10 RETURNING code"), "7");
   cluster.run_query(*blockers[1], "COMMIT");
-  EXPECT_EQ(cluster.wait_for_reply(insertions[1]), "error 40001");
+  EXPECT_EQ(cluster.wait_for_reply(insertions[1]), "");
   EXPECT_EQ(cluster.wait_for_reply(removal), "");
 }
 

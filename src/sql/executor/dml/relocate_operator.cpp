@@ -67,13 +67,10 @@ class RelocateOperator final : public Operator {
     output_ = std::make_unique<BufferedRowsOperator>(std::move(output_rows));
     if (moved_rows.get_row_count() == 0) co_return;
 
-    // The update has counted these rows already.
-    const uint64_t affected_row_count = context_.affected_row_count;
     const OperatorPtr insert = create_routed_insert_operator(
         insert_, std::make_unique<BufferedRowsOperator>(std::move(moved_rows)), context_);
     for (bool has_more = true; has_more;)
       has_more = co_await insert->read_batch(batch, kBatchRowCount);
-    context_.affected_row_count = affected_row_count;
   }
 
   size_t output_column_count_;

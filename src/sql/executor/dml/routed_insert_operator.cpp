@@ -25,14 +25,15 @@ constexpr int64_t kMaxOrderedRowCount = 4096;
 // Encodes rows into one input per shard.
 class ChunkBuilder {
  public:
-  ChunkBuilder(const RelationDescriptor& relation, uint32_t shard_count)
-      : relation_(relation), shard_count_(shard_count) {}
+  ChunkBuilder(const RelationDescriptor& relation, uint32_t shard_count, bool is_relocation)
+      : relation_(relation), shard_count_(shard_count), is_relocation_(is_relocation) {}
 
   void add_row(std::span<const Value> row) {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
     if (old_size == 0) data.reserve(get_row_memory_size(row));
-    encode_value(Value::from_integer(row_count_++), data);
+    encode_value(is_relocation_ ? Value() : Value::from_integer(row_count_), data);
+    ++row_count_;
     const size_t row_offset = data.size();
     encode_row(row, data);
     // The worker's own check comes too late to bound the size of the request.
@@ -70,6 +71,8 @@ class ChunkBuilder {
 
   const RelationDescriptor& relation_;
   uint32_t shard_count_;
+  // The rows come from a RelocateNode, and have no ordinal.
+  bool is_relocation_;
   std::vector<ShardInput> inputs_;
   // By shard: its index in `inputs_`, or 0. Allocated only when a second shard appears.
   std::vector<uint32_t> input_numbers_;
@@ -85,7 +88,7 @@ class RoutedInsertOperator final : public Operator {
         input_(std::move(input)),
         context_(context),
         is_ordered_(context.dispatcher->requires_lock_order()),
-        chunk_(*insert_.relation, context.shard_count) {}
+        chunk_(*insert_.relation, context.shard_count, /*is_relocation=*/node.inputs.empty()) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {

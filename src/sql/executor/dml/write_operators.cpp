@@ -30,8 +30,7 @@ class InsertOperator final : public Operator {
     batch.reset_rows(relation_.columns.size() + 1);
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
-      // half of
-      // a DO UPDATE that moves a row, which has been counted and returned.
+      // half of an update that moves a row, which has been counted and returned.
       const Value sent_ordinal = decode_value(input_);
       const bool is_relocated = sent_ordinal.is_null();
       ordinal_ = is_relocated ? 0 : sent_ordinal.get_integer();
@@ -58,7 +57,8 @@ class InsertOperator final : public Operator {
                                                std::move(stored_row))) {
           throw make_duplicate_key_error(relation_, row_, context_.functions);
         } else {
-          encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+          encode_inserted_references(relation_, row_, is_relocated,
+                                     context_.encoded_reference_changes);
           if (index_writer_.has_indexes())
             co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
         }
@@ -94,7 +94,8 @@ class InsertOperator final : public Operator {
                                                        std::move(stored_row))) {
         throw make_duplicate_key_error(relation_, row_, context_.functions);
       }
-      encode_reference_changes(relation_, {}, row_, context_.encoded_reference_changes);
+      encode_inserted_references(relation_, row_, /*is_relocated=*/false,
+                                 context_.encoded_reference_changes);
       if (index_writer_.has_indexes())
         co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
       co_return true;

@@ -6,7 +6,6 @@
 
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/index/index_entries.h"
-#include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
 #include "types/key_codec.h"
 
@@ -83,7 +82,6 @@ class GlobalEntriesOperator final : public Operator {
     } else if (operation.kind == Kind::kProbe) {
       if (const auto found = co_await access_.find_conflicting_row(shard_id, index_id_, key,
                                                                    /*locks_existing_row=*/false)) {
-        check_index_exists(node_.index, shard_id, access_);
         append_result(operation.ordinal, decode_row_shard(found->value), batch);
       }
     } else if (!node_.index.descriptor.has_unique_entries()) {
@@ -91,7 +89,6 @@ class GlobalEntriesOperator final : public Operator {
                                      encode_row_shard(operation.row_shard));
     } else if (!co_await access_.insert_row(shard_id, index_id_, key,
                                             encode_row_shard(operation.row_shard))) {
-      check_index_exists(node_.index, shard_id, access_);
       throw_unique_violation(operation);
     }
   }

@@ -7,15 +7,6 @@ namespace tessera {
 
 using Kind = GlobalEntryOperation::Kind;
 
-void check_index_exists(const BoundIndex& index, ShardId shard_id, ShardAccess& access) {
-  if (index.descriptor.state == IndexState::kValid &&
-      access.is_relation_missing(shard_id, index.descriptor.id)) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   R"(index "{}" was dropped or rebuilt during the statement)",
-                   index.descriptor.name);
-  }
-}
-
 Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
                                    std::span<const Value> row, int64_t ordinal) {
   for (const BoundIndex& index : indexes_) {
@@ -69,7 +60,7 @@ Task<> IndexWriter::delete_entries(ShardId shard_id) {
   }
 }
 
-// Until a unique index is valid, the entry can be missing or belong to a duplicate of the row. A
+// Unless a unique index is valid, the entry can be missing or belong to a duplicate of the row. A
 // global entry exists exactly if its local entry does.
 Task<bool> IndexWriter::delete_local_entry(const BoundIndex& index, ShardId shard_id,
                                            const IndexEntry& entry) {
@@ -81,19 +72,32 @@ Task<bool> IndexWriter::delete_local_entry(const BoundIndex& index, ShardId shar
         co_await access.lock_newest_row(shard_id, index_id, entry.get_local_key());
     if (owner != old_key_) co_return false;
   }
+  if (!entry.is_unique() && entry.is_constrained()) {
+    // Another transaction's check of a deferrable constraint must wait for this deletion.
+    const GlobalEntryOperation lock =
+        make_value_operation(Kind::kLockValues, index, shard_id, entry);
+    if (index.is_global) {
+      lock.encode_operation(context_.global_entry_changes);
+    } else {
+      co_await access.lock_newest_row(shard_id, index_id, lock.key);
+    }
+  }
   co_await access.overwrite_row(shard_id, index_id, entry.get_local_key(), std::nullopt);
   co_return true;
 }
 
 Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shard_id,
                                            std::string_view key) {
-  if (index.descriptor.state == IndexState::kDeleteOnly) co_return false;
+  if (index.descriptor.is_delete_only()) co_return false;
   if (index.is_primary_key()) co_return true;
   ShardAccess& access = *context_.access;
   const RelationId index_id = index.descriptor.id;
   const std::string& entry_key = new_entry_.get_local_key();
   if (!new_entry_.is_unique()) {
-    if (new_entry_.is_constrained()) add_verification(index, shard_id);
+    if (new_entry_.is_constrained()) {
+      make_value_operation(Kind::kVerify, index, shard_id, new_entry_)
+          .encode_operation(context_.global_entry_changes);
+    }
     co_await access.overwrite_row(shard_id, index_id, entry_key, std::string(key));
     co_return true;
   }
@@ -102,18 +106,17 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
       co_await access.lock_newest_row(shard_id, index_id, entry_key) == key) {
     co_return false;
   }
-  check_index_exists(index, shard_id, access);
   throw make_unique_violation_error(table_, index, new_entry_.get_values(), context_.functions);
 }
 
-void IndexWriter::add_verification(const BoundIndex& index, ShardId shard_id) {
-  GlobalEntryOperation{
-      .kind = Kind::kVerify,
-      .index_id = index.descriptor.id,
-      .entry_shard = index.is_global ? new_entry_.get_global_shard(context_.shard_count) : shard_id,
-      .key = new_entry_.make_key_prefix(index.is_global ? kGlobalEntryTag : kLocalEntryTag),
-      .values = new_entry_.get_values()}
-      .encode_operation(context_.global_entry_changes);
+GlobalEntryOperation IndexWriter::make_value_operation(Kind kind, const BoundIndex& index,
+                                                       ShardId shard_id,
+                                                       const IndexEntry& entry) const {
+  return {.kind = kind,
+          .index_id = index.descriptor.id,
+          .entry_shard = index.is_global ? entry.get_global_shard(context_.shard_count) : shard_id,
+          .key = entry.make_key_prefix(index.is_global ? kGlobalEntryTag : kLocalEntryTag),
+          .values = kind == Kind::kVerify ? entry.get_values() : Row()};
 }
 
 void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId shard_id,

@@ -33,7 +33,10 @@ class IndexWriter {
   // Both return false if they change nothing, which happens only while the index is being built.
   Task<bool> delete_local_entry(const BoundIndex& index, ShardId shard_id, const IndexEntry& entry);
   Task<bool> insert_local_entry(const BoundIndex& index, ShardId shard_id, std::string_view key);
-  void add_verification(const BoundIndex& index, ShardId shard_id);
+  // Returns an operation on all entries that have the values of `entry`.
+  [[nodiscard]] GlobalEntryOperation make_value_operation(GlobalEntryOperation::Kind kind,
+                                                          const BoundIndex& index, ShardId shard_id,
+                                                          const IndexEntry& entry) const;
   void add_global_change(GlobalEntryOperation::Kind kind, const BoundIndex& index, ShardId shard_id,
                          const IndexEntry& entry, int64_t ordinal = -1);
 
@@ -46,9 +49,5 @@ class IndexWriter {
   IndexEntry new_entry_;
   std::string new_key_;
 };
-
-// To be called before acting on another row's entry. A statement can outlast the concurrent removal
-// of an index, whose entries newer statements no longer maintain; this then throws 40001.
-void check_index_exists(const BoundIndex& index, ShardId shard_id, ShardAccess& access);
 
 }  // namespace tessera

@@ -23,7 +23,8 @@ Task<> Execution::open_relation() {
       co_await locker_.lock_relation(target);
     }
     if (relations_.has_version_conflict(target)) co_await relations_.wait_for_versions(target);
-    if (context_.request.has_wait_for_writers()) co_await relations_.wait_for_writers(target);
+    if (context_.request.has_wait_for_writers())
+      co_await relations_.wait_for_writers(target, locker_);
     if (context_.request.open_relation().has_new_version()) {
       target.transaction->locks.find_relation_lock(relation_id)->new_version =
           context_.request.open_relation().new_version();

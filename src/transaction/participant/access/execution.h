@@ -96,9 +96,6 @@ class Execution final : public ShardAccess {
   Task<> confirm_provisional_versions() override {
     return provisional_.confirm_provisional_versions();
   }
-  bool is_relation_missing(ShardId shard_id, RelationId relation_id) override {
-    return relations_.is_relation_missing(shard_id, relation_id);
-  }
   Task<> yield_if_needed() override { return context_.yield_if_needed(); }
   Task<> upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,

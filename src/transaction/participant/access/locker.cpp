@@ -22,8 +22,7 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
   const LockPolicy policy{
       context_.request.locking().has_relation_lock_mode()
           ? static_cast<LockMode>(context_.request.locking().relation_lock_mode())
-      : context_.request.open_relation().has_new_version() ? LockMode::kAccessExclusive
-                                                           : LockMode::kRowExclusive,
+          : LockMode::kRowExclusive,
       context_.request.locking().is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
   Lock& lock = target.primary->get_locks().open_relation_lock(relation_id);
   const auto record_lock = [&] {
@@ -45,7 +44,8 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, LockPol
   const LockModes held_modes = lock.get_modes(transaction);
   // Writers can have overtaken a tentative exclusive lock.
   const bool is_overtaken =
-      policy.mode == LockMode::kAccessExclusive && lock.get_holders().size() > 1;
+      (policy.mode == LockMode::kAccessExclusive || policy.mode == kWriteBlockingChangeLock) &&
+      lock.get_holders().size() > 1;
   if ((held_modes & get_mode_bit(policy.mode)) != 0 && !is_overtaken) co_return true;
   if (held_modes != 0 && transaction.undo_log) {
     transaction.undo_log->upgrades.emplace_back(&lock, held_modes);
@@ -131,6 +131,24 @@ void Locker::record_contention(const RequestTarget& target, RowTable::iterator r
   } else if (row->second.lock.has_contenders(HotRowSet::kMinContenderCount)) {
     hot_rows.mark_hot(row->first, context_.environment.loop.get_time());
   }
+}
+
+Task<> Locker::wait_for_transaction_end(const RequestTarget& target,
+                                        ShardTransactionPointer other) {
+  TESSERA_CHECK(context_.request.has_locking(), "a request without takes_locks waited for a lock");
+  if (other->commit.is_active()) {
+    std::unique_ptr<Lock>& lock = other->locks.transaction_lock;
+    if (!lock) {
+      lock = std::make_unique<Lock>();
+      lock->try_acquire(*other, LockMode::kAccessExclusive);
+    }
+    const auto ignore_grant = [] {};
+    LockWaiter waiter(*target.transaction, *lock, LockMode::kAccessShare, ignore_grant);
+    lock->enqueue_waiter(waiter);
+    co_await wait_for_lock(target, waiter);
+  }
+  std::vector<ShardTransactionPointer> transactions{other};
+  co_await context_.wait_until_ended(target, std::move(transactions));
 }
 
 Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId relation_id,

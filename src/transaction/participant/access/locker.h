@@ -20,6 +20,8 @@ class Locker {
                           absl::FunctionRef<void()> on_grant, bool ignores_queue = false);
   // `waiter` is in a queue. Returns when it has been granted.
   Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter);
+  // Waits for `other` as for a lock, which deadlock detection and lock_timeout cover.
+  Task<> wait_for_transaction_end(const RequestTarget& target, ShardTransactionPointer other);
   Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
                                    std::string_view key, LockPolicy policy,
                                    bool accepts_provisional_version = false);

@@ -2,16 +2,12 @@
 
 namespace tessera {
 
-bool RelationChecker::is_relation_missing(ShardId shard_id, RelationId relation_id) {
-  return get_visible_relation(context_.get_target(shard_id), relation_id).version == 0;
-}
-
 void RelationChecker::check_relation_version(const RequestTarget& target, bool has_started) const {
   if (std::optional<SqlError> error = find_version_error(target, has_started))
     throw SqlError(*error);
 }
 
-Task<> RelationChecker::wait_for_writers(const RequestTarget& target) {
+Task<> RelationChecker::wait_for_writers(const RequestTarget& target, Locker& locker) {
   co_await wait_for_online_changes(target);
   std::vector<ShardTransactionPointer> writers;
   for (const auto& [id, transaction] : target.primary->get_locks().get_transactions()) {
@@ -22,7 +18,8 @@ Task<> RelationChecker::wait_for_writers(const RequestTarget& target) {
       writers.push_back(transaction);
     }
   }
-  co_await context_.wait_until_ended(target, std::move(writers));
+  for (const ShardTransactionPointer& writer : writers)
+    co_await locker.wait_for_transaction_end(target, writer);
 }
 
 ShardState::Relation RelationChecker::get_visible_relation(const RequestTarget& target,
@@ -62,8 +59,9 @@ Task<> RelationChecker::wait_for_online_changes(const RequestTarget& target) {
   LockTable& locks = target.primary->get_locks();
   std::vector<ShardTransactionPointer> changes;
   const auto add_change = [&](RelationId relation_id) {
-    if (auto change = locks.find_undecided_change(relation_id, kOnlineChangeLock)) {
-      changes.push_back(std::move(change));
+    for (const LockMode mode : {kOnlineChangeLock, kWriteBlockingChangeLock}) {
+      if (auto change = locks.find_undecided_change(relation_id, mode))
+        changes.push_back(std::move(change));
     }
   };
   add_change(context_.request.relation_id());

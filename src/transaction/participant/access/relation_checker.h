@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transaction/participant/access/locker.h"
 #include "transaction/participant/access/request_context.h"
 
 namespace tessera {
@@ -9,10 +10,9 @@ class RelationChecker {
  public:
   explicit RelationChecker(RequestContext& context) : context_(context) {}
 
-  bool is_relation_missing(ShardId shard_id, RelationId relation_id);
   void check_relation_version(const RequestTarget& target, bool has_started) const;
   // Implements ShardRequest::waits_for_writers_of.
-  Task<> wait_for_writers(const RequestTarget& target);
+  Task<> wait_for_writers(const RequestTarget& target, Locker& locker);
   // Waits for undecided DDL on the request's relations. Throws kStalePlan if one then has another
   // version.
   Task<> wait_for_versions(const RequestTarget& target);

@@ -23,6 +23,9 @@ void LockTable::remove_transaction(ShardTransaction& transaction) {
   for (LockWaiter* waiter : transaction.requests.waiters) {
     if (waiter->is_linked()) waiter->lock.remove_waiter(*waiter);
   }
+  Lock* const transaction_lock = transaction.locks.transaction_lock.get();
+  if (transaction_lock != nullptr && transaction_lock->is_held_by(transaction))
+    transaction_lock->release_lock(transaction);
   transactions_.erase(transaction.id);
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -36,6 +37,8 @@ struct LockSet {
   std::vector<RowTable::iterator> rows;
   RelationLocks relations;
   TentativeLock tentative_lock;
+  // Held until the transaction ends. The first request that waits for that creates it.
+  std::unique_ptr<Lock> transaction_lock;
   // If not 0, its advisory locks do not conflict with those of transactions that have the same
   // value.
   uint64_t group_id = 0;

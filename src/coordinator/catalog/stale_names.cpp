@@ -1,0 +1,53 @@
+#include "coordinator/catalog/stale_names.h"
+
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/ddl/table_storage.h"
+
+namespace tessera {
+namespace {
+
+Task<std::vector<DescriptorPtr>> find_shadowed_entries(SessionContext& session,
+                                                       std::vector<QualifiedName> names) {
+  // No role can have this name.
+  std::erase_if(names, [](const QualifiedName& name) { return name.schema == "public"; });
+  std::vector<DescriptorPtr> entries;
+  if (names.empty()) co_return entries;
+  const auto roles = co_await session.access.load_roles();
+  std::erase_if(
+      names, [&](const QualifiedName& name) { return roles->find_role(name.schema) == nullptr; });
+  if (names.empty()) co_return entries;
+  entries = co_await session.catalog.list_entries();
+  std::erase_if(entries, [&](const DescriptorPtr& entry) {
+    return std::ranges::none_of(names, [&](const QualifiedName& name) {
+      return name.name == entry->name && name.schema != entry->schema;
+    });
+  });
+  co_return entries;
+}
+
+}  // namespace
+
+Task<> reject_stale_names(SessionContext& session) {
+  SessionCatalog& catalog = session.catalog;
+  CatalogStore::NameChanges changes = catalog.take_name_changes();
+  std::vector<ast::TableName> sources;
+  for (const CatalogKey& key : changes.old_view_sources) {
+    if (key.database_oid == catalog.get_database_oid())
+      sources.push_back(make_table_name({key.schema, key.name}));
+  }
+  std::vector<DescriptorPtr> entries =
+      co_await catalog.find_tables(sources, SessionCatalog::Source::kCatalog);
+  const std::vector<DescriptorPtr> shadowed_entries =
+      co_await find_shadowed_entries(session, std::move(changes.new_names));
+  std::ranges::copy(shadowed_entries, std::back_inserter(entries));
+  for (const DescriptorPtr& entry : entries) {
+    if (entry->kind != RelationKind::kTable ||
+        entry->persistence == RelationPersistence::kTemporary)
+      continue;
+    const DescriptorPtr table = co_await catalog.lock_entry(get_catalog_key(*entry));
+    // Otherwise a concurrent DROP or RENAME has replaced the version.
+    if (table && table->oid == entry->oid) co_await invalidate_table_plans(session, table);
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/session_context.h"
+
+namespace tessera {
+
+// Completes a DDL statement. Shards check only the versions of tables, so it gives a new version to
+// each table that a name no longer leads to: the tables of a changed view, and those that a new
+// relation in a "$user" schema shadows.
+Task<> reject_stale_names(SessionContext& session);
+
+}  // namespace tessera

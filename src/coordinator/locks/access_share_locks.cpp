@@ -1,0 +1,99 @@
+#include "coordinator/locks/access_share_locks.h"
+
+#include "coordinator/locks/advisory_locks.h"
+
+namespace tessera {
+namespace {
+
+// No database has the OID 0, so clients cannot name this key.
+AdvisoryLocks::LockId make_lock_id(uint32_t table_oid, bool is_shared) {
+  const Value number = Value::from_integer(table_oid);
+  return {encode_advisory_key(/*database_oid=*/0, {&number, 1}), is_shared};
+}
+
+}  // namespace
+
+SqlError make_table_lock_error(const RelationDescriptor& table) {
+  return {SqlState::kLockNotAvailable, R"(could not obtain lock on relation "{}")", table.name};
+}
+
+bool AccessShareLocks::try_lock_tables(std::span<const DescriptorPtr> tables) {
+  return std::ranges::all_of(tables,
+                             [this](const DescriptorPtr& table) { return try_lock_table(*table); });
+}
+
+Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
+  for (const DescriptorPtr& table : tables) co_await lock_table(*table);
+}
+
+Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPolicy wait_policy) {
+  if (try_lock_table(table)) co_return;
+  transaction_.begin_statement();
+  Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
+                                               wait_policy == LockWaitPolicy::kWait);
+  if (!holder) throw make_table_lock_error(table);
+  add_lock(table, std::make_shared<Holder>(std::move(holder)));
+}
+
+Task<> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
+                                                LockWaitPolicy wait_policy) {
+  const AdvisoryLocks::LockId id = make_lock_id(table.oid, /*is_shared=*/false);
+  transaction_.begin_statement();
+  if (!co_await request_advisory_lock(transaction_.get_distributed_transaction(), id,
+                                      wait_policy == LockWaitPolicy::kWait)) {
+    throw make_table_lock_error(table);
+  }
+}
+
+void AccessShareLocks::retain_lock(const RelationDescriptor& table) {
+  if (TableLock* lock = find_lock(table.oid)) lock->revocation_count = table.lock_revocation_count;
+}
+
+Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout) {
+  TableLock* lock = find_lock(table_oid);
+  if (lock == nullptr) co_return;
+  if (!lock->holder) lock->holder = std::make_shared<Holder>();
+  const std::shared_ptr<Holder> holder = lock->holder;
+  if (*holder) co_return;
+  Holder new_holder = co_await acquire_shared_lock(table_oid, lock_timeout, /*waits=*/true);
+  if (!*holder) *holder = std::move(new_holder);
+}
+
+bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
+  TableLock* lock = find_lock(table.oid);
+  if (lock == nullptr) {
+    if (loop_.lock_announcements.contains(table.oid)) return false;
+    add_lock(table, nullptr);
+  } else if (lock->revocation_count < table.lock_revocation_count) {
+    // The statement that took the lock can have started with a stale plan.
+    if (lock->statement_number != transaction_.get_statement_number()) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     R"(the transaction lost its lock on table "{}")", table.name)
+          .with_detail("LOCK TABLE in another session could not reach this coordinator.");
+    }
+    lock->revocation_count = table.lock_revocation_count;
+  }
+  return true;
+}
+
+AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
+  const auto lock = std::ranges::find(locks_, table_oid, &TableLock::table_oid);
+  return lock == locks_.end() ? nullptr : &*lock;
+}
+
+void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
+  locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
+                    std::move(holder)});
+}
+
+Task<AccessShareLocks::Holder> AccessShareLocks::acquire_shared_lock(uint32_t table_oid,
+                                                                     Duration lock_timeout,
+                                                                     bool waits) {
+  const AdvisoryLocks::LockId id = make_lock_id(table_oid, /*is_shared=*/true);
+  Holder holder = transaction_.get_distributed_transaction().create_group_member();
+  holder->begin_statement({.lock_timeout = lock_timeout});
+  if (!co_await request_advisory_lock(*holder, id, waits)) holder.reset();
+  co_return holder;
+}
+
+}  // namespace tessera

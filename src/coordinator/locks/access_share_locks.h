@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "coordinator/session_transaction.h"
+
+namespace tessera {
+
+// The ACCESS SHARE locks of a session's transaction, one for each table that it has used. They
+// conflict only with LOCK TABLE in ACCESS EXCLUSIVE mode (journal/table-locks.md).
+//
+// A lock is normally just an entry here: the fast path. LOCK TABLE first announces itself to every
+// coordinator loop (lock_announcements.h), which transfers these entries to the table's advisory
+// lock, in shared mode. It then takes that lock exclusively.
+//
+// Invariant: from a loop's acknowledgment until the announcing transaction ends, each of the loop's
+// sessions that uses the table holds its advisory lock.
+class AccessShareLocks {
+ public:
+  AccessShareLocks(LoopContext& loop, SessionTransaction& transaction,
+                   const SessionSettings& settings)
+      : loop_(loop), transaction_(transaction), settings_(settings) {}
+
+  // Returns false if a table needs lock_tables. All three throw 40001 if a lock has been revoked:
+  // see RelationDescriptor::lock_revocation_count.
+  bool try_lock_tables(std::span<const DescriptorPtr> tables);
+  Task<> lock_tables(std::span<const DescriptorPtr> tables);
+  Task<> lock_table(const RelationDescriptor& table,
+                    LockWaitPolicy wait_policy = LockWaitPolicy::kWait);
+  // Takes the advisory lock exclusively, in the session's transaction.
+  Task<> exclude_other_sessions(const RelationDescriptor& table, LockWaitPolicy wait_policy);
+  // `table` is the version with which this transaction has revoked the locks of the others.
+  void retain_lock(const RelationDescriptor& table);
+
+  // Runs beside the session's statements. After its first suspension it can outlive this object.
+  Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
+
+  [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
+  void release_locks(size_t kept_count = 0) { locks_.resize(kept_count); }
+
+ private:
+  // The member of the session's lock group that holds an advisory lock.
+  using Holder = std::unique_ptr<DistributedTransaction>;
+
+  struct TableLock {
+    uint32_t table_oid = 0;
+    uint32_t revocation_count = 0;
+    // The client statement that took the lock.
+    uint64_t statement_number = 0;
+    // Null on the fast path. The Holder is null during a transfer.
+    std::shared_ptr<Holder> holder;
+  };
+
+  bool try_lock_table(const RelationDescriptor& table);
+  TableLock* find_lock(uint32_t table_oid);
+  void add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder);
+  // Returns null if the lock is not available and `waits` is false.
+  Task<Holder> acquire_shared_lock(uint32_t table_oid, Duration lock_timeout, bool waits);
+
+  LoopContext& loop_;
+  SessionTransaction& transaction_;
+  const SessionSettings& settings_;
+  // In order of acquisition.
+  std::vector<TableLock> locks_;
+};
+
+SqlError make_table_lock_error(const RelationDescriptor& table);
+
+}  // namespace tessera

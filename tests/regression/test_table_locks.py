@@ -1,0 +1,128 @@
+"""LOCK TABLE excludes readers, and DDL blocks no more than in PostgreSQL."""
+
+from concurrent.futures import FIRST_COMPLETED, wait
+
+import pytest
+
+from sql_client import start_thread, wait_until
+
+CREATE_ACCOUNTS = """
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+    SELECT create_distributed_table('accounts', 'id');
+    INSERT INTO accounts VALUES (1, 100)"""
+LOCKED_DEPOSIT = "BEGIN; LOCK accounts; UPDATE accounts SET balance = balance + 10; COMMIT"
+
+
+def test_lock_table_waits_for_reader_on_another_coordinator(server):
+    reader, locker = server.open_session(0), server.open_session(1)
+    reader.run_query(CREATE_ACCOUNTS)
+    balance = reader.fetch_value("BEGIN; SELECT balance FROM accounts")
+    deposit = locker.start_query(LOCKED_DEPOSIT)
+    reader.run_query(f"UPDATE accounts SET balance = {balance - 30}; COMMIT")
+    assert deposit.result().sqlstate is None
+    assert reader.fetch_value("SELECT balance FROM accounts") == 80
+
+
+def test_concurrent_lockers_and_reader_lose_no_update(server):
+    def run_increments(session, lock_statement):
+        for _ in range(60):
+            balance = session.fetch_value(f"BEGIN; {lock_statement}; SELECT balance FROM accounts")
+            session.run_query(f"UPDATE accounts SET balance = {balance + 1} WHERE id = 1; COMMIT")
+
+    session = server.open_session()
+    session.run_query(CREATE_ACCOUNTS)
+    futures = [
+        start_thread(run_increments, server.open_session(index % 2), lock_statement)
+        for index, lock_statement in enumerate(["LOCK accounts", "LOCK accounts", "SELECT 1"])
+    ]
+    for future in futures:
+        future.result()
+    assert session.fetch_value("SELECT balance FROM accounts") == 280
+
+
+def test_lock_table_revokes_lock_of_paused_coordinator(cluster):
+    locker, reader = cluster.open_session(0), cluster.open_session(1)
+    locker.run_query(CREATE_ACCOUNTS)
+    balance = reader.fetch_value("BEGIN; SELECT balance FROM accounts")
+    with cluster.pause_node("coordinator-2"):
+        locker.run_query(LOCKED_DEPOSIT)
+    assert reader.try_query(f"UPDATE accounts SET balance = {balance - 30}").sqlstate == "40001"
+    assert reader.fetch_value("ROLLBACK; SELECT balance FROM accounts") == 110
+
+
+def test_readers_resume_after_coordinator_of_locker_fails(cluster):
+    reader, locker = cluster.open_session(0), cluster.open_session(1)
+    reader.run_query(CREATE_ACCOUNTS)
+    locker.run_query("BEGIN; LOCK accounts; UPDATE accounts SET balance = 0")
+    assert reader.try_query("SET lock_timeout = 100; TABLE accounts").sqlstate == "55P03"
+    cluster.kill_nodes("coordinator-2")
+    assert wait_until(lambda: reader.try_query("TABLE accounts").rows == [(1, 100)], 30)
+
+
+@pytest.mark.parametrize("is_deadlock", [False, True])
+def test_concurrent_index_build_waits_for_writers_as_for_a_lock(server, is_deadlock):
+    migration, writer = server.open_sessions(2)
+    migration.run_query(CREATE_ACCOUNTS)
+    migration.run_query("SELECT pg_advisory_lock(77)" if is_deadlock else "SET lock_timeout = 300")
+    writer.run_query("BEGIN; INSERT INTO accounts VALUES (2, 1)")
+    futures = [migration.start_query("CREATE INDEX CONCURRENTLY by_balance ON accounts (balance)")]
+    if is_deadlock:
+        futures.append(writer.start_query("SELECT pg_advisory_xact_lock(77)"))
+    assert wait(futures, timeout=60, return_when=FIRST_COMPLETED).done
+    sqlstates = {future.result().sqlstate for future in futures}
+    assert sqlstates == ({None, "40P01"} if is_deadlock else {"55P03"})
+    writer.run_query("ROLLBACK")
+    migration.run_query("DROP INDEX CONCURRENTLY by_balance")
+
+
+def test_share_update_exclusive_ddl_does_not_block_writers(server):
+    migration, writer = server.open_session(0), server.open_session(1)
+    migration.run_query(f"""{CREATE_ACCOUNTS};
+        CREATE TABLE payments (id int PRIMARY KEY, account_id int, cents int);
+        ALTER TABLE payments
+            ADD CONSTRAINT has_account FOREIGN KEY (account_id) REFERENCES accounts NOT VALID,
+            ADD CONSTRAINT is_positive CHECK (cents > 0) NOT VALID;
+        CREATE VIEW all_payments AS TABLE payments""")
+    writer.run_query("SET lock_timeout = '5s'; PREPARE pay AS INSERT INTO payments VALUES ($1, 1)")
+    for row_id, ddl in enumerate([
+        "ALTER TABLE payments VALIDATE CONSTRAINT has_account",
+        "ALTER TABLE payments VALIDATE CONSTRAINT is_positive",
+        "ALTER TABLE payments SET (fillfactor = 70)",
+        "DROP VIEW all_payments",
+        "ALTER INDEX payments_pkey RENAME TO renamed",
+    ], start=2):
+        migration.run_query(f"BEGIN; {ddl}")
+        writer.run_query(f"INSERT INTO accounts VALUES ({row_id}); EXECUTE pay ({row_id})")
+        migration.run_query("COMMIT")
+    assert writer.fetch_value("SELECT bool_and(convalidated) FROM pg_constraint")
+    assert '"renamed"' in writer.try_query("EXECUTE pay (2)").error_message
+
+
+def test_deferrable_key_waits_for_deletion_of_duplicate(server):
+    deleter, inserter = server.open_sessions(2)
+    for column in ("id", "code"):
+        deleter.run_query(f"""
+            CREATE TABLE seats (id int, code int UNIQUE DEFERRABLE);
+            SELECT create_distributed_table('seats', '{column}');
+            INSERT INTO seats VALUES (1, 7)""")
+        for command, expected_sqlstate in (("ROLLBACK", "23505"), ("COMMIT", None)):
+            deleter.run_query("BEGIN; DELETE FROM seats")
+            insertion = inserter.start_query("INSERT INTO seats VALUES (2, 7)")
+            deleter.run_query(command)
+            assert insertion.result().sqlstate == expected_sqlstate
+        deleter.run_query("DROP TABLE seats")
+
+
+def test_cascade_leaves_no_orphan_of_relocated_row(server):
+    updater, deleter = server.open_sessions(2)
+    updater.run_query(f"""{CREATE_ACCOUNTS};
+        CREATE TABLE payments (tenant_id int, account_id int);
+        SELECT create_distributed_table('payments', 'tenant_id');
+        INSERT INTO payments SELECT generate_series(1, 4), 1;
+        ALTER TABLE payments
+            ADD FOREIGN KEY (account_id) REFERENCES accounts ON DELETE CASCADE NOT VALID""")
+    updater.run_query("BEGIN; UPDATE payments SET tenant_id = tenant_id + 10")
+    deletion = deleter.start_query("DELETE FROM accounts")
+    updater.run_query("COMMIT")
+    outcome = deletion.result().sqlstate, updater.fetch_value("SELECT count(*) FROM payments")
+    assert outcome in [(None, 0), ("40001", 4)]
