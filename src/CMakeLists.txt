@@ -27,12 +27,13 @@ add_tessera_library(bench cli/bench tessera_runtime pq)
 include(${PROJECT_SOURCE_DIR}/cmake/embed_workload.cmake)
 embed_workload(tessera_bench)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp cli/cluster/*.cpp)
+file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp cli/backup/*.cpp cli/cluster/*.cpp)
 if(cli_sources)
   add_executable(tessera ${cli_sources})
   target_link_libraries(tessera PRIVATE
-    tessera_worker tessera_coordinator tessera_controller tessera_bench)
-  target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
+    tessera_worker tessera_coordinator tessera_controller tessera_bench zstd)
+  target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}"
+    BOOST_PROCESS_USE_STD_FS)
   set_target_properties(tessera PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   optimize_program(tessera)
   add_dependencies(tessera check_layers)

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "cli/admin_command.h"
+#include "cli/backup/backup_commands.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster/cluster_command.h"
 #include "cli/huge_pages.h"
@@ -19,6 +20,7 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   tessera::add_cluster_command(app);
   tessera::add_admin_command(app);
+  tessera::add_backup_commands(app);
   tessera::add_certificates_command(app);
   tessera::add_bench_command(app);
   tessera::add_node_commands(app);

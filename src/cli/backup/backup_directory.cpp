@@ -1,0 +1,100 @@
+#include "cli/backup/backup_directory.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+#include <zstd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/local_files.h"
+#include "common/check.h"
+
+namespace tessera::backup {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, size, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableBackup, copy_target, row_count, files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseBackup, name, definitions, completion, tables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, roles, databases)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr const char* kManifestName = "manifest.json";
+constexpr int kCompressionLevel = 1;
+
+uint64_t compute_checksum(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+[[noreturn]] void throw_damage_error(const std::filesystem::path& path, std::string_view cause) {
+  throw std::runtime_error(fmt::format(R"(backup file "{}" is damaged: {})", path.string(), cause));
+}
+
+}  // namespace
+
+std::vector<BackupFile> Manifest::list_files() const {
+  std::vector<BackupFile> files = {roles};
+  for (const DatabaseBackup& database : databases) {
+    files.insert(files.end(), {database.definitions, database.completion});
+    for (const TableBackup& table : database.tables) {
+      files.insert(files.end(), table.files.begin(), table.files.end());
+    }
+  }
+  return files;
+}
+
+BackupFile BackupDirectory::add_file(std::string_view contents) {
+  std::string frame(ZSTD_compressBound(contents.size()), '\0');
+  const size_t frame_size = ZSTD_compress(frame.data(), frame.size(), contents.data(),
+                                          contents.size(), kCompressionLevel);
+  TESSERA_CHECK(ZSTD_isError(frame_size) == 0, "could not compress: {}",
+                ZSTD_getErrorName(frame_size));
+  frame.resize(frame_size);
+  BackupFile file{fmt::format("{:08}.zst", file_count_++), contents.size(),
+                  compute_checksum(frame)};
+  replace_file(path_ / file.name, frame);
+  return file;
+}
+
+std::string BackupDirectory::read_contents(const BackupFile& file) const {
+  const std::filesystem::path path = path_ / file.name;
+  const std::string frame = read_file(path);
+  if (compute_checksum(frame) != file.checksum) throw_damage_error(path, "checksum mismatch");
+  std::string contents(file.size, '\0');
+  if (ZSTD_decompress(contents.data(), contents.size(), frame.data(), frame.size()) != file.size) {
+    throw_damage_error(path, "size mismatch");
+  }
+  return contents;
+}
+
+void BackupDirectory::write_manifest(const Manifest& manifest) const {
+  const nlohmann::json contents = manifest;
+  const nlohmann::json json = {{"format_version", kFormatVersion},
+                               {"checksum", compute_checksum(contents.dump())},
+                               {"contents", contents}};
+  replace_file(path_ / kManifestName, json.dump(1) + "\n");
+}
+
+Manifest BackupDirectory::read_manifest() const {
+  const std::filesystem::path path = path_ / kManifestName;
+  if (!std::filesystem::exists(path)) {
+    throw std::runtime_error(fmt::format(R"("{}" is not a complete backup: {} is missing)",
+                                         path_.string(), kManifestName));
+  }
+  try {
+    const auto json = nlohmann::json::parse(read_file(path));
+    if (json.at("format_version") != kFormatVersion) {
+      throw std::runtime_error(fmt::format(R"("{}" has format version {}; expected {})",
+                                           path.string(), json["format_version"].dump(),
+                                           kFormatVersion));
+    }
+    if (json.at("checksum") != compute_checksum(json.at("contents").dump())) {
+      throw_damage_error(path, "checksum mismatch");
+    }
+    return json["contents"].get<Manifest>();
+  } catch (const nlohmann::json::exception& error) {
+    throw_damage_error(path, error.what());
+  }
+}
+
+}  // namespace tessera::backup

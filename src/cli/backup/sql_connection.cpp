@@ -1,0 +1,62 @@
+#include "cli/backup/sql_connection.h"
+
+#include <absl/strings/str_replace.h>
+
+namespace tessera::backup {
+
+std::string make_connection_string(const std::string& database) {
+  if (database.empty()) return "";
+  return "dbname='" + absl::StrReplaceAll(database, {{"\\", "\\\\"}, {"'", "\\'"}}) + "'";
+}
+
+SqlConnection::SqlConnection(const std::string& database)
+    : connection_(bench::open_connection(make_connection_string(database))) {
+  if (PQstatus(connection_.get()) != CONNECTION_OK) check_result(nullptr);
+  run_query(
+      "SET search_path = ''; SET client_encoding = UTF8; SET DateStyle = ISO;"
+      "SET IntervalStyle = postgres; SET extra_float_digits = 3; SET statement_timeout = 0;"
+      "SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0");
+}
+
+SqlConnection::Rows SqlConnection::run_query(const std::string& sql) {
+  const bench::ResultHandle result = check_result(PQexec(connection_.get(), sql.c_str()));
+  Rows rows(PQntuples(result.get()));
+  for (int row_index = 0; row_index < std::ssize(rows); ++row_index) {
+    for (int column_index = 0; column_index < PQnfields(result.get()); ++column_index) {
+      rows[row_index].emplace_back(PQgetvalue(result.get(), row_index, column_index));
+    }
+  }
+  return rows;
+}
+
+void SqlConnection::read_table(const std::string& table,
+                               absl::FunctionRef<void(std::string_view)> consume_row) {
+  run_query("COPY " + table + " TO STDOUT");
+  while (true) {
+    char* row = nullptr;
+    const int size = PQgetCopyData(connection_.get(), &row, /*async=*/0);
+    if (size < 0) return finish_copy();
+    const std::unique_ptr<char, decltype(&PQfreemem)> owner(row, PQfreemem);
+    consume_row({row, static_cast<size_t>(size)});
+  }
+}
+
+void SqlConnection::write_table(const std::string& table, std::string_view rows) {
+  run_query("COPY " + table + " FROM STDIN");
+  // The result reports a failure of these calls.
+  PQputCopyData(connection_.get(), rows.data(), static_cast<int>(rows.size()));
+  PQputCopyEnd(connection_.get(), nullptr);
+  finish_copy();
+}
+
+bench::ResultHandle SqlConnection::check_result(PGresult* result) {
+  bench::ResultHandle handle(result);
+  if (PQresultStatus(result) == PGRES_FATAL_ERROR) {
+    throw QueryError(bench::get_statement_error(connection_.get(), result));
+  }
+  return handle;
+}
+
+void SqlConnection::finish_copy() { check_result(PQgetResult(connection_.get())); }
+
+}  // namespace tessera::backup

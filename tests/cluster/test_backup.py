@@ -1,0 +1,120 @@
+"""`tessera backup` and `tessera restore`."""
+
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_cluster import TESSERA_BINARY, run_tessera, wait_until
+from psql_script import run_script
+
+SCRIPT_DIRECTORY = Path(__file__).parent / "released_data"
+AUDIT_SCRIPT = (Path(__file__).parents[2] / "workload/audit.sql").read_text()
+EXTRA_OBJECTS = r"""
+CREATE ROLE clerk LOGIN PASSWORD 'secret';
+GRANT SELECT ON samples TO clerk;
+REVOKE CONNECT ON DATABASE released_other FROM PUBLIC;
+REVOKE TEMPORARY ON DATABASE tessera FROM PUBLIC;
+CREATE TABLE "odd 'name"";" ("a,b" text, size int);
+INSERT INTO "odd 'name"";" VALUES (E'tab\t\\.\nline', -1), (NULL, 1);
+ALTER TABLE "odd 'name"";" ADD CONSTRAINT positive CHECK (size > 0) NOT VALID, OWNER TO clerk;
+COMMENT ON CONSTRAINT positive ON "odd 'name"";" IS 'Old rows violate it';
+CREATE DATABASE "host=x 'y'";
+"""
+DESCRIPTION_SCRIPT = r"""
+SELECT table_name::text, table_type, command FROM tessera_tables ORDER BY 1;
+SELECT datname, item::text FROM pg_database LEFT JOIN unnest(datacl) item ON true ORDER BY 1, 2;
+SELECT * FROM "odd 'name"";" ORDER BY size;
+\dt
+\dp
+\d+ shop.orders
+"""
+
+
+@pytest.fixture(scope="module")
+def backup_directory(shared_cluster, tmp_path_factory):
+    environment = shared_cluster.get_environment()
+    output = run_script((SCRIPT_DIRECTORY / "schema.sql").read_text() + EXTRA_OBJECTS, environment)
+    assert not [line for line in output if "ERROR" in line]
+    directory = tmp_path_factory.mktemp("backup")
+    run_tessera("backup", directory, env=environment)
+    return directory
+
+
+def test_restore_keeps_every_kind_of_object(shared_cluster, create_cluster, backup_directory):
+    target = create_cluster(workers=3, shards=7)
+    run_tessera("restore", backup_directory, env=target.get_environment())
+    script = DESCRIPTION_SCRIPT + (SCRIPT_DIRECTORY / "checks.sql").read_text()
+    assert run_script(script, target.get_environment()) == run_script(
+        script, shared_cluster.get_environment())
+    with target.open_connection(user="clerk", password="secret") as connection:
+        assert connection.execute("SELECT count(*) FROM samples").fetchone() == (2,)
+    result = run_tessera("restore", backup_directory, env=target.get_environment(), check=False)
+    assert "a restore needs a new cluster" in result.stderr
+
+
+def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):
+    environment = shared_cluster.get_environment()
+    result = run_tessera("backup", backup_directory, env=environment, check=False)
+    assert "is not empty" in result.stderr
+
+
+@pytest.mark.parametrize("file_name", ["manifest.json", "00000008.zst"])
+@pytest.mark.parametrize("damage", ["missing", "truncated", "changed"])
+def test_damaged_backup_is_refused_by_name(backup_directory, tmp_path, file_name, damage):
+    path = shutil.copytree(backup_directory, tmp_path / "copy") / file_name
+    contents = path.read_bytes()
+    if damage == "missing":
+        path.unlink()
+    elif damage == "truncated":
+        path.write_bytes(contents[:-5])
+    else:
+        path.write_bytes(contents.replace(b"samples", b"simples")[:-1] + b" ")
+    result = run_tessera("restore", "--verify-only", path.parent, check=False)
+    assert result.returncode == 1 and file_name in result.stderr
+
+
+def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
+    source = create_cluster()
+    environment = source.get_environment()
+    run_tessera("bench", "load", "--buyers=20000", "--listings=100", "--sellers=10",
+                env=environment)
+    is_finished = threading.Event()
+
+    def move_shards():
+        with source.open_connection() as connection:
+            move_count = 0
+            while not is_finished.is_set():
+                connection.execute("SELECT tessera_move_shard(%s, %s)",
+                                   [move_count % 7, f"worker-{move_count % 4 + 1}"])
+                move_count += 1
+
+    command = [TESSERA_BINARY, "bench", "run", "--clients=8", "--rate=500", "--duration=600"]
+    with subprocess.Popen(command, env=environment) as load, ThreadPoolExecutor() as pool:
+        mover = pool.submit(move_shards)
+        try:
+            with source.open_connection() as connection:
+                wait_until(lambda: connection.execute("SELECT 1 FROM inventory WHERE sold > 30")
+                           .fetchone())
+            run_tessera("backup", tmp_path, env=environment)
+        finally:
+            is_finished.set()
+            load.kill()
+    mover.result()
+    source.kill_nodes()
+
+    target = create_cluster(workers=5, shards=16)
+    command = [TESSERA_BINARY, "restore", "--jobs=2", tmp_path]
+    with subprocess.Popen(command, env=target.get_environment()) as restore:
+        wait_until(lambda: restore.poll() is not None or "1" in run_script(
+            "SELECT 1 FROM orders LIMIT 1", target.get_environment()))
+        target.kill_nodes("worker-2")
+    assert restore.returncode == 0
+    script = f"\\set sellers 10\n{AUDIT_SCRIPT}"
+    assert run_script(script, target.get_environment())[-1] == "0|0"
+    with target.open_connection() as connection:
+        query = "SELECT count(*) FILTER (WHERE order_id < 100), count(*) > 100000 FROM orders"
+        assert connection.execute(query).fetchone() == (100000, True)
