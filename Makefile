@@ -4,7 +4,8 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgmp-dev libgtest-dev \
   libjemalloc-dev libmpfr-dev libpg-query-dev libpq-dev libprotobuf-c-dev libprotobuf-dev \
   librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
-  libutf8proc-dev libxxhash-dev nlohmann-json3-dev postgresql-server-dev-15
+  libutf8proc-dev libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 \
+  prometheus-cpp-dev
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
 TEST_PACKAGES := default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
   python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \

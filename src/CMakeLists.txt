@@ -1,7 +1,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/optimization.cmake)
 
 add_tessera_library(common common
-  fmt::fmt spdlog::spdlog protobuf::libprotobuf xxhash Threads::Threads
+  fmt::fmt spdlog::spdlog protobuf::libprotobuf xxhash prometheus-cpp-core Threads::Threads
   absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
   absl::inlined_vector absl::strings absl::time absl::int128 absl::cleanup)
 add_tessera_library(runtime runtime tessera_common OpenSSL::SSL)

@@ -10,10 +10,13 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <fstream>
 #include <stdexcept>
 #include <thread>
 
 #include "runtime/socket_address.h"
+
+#include "common/metrics.h"
 
 namespace tessera {
 namespace {
@@ -25,6 +28,17 @@ using asio::ip::tcp;
 constexpr std::chrono::seconds kRequestTimeout{5};
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
 
+void update_process_metrics() {
+  prometheus::Counter& cpu_time =
+      get_counter("process_cpu_seconds_total", "CPU time of all threads.");
+  cpu_time.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu_time.Value());
+  double mapped_page_count = 0;
+  double resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  get_gauge("process_resident_memory_bytes", "Resident set size.")
+      .Set(resident_page_count * getpagesize());
+}
+
 // Serves one request. A malformed request or a timeout throws, which closes the connection.
 asio::awaitable<void> serve_connection(tcp::socket socket) {
   boost::beast::tcp_stream stream(std::move(socket));
@@ -33,9 +47,14 @@ asio::awaitable<void> serve_connection(tcp::socket socket) {
   http::request<http::empty_body> request;
   co_await http::async_read(stream, buffer, request, asio::use_awaitable);
 
-  const bool is_found = request.method() == http::verb::get && request.target() == "/health";
-  http::response<http::string_body> response(is_found ? http::status::ok : http::status::not_found,
-                                             request.version(), is_found ? "ok\n" : "not found\n");
+  http::response<http::string_body> response(http::status::ok, request.version(), "ok\n");
+  if (request.method() == http::verb::get && request.target() == "/metrics") {
+    update_process_metrics();
+    response.body() = format_metrics();
+  } else if (request.method() != http::verb::get || request.target() != "/health") {
+    response.result(http::status::not_found);
+    response.body() = "not found\n";
+  }
   response.set(http::field::content_type, "text/plain");
   response.keep_alive(false);
   response.prepare_payload();

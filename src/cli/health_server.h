@@ -5,7 +5,7 @@
 
 namespace tessera {
 
-// Answers `GET /health` with 200 on its own thread, from construction to destruction.
+// Serves `GET /health` and `GET /metrics` on its own thread, from construction to destruction.
 class HealthServer {
  public:
   // Throws std::runtime_error, naming `address` ("host:port") and the cause, if it cannot be bound.

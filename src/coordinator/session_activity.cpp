@@ -7,6 +7,8 @@
 #include "types/time_zone.h"
 #include "types/utf8.h"
 
+#include "common/metrics.h"
+
 namespace tessera {
 namespace {
 
@@ -66,13 +68,27 @@ Task<> authorize_signal(SessionContext& caller, uint32_t target_role_oid) {
                  "must be a member of the session's role or of pg_signal_backend");
 }
 
+prometheus::Gauge& get_session_gauge() { return get_gauge("sessions", "Open SQL sessions."); }
+
+void record_transaction_duration(int64_t microseconds) {
+  thread_local prometheus::Histogram& histogram = get_duration_histogram(
+      "transaction_duration_seconds",
+      "Time from a transaction's first statement until the session is idle again.");
+  histogram.Observe(static_cast<double>(std::max<int64_t>(microseconds, 0)) / 1e6);
+}
+
 }  // namespace
 
 SessionActivity::SessionActivity(SessionContext& session)
     : session_(session),
-      position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {}
+      position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {
+  get_session_gauge().Increment();
+}
 
-SessionActivity::~SessionActivity() { session_.loop.sessions.erase(position_); }
+SessionActivity::~SessionActivity() {
+  session_.loop.sessions.erase(position_);
+  get_session_gauge().Decrement();
+}
 
 int64_t SessionActivity::read_clock() const {
   return convert_unix_nanoseconds_to_timestamp(
@@ -91,7 +107,10 @@ void SessionActivity::record_statement(std::string_view text) {
 void SessionActivity::record_idle_state(BlockStatus status) {
   idle_status_ = status;
   state_change_time_ = read_clock();
-  if (status == BlockStatus::kIdle) transaction_start_time_.reset();
+  if (status == BlockStatus::kIdle && transaction_start_time_) {
+    record_transaction_duration(state_change_time_ - *transaction_start_time_);
+    transaction_start_time_.reset();
+  }
 }
 
 void SessionActivity::describe_session(Response::Session& description) const {

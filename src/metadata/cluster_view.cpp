@@ -1,6 +1,24 @@
 #include "metadata/cluster_view.h"
 
+#include <algorithm>
+
+#include "common/metrics.h"
+
 namespace tessera {
+namespace {
+
+void update_map_metrics(const ClusterMap& map, NodeId local_node_id) {
+  get_gauge("map_version", "Version of this node's cluster map.")
+      .Set(static_cast<double>(map.version));
+  get_gauge("failed_nodes", "Nodes that the controller considers failed.")
+      .Set(static_cast<double>(std::ranges::count_if(
+          map.nodes, [](const auto& entry) { return !entry.second.is_alive; })));
+  get_gauge("primary_shards", "Shards whose appointed primary is this node.")
+      .Set(static_cast<double>(
+          std::ranges::count(map.shards, local_node_id, &ShardPlacement::primary)));
+}
+
+}  // namespace
 
 RpcPeer& ClusterView::get_shard_peer(NodeId node_id, ShardId shard_id) {
   const NodeInfo& node = map_->nodes.at(node_id);
@@ -21,6 +39,7 @@ void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId loca
   local_node_id_ = local_node_id;
   local_incarnation_ = local_incarnation;
   primary_peers_.assign(map_->shards.size(), nullptr);
+  update_map_metrics(*map_, local_node_id);
   for (Callback& listener : listeners_) listener();
   changed_.notify_all();
 }

@@ -10,6 +10,8 @@
 #include "pgwire/message_writer.h"
 #include "types/utf8.h"
 
+#include "common/metrics.h"
+
 namespace tessera {
 namespace {
 
@@ -95,6 +97,9 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       }
       co_await handle_message(*message);
     } catch (const SqlError& error) {
+      get_counter("errors_total", "Errors sent to clients.",
+                  {{"sqlstate", format_sqlstate(error.sqlstate)}})
+          .Increment();
       session_.fail_transaction();
       write_error_message(output_, 'E', "ERROR", error);
       // A Flush that the client is waiting for would be skipped.

@@ -29,6 +29,8 @@
 #include "storage/write_failure_file_system.h"
 #include "storage/writer_tag.h"
 
+#include "common/metrics.h"
+
 namespace tessera {
 namespace {
 
@@ -431,6 +433,10 @@ class RocksDbStore final : public KeyValueStore {
     database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);
+    get_gauge("store_level0_files", "Table files in RocksDB's level 0.")
+        .Set(std::stod(level0_file_count));
+    get_gauge("store_pending_compaction_bytes", "Bytes that compactions have yet to rewrite.")
+        .Set(static_cast<double>(compaction_byte_count));
     const int excess_file_count =
         std::stoi(level0_file_count) - options_.level0_file_num_compaction_trigger;
     has_backlog_ = excess_file_count >= kBacklogLevel0FileCount;

@@ -6,7 +6,21 @@
 
 #include "common/corruption_error.h"
 
+#include "common/metrics.h"
+
 namespace tessera {
+namespace {
+
+void record_frame(uint64_t byte_count, std::chrono::duration<double> duration) {
+  static prometheus::Counter& byte_counter =
+      get_counter("log_written_bytes_total", "Bytes written to the log.");
+  thread_local prometheus::Histogram& histogram = get_duration_histogram(
+      "log_sync_duration_seconds", "Time to write and sync one frame of the log.");
+  byte_counter.Increment(static_cast<double>(byte_count));
+  histogram.Observe(duration.count());
+}
+
+}  // namespace
 namespace {
 
 // A frame takes no further batch once it has this size, which bounds the latency of one sync.
@@ -55,7 +69,9 @@ void SharedLog::write_batches() {
     const Timestamp timestamp_ceiling = timestamp_ceiling_;
     lock.unlock();
 
+    const auto start_time = std::chrono::steady_clock::now();
     const SegmentFiles::WriteResult result = files_.write_frame(body_parts, timestamp_ceiling);
+    record_frame(result.byte_count, std::chrono::steady_clock::now() - start_time);
     for (size_t loop_index = 0; loop_index < listeners_.size(); ++loop_index) {
       const size_t batch_count = std::exchange(batch_counts[loop_index], 0);
       if (batch_count == 0) continue;
