@@ -27,14 +27,14 @@ MUTATIONS ?= statement_repeated_without_undo commit_ignores_precommit_work \
 # The test programs that start threads of their own.
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
-CXX_FILES = $(shell find src tests -name '*.cpp' -o -name '*.h')
+CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
-SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench tests/cluster)
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging tests/cluster)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build build-tests build-asan build-tsan demo packages test test-asan test-tsan fuzz \
+.PHONY: build build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
   test-mutations lint format clean
 .NOTPARALLEL:
 
@@ -44,7 +44,7 @@ build:
 	cmake --build build/release --parallel $(JOBS) --target tessera
 
 build-tests: build
-	cmake --build build/release --parallel $(JOBS)
+	cmake --build build/release --parallel $(JOBS) --target all benchmarks
 
 build-asan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
@@ -55,6 +55,10 @@ build-tsan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
 	cmake --preset tsan --log-level=WARNING
 	cmake --build build/tsan --parallel $(JOBS) --target $(THREADED_TESTS)
+
+deb: build
+	@scripts/install-packages dpkg-dev file
+	cd build/release && cpack
 
 demo: build
 	@scripts/demo

@@ -1,0 +1,21 @@
+# The rules of `cmake --install` and of the Debian package.
+include(GNUInstallDirs)
+install(TARGETS tessera)
+install(PROGRAMS scripts/start-nodes TYPE BIN RENAME tessera-start-nodes)
+install(FILES packaging/tessera@.service DESTINATION lib/systemd/system)
+install(FILES packaging/controller.toml packaging/coordinator.toml packaging/worker.toml
+        DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
+install(DIRECTORY docs TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "Tessera maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Sharded SQL database that speaks PostgreSQL's protocol")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, tzdata")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, postgresql-client-15")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
+include(CPack)
