@@ -22,6 +22,8 @@ from local_cluster import (  # noqa: E402, F401
     REPOSITORY_ROOT, TESSERA_BINARY, LocalCluster, run_tessera,
 )
 
+MOVES_PER_SECOND = 5
+
 
 @dataclass
 class Move:
@@ -78,7 +80,7 @@ def move_to_new_replica(connection: psycopg.Connection[Any], shard_id: int,
 
 @contextmanager
 def move_shards_continuously(endpoint: str) -> Iterator[None]:
-    """Moves one random shard after another. A move to a killed worker is refused."""
+    """Moves up to MOVES_PER_SECOND random shards in turn. A move to a killed worker is refused."""
     is_finished = threading.Event()
     workers = list_workers(endpoint)
 
@@ -86,7 +88,10 @@ def move_shards_continuously(endpoint: str) -> Iterator[None]:
         move_count = refused_count = 0
         with psycopg.connect(endpoint, autocommit=True) as connection:
             shard_ids = connection.execute("SELECT shard_id FROM tessera_shards").fetchall()
-            while not is_finished.is_set():
+            start_time = time.monotonic()
+            while not is_finished.wait(
+                start_time + move_count / MOVES_PER_SECOND - time.monotonic()
+            ):
                 try:
                     move_to_new_replica(connection, random.choice(shard_ids)[0], workers)
                     move_count += 1

@@ -218,7 +218,8 @@ void serve_shards(const NodeArguments& arguments) {
   divide_memory_budget(arguments.memory_size_mib << 20, arguments.cache_size_mib << 20,
                        arguments.thread_count, store_options, options);
   const auto store = open_rocksdb_store(arguments.data_directory + "/rocksdb", store_options);
-  const Worker worker(*runtime, *store, options);
+  Worker worker(*runtime, *store, options);
+  runtime->set_shutdown_task(worker.hand_over_primaries());
   if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {
     runtime->get_loop(0).spawn_task(enable_huge_pages_after_growth(runtime->get_loop(0)));
   }

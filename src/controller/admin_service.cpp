@@ -60,7 +60,11 @@ bool AdminService::must_wait(const AdminRequest& request) const {
 Task<> AdminService::prepare_request(AdminRequest request, RpcCaller caller) {
   const AdminRequest::Kind kind = request.kind();
   const bool needs_plan = kind == AdminRequest::REBALANCE || kind == AdminRequest::PLAN_REBALANCE;
-  if (kind != AdminRequest::CANCEL_MOVE && kind != AdminRequest::CANCEL_ALL_MOVES) {
+  if (kind == AdminRequest::MOVE_SHARD) {
+    if (static_cast<uint64_t>(request.shard_id()) < state_.shards.size()) {
+      co_await refresh_loads(state_.shards[request.shard_id()].primary());
+    }
+  } else if (kind != AdminRequest::CANCEL_MOVE && kind != AdminRequest::CANCEL_ALL_MOVES) {
     co_await refresh_loads();
   }
   const auto moves = std::make_shared<std::vector<ShardMove>>();
@@ -93,9 +97,10 @@ void AdminService::answer_batch(const Batch& batch) {
   }
 }
 
-Task<> AdminService::refresh_loads() {
+Task<> AdminService::refresh_loads(NodeId worker_id) {
   ClusterMap map;
   apply_map_delta(build_map_delta(state_, 0), map);
+  for (auto& [id, node] : map.nodes) node.is_alive &= worker_id == 0 || id == worker_id;
   const ShardLoadSamples loads = co_await fetch_shard_loads(rpc_node_, map, kLoadTimeout);
   loads_.resize(loads.size());
   for (size_t index = 0; index < loads.size(); ++index) {

@@ -34,7 +34,8 @@ class AdminService {
  private:
   void handle_request(proto::AdminRequest request, RpcCaller caller);
   Task<> prepare_request(proto::AdminRequest request, RpcCaller caller);
-  Task<> refresh_loads();
+  // Measures the shards whose primary is `worker_id`, or all shards if it is 0.
+  Task<> refresh_loads(NodeId worker_id = 0);
   Task<> refresh_loads_for_evacuations();
   [[nodiscard]] bool must_wait(const proto::AdminRequest& request) const;
   [[nodiscard]] proto::AdminResponse describe_operation(uint64_t token) const;

@@ -8,6 +8,7 @@
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
 #include "controller/failure_detector.h"
+#include "controller/handover.h"
 #include "controller/leader_election.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
@@ -287,9 +288,12 @@ class Controller::Service {
     failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
     // A drained shard accepts no writes until its next primary is appointed.
-    if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained)) {
+    if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained) ||
+        (heartbeat.has_progress() && !state_.active_moves.empty())) {
       request_change();
     }
+    response.set_is_handover_pending(heartbeat.is_stopping() &&
+                                     is_handover_pending(state_, monitor_, heartbeat.node().id()));
     if (registration == RegistrationStatus::kRegistered &&
         heartbeat.map_version() < state_.version && !has_large_delta_in_flight(connection_id)) {
       proto::ClusterMapDelta delta = build_map_delta(state_, heartbeat.map_version());

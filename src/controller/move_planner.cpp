@@ -20,7 +20,6 @@ constexpr Duration kTargetTimeout = 10s;
 // A worker is the source or target of up to kMinMoveCapacity moves of any size, and of up to
 // kMaxMoveCapacity while they copy less than kCopyCapacityBytes in all.
 constexpr int kMinMoveCapacity = 2;
-constexpr int kMaxMoveCapacity = 32;
 constexpr uint64_t kCopyCapacityBytes = uint64_t{256} << 20;
 constexpr size_t kMoveHistorySize = 1000;
 
@@ -139,7 +138,7 @@ class MovePlanner {
                                const proto::ClusterShardRecord& shard) const {
     return find_members(shard) != nullptr &&
            std::ranges::all_of(list_targets(move), [&](NodeId id) {
-             return change_.monitor.is_responsive(change_.get_node(id));
+             return change_.monitor.accepts_primaries(change_.get_node(id));
            });
   }
 
@@ -154,8 +153,12 @@ class MovePlanner {
   }
 
   [[nodiscard]] bool has_capacity(const ShardMove& move, const proto::ClusterShardRecord& shard) {
+    const bool is_paced =
+        move.reason() == ShardMove::REBALANCE || move.reason() == ShardMove::DRAIN;
     const auto is_free = [&](NodeId id) {
       const WorkerUsage& usage = usages_[id];
+      if (is_paced && usage.move_count >= change_.monitor.get_move_capacity(change_.get_node(id)))
+        return false;
       return usage.move_count < kMinMoveCapacity ||
              (usage.move_count < kMaxMoveCapacity &&
               usage.byte_count + get_copy_size(move) <= kCopyCapacityBytes);

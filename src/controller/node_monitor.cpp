@@ -41,6 +41,7 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   status.heartbeat = heartbeat;
   status.connection_id = connection_id;
   status.heartbeat_time = time_;
+  status.move_pacer.record_delay(Duration(heartbeat.foreground_delay_nanoseconds()), time_);
   if (heartbeat.node().incarnation() != 0) {
     status.reporting_start_time = std::min(status.reporting_start_time, time_);
   }
@@ -89,6 +90,20 @@ bool NodeMonitor::is_suspected(const proto::ClusterNodeRecord& node) const {
   return status != nullptr && time_ < status->suspicion_end_time;
 }
 
+bool NodeMonitor::is_stopping(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->heartbeat.is_stopping();
+}
+
+bool NodeMonitor::accepts_primaries(const proto::ClusterNodeRecord& node) const {
+  return is_responsive(node) && !is_suspected(node) && !is_stopping(node);
+}
+
+int NodeMonitor::get_move_capacity(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status == nullptr ? kMaxMoveCapacity : status->move_pacer.get_capacity();
+}
+
 std::vector<const proto::NodeHeartbeatRequest*> NodeMonitor::get_heartbeats() const {
   std::vector<const proto::NodeHeartbeatRequest*> heartbeats;
   heartbeats.reserve(statuses_.size());
@@ -132,7 +147,7 @@ bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
 
 bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                Duration duration) const {
-  if (!is_responsive(node) || is_suspected(node)) return false;
+  if (!accepts_primaries(node)) return false;
   const NodeStatus& status = *find_status(node);
   const Duration start_time = status.heartbeat_time - duration;
   if (duration > 0s && start_time < status.suspicion_end_time + status.suspicion_backoff)

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "controller/cluster_state.h"
+#include "controller/move_pacer.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
@@ -46,8 +47,14 @@ class NodeMonitor {
   // Stricter than is_alive: the process is connected and has sent a heartbeat recently.
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
-  // True if `node` is responsive, and for `duration` has been neither suspected nor reported its
-  // replica as lagging. A node that is suspected repeatedly needs longer, unless `duration` is 0.
+  [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
+  // True if `node` is responsive, and neither suspected nor stopping.
+  [[nodiscard]] bool accepts_primaries(const proto::ClusterNodeRecord& node) const;
+  // Returns the capacity of the node's MovePacer.
+  [[nodiscard]] int get_move_capacity(const proto::ClusterNodeRecord& node) const;
+  // True if `node` accepts primaries, and for `duration` has been neither suspected nor reported
+  // its replica as lagging. A node that is suspected repeatedly needs longer, unless `duration` is
+  // 0.
   [[nodiscard]] bool is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                   Duration duration) const;
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
@@ -80,6 +87,7 @@ class NodeMonitor {
     Duration suspicion_end_time = Duration::min();
     // Extends the wait for the return of primaries after a suspicion.
     Duration suspicion_backoff{};
+    MovePacer move_pacer;
     // The last heartbeat that listed each shard as lagging.
     std::map<ShardId, Duration> lagging_times;
     // For each shard that the last heartbeat listed as unserved, the first one of that series.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "controller/handover.h"
 #include "controller/metadata_recovery.h"
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
@@ -15,9 +16,9 @@ namespace {
 
 // A preferred primary gets its shard back after it has been caught up for this long.
 constexpr Duration kFailbackDelay = 3s;
-// Transfers that return shards from one primary to their preferred ones. Transactions that span
+// Transfers from one primary that is stopping or is not the preferred one. Transactions that span
 // several draining shards delay all of them, so few drain at a time.
-constexpr int kMaxConcurrentFailbackCount = 16;
+constexpr int kMaxConcurrentTransferCount = 16;
 
 class StatePlanner {
  public:
@@ -134,13 +135,16 @@ class StatePlanner {
           move != next_.active_moves.end() && move->second.phase() != proto::ShardMove::QUEUED;
       NodeId target =
           is_moving ? choose_move_primary(change_, move->second, shard) : shard.replicas(0);
-      if (target == shard.primary() || !monitor_.is_responsive(next_.nodes.at(target)) ||
-          next_.nodes.at(target).is_suspected()) {
+      if (target == shard.primary() || !monitor_.accepts_primaries(next_.nodes.at(target)) ||
+          (!is_moving && target != shard.transfer_target() &&
+           !is_caught_up(target, shard, kFailbackDelay))) {
         target = 0;
       }
+      if (target == 0 && monitor_.is_stopping(next_.nodes.at(shard.primary()))) {
+        target = choose_successor(next_, monitor_, shard, primary_counts_);
+      }
       if (target != 0 && target != shard.transfer_target() && !is_moving &&
-          (!is_caught_up(target, shard, kFailbackDelay) ||
-           ++transfer_counts[shard.primary()] > kMaxConcurrentFailbackCount)) {
+          ++transfer_counts[shard.primary()] > kMaxConcurrentTransferCount) {
         target = 0;
       }
       if (target == shard.transfer_target()) continue;

@@ -20,6 +20,10 @@ constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kLeaderSilenceTimeout = 500ms;
 constexpr Duration kMissingLeaderLogInterval = 5s;
 constexpr Duration kFreeSpaceInterval = 1s;
+constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kHandoverPollInterval = 50ms;
+// The new primaries need this worker's votes to skip its leases, and coordinators need the new map.
+constexpr Duration kHandoverGracePeriod = 300ms;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
@@ -101,7 +105,24 @@ class HeartbeatClient final : public ClusterClient {
     loops_[loop_index].reporters.push_back(std::move(reporter));
   }
   void request_heartbeat() override {
-    loop_.post_callback([this] { wake_sender(); });
+    loop_.post_callback([this] {
+      has_progress_ = true;
+      wake_sender();
+    });
+  }
+  Task<> hand_over_primaries() override {
+    is_stopping_ = is_handover_pending_ = true;
+    const TimePoint deadline = loop_.get_time() + kHandoverTimeout;
+    for (TimePoint busy_time = loop_.get_time();
+         loop_.get_time() < busy_time + kHandoverGracePeriod;) {
+      wake_sender();
+      co_await loop_.sleep_for(kHandoverPollInterval);
+      if ((is_handover_pending_ && leader_index_) || has_running_statement_)
+        busy_time = loop_.get_time();
+      if (busy_time < deadline) continue;
+      spdlog::warn("stopping with primaries or statements left after {} s", kHandoverTimeout / 1s);
+      break;
+    }
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
@@ -122,7 +143,13 @@ class HeartbeatClient final : public ClusterClient {
     while (true) {
       const TimePoint next_heartbeat_time = loop_.get_time() + kHeartbeatInterval;
       is_heartbeat_requested_ = false;
+      const TimePoint start_time = loop_.get_time();
       co_await build_request();
+      if (is_active_) {
+        request_.set_foreground_delay_nanoseconds(std::max<uint64_t>(
+            1, (loop_.get_time() - start_time).count() + request_.sync_delay_nanoseconds()));
+      }
+      has_running_statement_ = std::exchange(has_reported_statement_, false);
       if (std::exchange(is_active_, false)) prober_.mark_active();
       *request_.mutable_peer_health() = peer_health_;
       send_request();
@@ -144,6 +171,8 @@ class HeartbeatClient final : public ClusterClient {
     if (std::exchange(is_newest_map_needed_, false))
       *request_.mutable_newest_map() = newest_map_.map();
     request_.set_worker_count(worker_count_);
+    request_.set_has_progress(std::exchange(has_progress_, false));
+    request_.set_is_stopping(is_stopping_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
     request_.set_max_id_block(newest_map_.max_id_block());
@@ -163,6 +192,7 @@ class HeartbeatClient final : public ClusterClient {
     loop_.post_callback([this, report = std::move(report)] {
       merge_report(report, request_);
       is_active_ |= report.is_active;
+      has_reported_statement_ |= report.has_running_statement;
       if (--missing_report_count_ == 0) progress_.notify_all();
     });
   }
@@ -233,6 +263,7 @@ class HeartbeatClient final : public ClusterClient {
     }
     leader_index_ = controller_index;
     leader_response_time_ = loop_.get_time();
+    if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
     max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
@@ -272,6 +303,7 @@ class HeartbeatClient final : public ClusterClient {
     map_ = std::move(map);
     worker_count_ = std::ranges::count_if(
         map_->nodes, [](const auto& entry) { return entry.second.role == NodeRole::kWorker; });
+    must_save_map_ |= map_file_ && must_save_delta(delta, newest_map_.map(), node_.id());
     merge_map_delta(delta, newest_map_);
     rpc_server_.set_cluster_id(delta.cluster_id());
     map_received_.notify_all();
@@ -296,7 +328,8 @@ class HeartbeatClient final : public ClusterClient {
       }
       const std::shared_ptr<const ClusterMap> map = map_;
       if (!map->shards.empty()) {
-        if (map_file_ && !co_await try_save_map(*map_file_)) co_return;
+        if (map_file_ && std::exchange(must_save_map_, false) && !co_await try_save_map(*map_file_))
+          co_return;
         for (size_t index = 0; index < loops_.size(); ++index) {
           runtime_.get_loop(index).post_callback([&state = loops_[index], map, node_id = node_.id(),
                                                   incarnation = node_.incarnation(),
@@ -352,6 +385,13 @@ class HeartbeatClient final : public ClusterClient {
   bool is_whole_map_needed_ = false;
   // Workers only.
   std::optional<MapFile> map_file_;
+  bool must_save_map_ = false;
+  bool has_progress_ = false;
+  bool is_stopping_ = false;
+  bool is_handover_pending_ = false;
+  // According to the last complete set of reports, and to the one that is being collected.
+  bool has_running_statement_ = false;
+  bool has_reported_statement_ = false;
   uint64_t free_byte_count_ = 0;
   WaitQueue map_received_;
 

@@ -59,6 +59,8 @@ struct LoopReport {
   bool is_active = false;
   // Workers: how long a write to the log currently waits for its sync.
   Duration sync_delay{};
+  // Workers: a statement is running here, which an exit would fail.
+  bool has_running_statement = false;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.
@@ -82,6 +84,9 @@ class ClusterClient {
   virtual void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) = 0;
   // Collects the reports and sends a heartbeat now instead of at the next interval. Thread-safe.
   virtual void request_heartbeat() = 0;
+  // Asks the controller to give this worker's primaries to other replicas. Returns when an exit
+  // would interrupt nothing, when waiting cannot achieve that, or after 10 s. Run it on loop 0.
+  virtual Task<> hand_over_primaries() = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
   // Returns the highest id block that the controller knows of. Call it on loop 0.

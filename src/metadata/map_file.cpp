@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
@@ -68,6 +69,21 @@ void MapFile::save_map(const proto::SavedClusterMap& saved_map) {
   file->write_at(0, std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + body);
   file->sync_data();
   next_file_index_ = 1 - next_file_index_;
+}
+
+bool must_save_delta(const proto::ClusterMapDelta& delta, const proto::ClusterMapDelta& whole_map,
+                     NodeId worker_id) {
+  // The skipped versions can have added a replica here and removed it again.
+  if (delta.version() != whole_map.version() + 1 || !delta.nodes().empty() ||
+      whole_map.shards().empty())
+    return true;
+  return std::ranges::any_of(delta.shards(), [&](const proto::ClusterShardRecord& shard) {
+    const proto::ClusterShardRecord& previous = whole_map.shards(static_cast<int>(shard.id()));
+    return (shard.epoch() != previous.epoch() ||
+            shard.replicas_version() != previous.replicas_version()) &&
+           (std::ranges::count(previous.replicas(), worker_id) > 0 ||
+            std::ranges::count(shard.replicas(), worker_id) > 0);
+  });
 }
 
 }  // namespace tessera

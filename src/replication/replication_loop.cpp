@@ -168,7 +168,7 @@ Task<> ReplicationLoop::write_checkpoints() {
     co_await event_loop_.yield_thread();
     slice_end = get_time() + kCheckpointSliceDuration;
   }
-  co_await copier_.flush_store();
+  co_await get_store().flush_writes();
   shared_log_.finish_checkpoint(loop_index_);
 }
 

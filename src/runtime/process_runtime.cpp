@@ -110,7 +110,7 @@ class AsioRuntime : public ProcessRuntime {
   void wait_for_signal() {
     signals_.async_wait([this](const boost::system::error_code& /*error*/, int signal_number) {
       spdlog::info("stopping after signal {}", signal_number);
-      if (!shutdown_task_) return request_stop();
+      if (!shutdown_task_ || signal_number == SIGINT) return request_stop();
       loops_[0]->post_callback([this, task = std::move(*shutdown_task_)]() mutable {
         loops_[0]->spawn_task(run_shutdown_task(std::move(task)));
       });

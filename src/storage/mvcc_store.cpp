@@ -80,9 +80,6 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
 
-  [[nodiscard]] bool has_compaction_backlog() const override {
-    return context_.key_value_store.has_compaction_backlog();
-  }
   [[nodiscard]] bool is_overloaded() const override {
     return pipeline_.is_overloaded() || context_.key_value_store.is_overloaded();
   }
@@ -98,11 +95,14 @@ class BufferedMvccStore final : public MvccStore {
   TransactionMemory& get_transaction_memory() override { return transaction_memory_; }
 
   std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) override {
-    return create_shard_exporter(context_, loop_, shard_id, *pipeline_.get_oldest_buffer());
+    return create_shard_exporter(context_, loop_, shard_id, pipeline_.get_oldest_buffer());
   }
 
   std::shared_ptr<ShardSnapshot> create_shard_snapshot(ShardId shard_id) override {
-    return std::make_shared<ShardSnapshot>(context_, shard_id, *pipeline_.get_oldest_buffer());
+    auto snapshot =
+        std::make_shared<ShardSnapshot>(context_, shard_id, pipeline_.get_oldest_buffer());
+    snapshot->copy_buffered_writes();
+    return snapshot;
   }
 
   Task<std::optional<std::string>> scan_shard_snapshot(ShardSnapshot& shard_snapshot,
@@ -140,24 +140,37 @@ class BufferedMvccStore final : public MvccStore {
     co_return sizes;
   }
 
-  Task<> limit_buffered_writes(ShardId shard_id) override {
+  Task<> limit_buffered_writes(ShardId shard_id, double min_share) override {
     // The second flush takes the writes that arrive during a long first one.
-    for (int count = 0; count < 2 && count_buffered_bytes(shard_id) > kMaxCopiedBufferSize;
-         ++count) {
+    for (int count = 0; count < 2; ++count) {
+      const size_t byte_count = count_buffered_bytes(shard_id);
+      if (byte_count <= kMaxCopiedBufferSize ||
+          static_cast<double>(byte_count) <
+              min_share * static_cast<double>(pipeline_.count_bytes())) {
+        break;
+      }
       co_await pipeline_.flush_writes();
     }
   }
 
-  Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) override {
+  Task<bool> import_shard_chunk(ShardId shard_id, std::string_view chunk) override {
     ShardImporter& importer =
         importers_.try_emplace(shard_id, context_, loop_index_, pipeline_, shard_id).first->second;
-    co_await importer.write_chunk(chunk);
+    const bool is_buffered = co_await importer.write_chunk(chunk);
     row_reader_.invalidate_shard(shard_id);
     if (importer.is_finished()) {
       importers_.erase(shard_id);
       version_reader_.close_loop_cursors();
     }
     while (is_overloaded()) co_await loop_.sleep_for(kOverloadPollInterval);
+    co_return is_buffered;
+  }
+
+  Task<> replay_shard_chunk(ShardId shard_id, std::string_view chunk) override {
+    ShardImporter importer(context_, loop_index_, pipeline_, shard_id);
+    co_await importer.write_to_buffer(chunk);
+    row_reader_.invalidate_shard(shard_id);
+    while (pipeline_.is_overloaded()) co_await loop_.sleep_for(kOverloadPollInterval);
   }
 
   Task<> clear_shard(ShardId shard_id) override {
@@ -165,7 +178,8 @@ class BufferedMvccStore final : public MvccStore {
     const std::string prefix = make_shard_prefix(shard_id);
     const std::string end_key = get_prefix_end(prefix);
     KeyValueStore& store = context_.key_value_store;
-    bool is_empty = count_buffered_bytes(shard_id) == 0;
+    const size_t buffered_size = count_buffered_bytes(shard_id);
+    bool is_empty = buffered_size == 0;
     uint64_t stored_size = 0;
     co_await version_reader_.read_on_pool({.end_key = end_key}, [&](KeyValueCursor& cursor) {
       cursor.seek_key(prefix);
@@ -181,6 +195,7 @@ class BufferedMvccStore final : public MvccStore {
       });
     }
     row_reader_.invalidate_shard(shard_id);
+    pipeline_.record_deletion(stored_size + buffered_size);
     delete_prefix(prefix);
   }
 

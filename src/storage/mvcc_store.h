@@ -94,8 +94,6 @@ class MvccStore {
   virtual Task<> flush_writes() = 0;
   // True while flushes or compactions are behind. Writers must then pause: the store never stalls.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
-  // True while further flushes would soon overload the store.
-  [[nodiscard]] virtual bool has_compaction_backlog() const = 0;
   // Allows the removal of versions that no snapshot at or above `horizon` can see. The horizon is
   // worker-wide, never decreases, is durable before it is used, and travels with a shard's copy.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
@@ -108,8 +106,9 @@ class MvccStore {
   // `relation_ids` restrict it to their rows.
   virtual Task<std::vector<uint64_t>> estimate_shard_sizes(
       std::vector<ShardId> shard_ids, std::vector<RelationId> relation_ids) = 0;
-  // The next two methods copy the shard's buffered writes. This one flushes them if they are many.
-  virtual Task<> limit_buffered_writes(ShardId shard_id) = 0;
+  // Flushes if the shard's buffered writes, which the next two methods copy, are many and at least
+  // `min_share` of all buffered writes. Only create_shard_snapshot copies them on the event loop.
+  virtual Task<> limit_buffered_writes(ShardId shard_id, double min_share) = 0;
   virtual std::unique_ptr<ShardExporter> export_shard(ShardId shard_id) = 0;
   // The result keeps the shard's present rows readable after clear_shard.
   virtual std::shared_ptr<ShardSnapshot> create_shard_snapshot(ShardId shard_id) = 0;
@@ -120,7 +119,13 @@ class MvccStore {
   // Takes an exporter's chunks in order, into an empty shard, which is readable after the last one.
   // Waits while the store is overloaded. Throws std::runtime_error if `chunk` is malformed or has
   // another format version.
-  virtual Task<> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
+  //
+  // Returns true for the first few chunks, which are ordinary writes. The others bypass the write
+  // buffer: they are durable after the last chunk, and so is the preceding clear_shard, but a crash
+  // can keep them without any other earlier write.
+  virtual Task<bool> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
+  // Repeats, in order, the ordinary writes of an import that a crash can have lost.
+  virtual Task<> replay_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;
   // Deletes the shard's rows and kShardState records. A crash that keeps all earlier writes, but
   // not this deletion, can leave any part of them.
   virtual Task<> clear_shard(ShardId shard_id) = 0;

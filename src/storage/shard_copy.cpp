@@ -15,17 +15,21 @@ constexpr size_t kChunkSize = size_t{1} << 20;
 // A smaller copy shares the table file of the loop's next flush.
 constexpr size_t kMaxBufferedImportSize = size_t{4} << 20;
 constexpr size_t kImportBatchSize = size_t{128} << 20;
+// Writing this many entries to the buffer occupies the loop for about 100 microseconds.
+constexpr int kEntriesPerYield = 1024;
 
 // The position of an export. It is shared with the thread that reads a chunk.
 class ChunkReader {
  public:
-  ChunkReader(EngineContext& context, ShardId shard_id, const WriteBuffer& oldest_buffer)
+  ChunkReader(EngineContext& context, ShardId shard_id,
+              const std::shared_ptr<WriteBuffer>& oldest_buffer)
       : store_(context.key_value_store), snapshot_(context, shard_id, oldest_buffer) {}
 
   // Blocks.
   std::optional<std::string> read_chunk() {
     const bool is_first_chunk = !std::exchange(has_started_, true);
     if (is_first_chunk) {
+      snapshot_.copy_buffered_writes();
       buffer_cursor_.seek_key(prefix_);
       if (store_cursor_ != nullptr) store_cursor_->seek_key(prefix_);
     }
@@ -154,41 +158,57 @@ proto::ShardChunk parse_chunk(ShardId shard_id, std::string_view chunk) {
 
 }  // namespace
 
-std::unique_ptr<ShardExporter> create_shard_exporter(EngineContext& context, EventLoop& loop,
-                                                     ShardId shard_id,
-                                                     const WriteBuffer& oldest_buffer) {
+std::unique_ptr<ShardExporter> create_shard_exporter(
+    EngineContext& context, EventLoop& loop, ShardId shard_id,
+    const std::shared_ptr<WriteBuffer>& oldest_buffer) {
   return std::make_unique<ChunkExporter>(
       context, loop, std::make_shared<ChunkReader>(context, shard_id, oldest_buffer));
 }
 
-Task<> ShardImporter::write_chunk(std::string_view chunk) {
+Task<bool> ShardImporter::write_chunk(std::string_view chunk) {
   received_byte_count_ += chunk.size();
   const size_t buffered_limit =
       std::min(kMaxBufferedImportSize, context_.key_value_store.get_write_buffer_budget() / 16);
   if (received_byte_count_ <= buffered_limit) {
-    // Reads prefer buffered versions, so these must not be older than stored ones.
-    if (write_to_buffer(parse_chunk(shard_id_, chunk))) co_await pipeline_.flush_writes();
-    co_return;
+    co_await write_to_buffer(chunk);
+    co_return true;
   }
-  // The deletion of the shard's earlier contents, and the record of that, must come first.
-  if (!std::exchange(has_flushed_, true)) co_await pipeline_.flush_writes();
+  // A deletion of the shard's earlier contents that is committed later would delete the batches.
+  if (!std::exchange(is_bypassing_buffer_, true) &&
+      !pipeline_.can_be_bypassed(make_shard_prefix(shard_id_))) {
+    co_await pipeline_.flush_writes();
+  }
   co_await context_.runtime.get_loop(loop_index_).run_blocking(BlockingPool::kRead, [this, chunk] {
     const proto::ShardChunk message = parse_chunk(shard_id_, chunk);
     context_.access_store([&] { write_to_batch(message); });
   });
+  co_return false;
 }
 
-bool ShardImporter::write_to_buffer(const proto::ShardChunk& chunk) {
-  raise_atomic(context_.horizon, chunk.garbage_collection_horizon());
-  is_finished_ = chunk.is_last();
+Task<> ShardImporter::write_to_buffer(std::string_view chunk) {
+  EventLoop& loop = context_.runtime.get_loop(loop_index_);
+  proto::ShardChunk message;
+  co_await loop.run_blocking(BlockingPool::kRead, [&] { message = parse_chunk(shard_id_, chunk); });
+  raise_atomic(context_.horizon, message.garbage_collection_horizon());
+  is_finished_ = message.is_last();
   const std::string prefix = make_shard_prefix(shard_id_);
   std::string key;
-  for (int index = 0; index < chunk.keys_size(); ++index) {
-    pipeline_.get_active_buffer().write_entry(key.assign(prefix).append(chunk.keys(index)),
-                                              get_payload(chunk.values(index)));
+  int next_yield_index = kEntriesPerYield;
+  for (int index = 0; index < message.keys_size(); ++index) {
+    // Another task can seal the buffer, which must not separate the versions of a row.
+    const bool continues_row =
+        is_version_key(key) &&
+        message.keys(index).starts_with(remove_timestamp(key).substr(prefix.size()));
+    if (index >= next_yield_index && !continues_row) {
+      next_yield_index = index + kEntriesPerYield;
+      co_await loop.yield_to_foreground();
+    }
+    pipeline_.get_active_buffer().write_entry(key.assign(prefix).append(message.keys(index)),
+                                              get_payload(message.values(index)));
   }
   pipeline_.seal_if_full();
-  return chunk.continues_row();
+  // Reads prefer buffered versions, so these must not be older than stored ones.
+  if (message.continues_row()) co_await pipeline_.flush_writes();
 }
 
 void ShardImporter::write_to_batch(const proto::ShardChunk& chunk) {

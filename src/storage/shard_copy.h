@@ -12,9 +12,9 @@
 namespace tessera {
 
 // Exports the shard as it is now in the store and in the buffer chain from `oldest_buffer`.
-std::unique_ptr<ShardExporter> create_shard_exporter(EngineContext& context, EventLoop& loop,
-                                                     ShardId shard_id,
-                                                     const WriteBuffer& oldest_buffer);
+std::unique_ptr<ShardExporter> create_shard_exporter(
+    EngineContext& context, EventLoop& loop, ShardId shard_id,
+    const std::shared_ptr<WriteBuffer>& oldest_buffer);
 
 // Writes an exporter's chunks to an empty shard, and raises the horizon to the exporter's. The
 // first few go to the write buffer. The others are already sorted, so they go directly into batches
@@ -26,13 +26,12 @@ class ShardImporter {
       : context_(context), loop_index_(loop_index), pipeline_(pipeline), shard_id_(shard_id) {}
 
   // Throws std::runtime_error, without writing, if the chunk is malformed or has another format
-  // version.
-  Task<> write_chunk(std::string_view chunk);
+  // version. Returns true if the chunk went to the write buffer.
+  Task<bool> write_chunk(std::string_view chunk);
+  Task<> write_to_buffer(std::string_view chunk);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  // Returns true if the chunk has older versions of the previous chunk's last row.
-  bool write_to_buffer(const proto::ShardChunk& chunk);
   // Blocks.
   void write_to_batch(const proto::ShardChunk& chunk);
 
@@ -41,7 +40,7 @@ class ShardImporter {
   WritePipeline& pipeline_;
   const ShardId shard_id_;
   size_t received_byte_count_ = 0;
-  bool has_flushed_ = false;
+  bool is_bypassing_buffer_ = false;
   bool is_finished_ = false;
   std::unique_ptr<KeyValueBatch> batch_;
   size_t batch_byte_count_ = 0;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "storage/engine_context.h"
 #include "storage/write_buffer.h"
@@ -13,8 +14,11 @@ namespace tessera {
 // time on the disk, and survives clear_shard.
 class ShardSnapshot {
  public:
-  // Copies the shard's entries of the buffer chain from `oldest_buffer`.
-  ShardSnapshot(EngineContext& context, ShardId shard_id, const WriteBuffer& oldest_buffer);
+  // Includes the buffer chain from `oldest_buffer`.
+  ShardSnapshot(EngineContext& context, ShardId shard_id,
+                std::shared_ptr<const WriteBuffer> oldest_buffer);
+  // Call it once, on any thread, before the first read. It releases the buffer chain.
+  void copy_buffered_writes();
 
   const std::string prefix;
   // Blocks. Null if a buffered clear_shard has deleted the stored entries.
@@ -25,6 +29,10 @@ class ShardSnapshot {
   const Timestamp horizon;
   // Takes precedence over `store_cursor`.
   WriteBuffer buffered_writes;
+
+ private:
+  std::shared_ptr<const WriteBuffer> oldest_buffer_;
+  std::vector<WriteBuffer::WriteList> write_lists_;
 };
 
 }  // namespace tessera

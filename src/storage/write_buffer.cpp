@@ -109,6 +109,20 @@ void WriteBuffer::delete_prefix(const std::string& prefix) {
   add_prefix(deleted_prefixes_, prefix);
 }
 
+void WriteBuffer::copy_writes(WriteList list) {
+  std::vector<const Write*> writes;
+  for (const Write* write = list; write != nullptr; write = write->previous)
+    writes.push_back(write);
+  for (; !writes.empty(); writes.pop_back()) {
+    const Entry entry(writes.back()->get_key(), writes.back()->value_size);
+    if (entry.value_size == kPrefixDeletion) {
+      delete_prefix(std::string(entry.get_key()));
+    } else {
+      write_entry(entry.get_key(), get_payload(entry.get_value()));
+    }
+  }
+}
+
 bool WriteBuffer::has_deleted_prefix(std::string_view key) const {
   return contains_prefix(deleted_prefixes_, key);
 }

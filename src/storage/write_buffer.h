@@ -81,6 +81,10 @@ class WriteBuffer {
     EntrySet::const_iterator position_;
   };
 
+  // The writes to one shard so far. It stays valid as long as its buffer, and another thread can
+  // use it while the buffer takes further writes.
+  using WriteList = const Write*;
+
   // Stores kValueTag and `payload` under `key`, or a tombstone if `payload` is empty.
   void write_entry(std::string_view key, std::optional<std::string_view> payload);
   // Deletes the entries that start with `prefix`, which names a shard: here, in older buffers and
@@ -88,14 +92,11 @@ class WriteBuffer {
   void delete_prefix(const std::string& prefix);
   // True if delete_prefix has deleted `key` from older buffers and the store.
   [[nodiscard]] bool has_deleted_prefix(std::string_view key) const;
-  // Calls `function` with each deleted prefix that starts with `outer_prefix`.
-  template <typename Function>
-  void for_each_deleted_prefix(const std::string& outer_prefix, const Function& function) const {
-    for (auto position = deleted_prefixes_.lower_bound(outer_prefix);
-         position != deleted_prefixes_.end() && position->starts_with(outer_prefix); ++position) {
-      function(*position);
-    }
+  [[nodiscard]] WriteList get_write_list(ShardId shard_id) const {
+    return shard_id + 1 < partitions_.size() ? partitions_[shard_id + 1].last_write : nullptr;
   }
+  // Repeats the writes and deletions of another buffer.
+  void copy_writes(WriteList list);
   // Adds the contents to `batch`, except for versions that are garbage at `horizon`.
   void fill_batch(KeyValueBatch& batch, Timestamp horizon) const;
 

@@ -13,6 +13,11 @@ namespace {
 constexpr size_t kMaxBufferSize = size_t{256} << 20;
 // Each commit has a fixed cost, so an overloaded pipeline catches up sooner with larger batches.
 constexpr size_t kOverloadSizeFactor = 4;
+// Each commit adds a table file that has to be compacted, however small it is.
+constexpr Duration kMinReclaimInterval = 4s;
+constexpr Duration kMaxReclaimDelay = 5min;
+// A loop is idle if its buffer grows by less in kMinReclaimInterval.
+constexpr size_t kMaxIdleGrowth = size_t{64} << 10;
 
 }  // namespace
 
@@ -42,7 +47,49 @@ Task<> WritePipeline::flush_writes() {
   }
 }
 
+size_t WritePipeline::count_bytes() const {
+  size_t byte_count = 0;
+  for (const WriteBuffer* buffer = oldest_buffer_.get(); buffer != nullptr;
+       buffer = buffer->newer_buffer.get()) {
+    byte_count += buffer->get_byte_count();
+  }
+  return byte_count;
+}
+
+bool WritePipeline::can_be_bypassed(std::string_view prefix) const {
+  for (const WriteBuffer* buffer = oldest_buffer_.get(); buffer != nullptr;
+       buffer = buffer->newer_buffer.get()) {
+    if (buffer->has_deleted_prefix(prefix)) return false;
+  }
+  // The first commit gives a new store its format version.
+  return committed_count_ > 0;
+}
+
+void WritePipeline::record_deletion(uint64_t byte_count) {
+  deleted_byte_count_ += byte_count;
+  if (!deletion_time_) deletion_time_ = loop_.get_time();
+  if (!std::exchange(is_reclaiming_, true)) loop_.spawn_task(reclaim_space());
+}
+
+Task<> WritePipeline::reclaim_space() {
+  co_await loop_.yield_thread();
+  bool is_idle = false;
+  while (deletion_time_) {
+    const bool is_due = is_idle || 2 * deleted_byte_count_ > active_buffer_->get_byte_count() ||
+                        loop_.get_time() - *deletion_time_ >= kMaxReclaimDelay;
+    if (is_due && !context_.key_value_store.has_compaction_backlog()) co_await flush_writes();
+    const uint64_t sealed_count = sealed_count_;
+    const size_t byte_count = active_buffer_->get_byte_count();
+    co_await loop_.sleep_for(kMinReclaimInterval);
+    is_idle = sealed_count_ == sealed_count &&
+              active_buffer_->get_byte_count() < byte_count + kMaxIdleGrowth;
+  }
+  is_reclaiming_ = false;
+}
+
 void WritePipeline::seal_active_buffer() {
+  deleted_byte_count_ = 0;
+  deletion_time_.reset();
   active_buffer_->newer_buffer = std::make_shared<WriteBuffer>();
   active_buffer_ = active_buffer_->newer_buffer;
   if (sealed_count_++ == committed_count_) start_commit();

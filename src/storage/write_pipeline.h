@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "runtime/wait_queue.h"
 #include "storage/engine_context.h"
@@ -29,8 +30,15 @@ class WritePipeline {
   [[nodiscard]] bool is_overloaded() const { return sealed_count_ - committed_count_ > 1; }
   // Returns when all earlier writes, and the current horizon, are durable.
   Task<> flush_writes();
+  [[nodiscard]] size_t count_bytes() const;
+  // The active buffer deletes `byte_count` bytes. To free the space, it is committed before it is
+  // full if deletions outweigh its other contents, if the loop is idle, or after a few minutes.
+  void record_deletion(uint64_t byte_count);
+  // True if a batch with keys that start with `prefix` may be committed ahead of the buffers.
+  [[nodiscard]] bool can_be_bypassed(std::string_view prefix) const;
 
  private:
+  Task<> reclaim_space();
   void seal_active_buffer();
   void start_commit();
   void finish_commit(Timestamp horizon);
@@ -48,6 +56,10 @@ class WritePipeline {
   uint64_t committed_count_ = 0;
   Timestamp durable_horizon_;
   WaitQueue commit_waiters_;
+  // What the active buffer deletes, and since when.
+  std::optional<TimePoint> deletion_time_;
+  uint64_t deleted_byte_count_ = 0;
+  bool is_reclaiming_ = false;
 };
 
 }  // namespace tessera

@@ -18,6 +18,7 @@ class ExecutionService {
   void cancel_connection(ConnectionId connection_id);
   // Returns a lower bound of the snapshots that requests use now or take later.
   Timestamp find_oldest_snapshot();
+  [[nodiscard]] bool has_running_request() const { return !streams_.empty(); }
 
  private:
   // A running request.

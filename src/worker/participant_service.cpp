@@ -55,6 +55,7 @@ Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
 void ParticipantService::fill_report(LoopReport& report) {
   report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
   report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+  report.has_running_statement = executions_.has_running_request();
 }
 
 std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id) {

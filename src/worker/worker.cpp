@@ -76,4 +76,6 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
 
 Worker::~Worker() = default;
 
+Task<> Worker::hand_over_primaries() { return components_->cluster_client->hand_over_primaries(); }
+
 }  // namespace tessera

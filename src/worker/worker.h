@@ -24,6 +24,9 @@ class Worker {
   Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options);
   ~Worker();
 
+  // Prepares an exit that clients do not notice: see ClusterClient. Run it on loop 0.
+  Task<> hand_over_primaries();
+
  private:
   struct Components;
   std::unique_ptr<Components> components_;

@@ -81,6 +81,16 @@ def run_writer(cluster: LocalCluster) -> Iterator[None]:
     assert_intact_table(cluster, writer.result())
 
 
+def test_rolling_restart_under_writes(cluster: LocalCluster) -> None:
+    connection = create_table(cluster)
+    with run_writer(cluster):
+        for name in count_replicas(connection):
+            cluster.signal_nodes(signal.SIGTERM, name)
+            wait_until(lambda: name not in cluster.get_pids())
+            assert cluster.read_log(name).endswith("stopped\n")
+            cluster.start_nodes()
+
+
 def test_move_under_writes_and_back(cluster: LocalCluster) -> None:
     connection = create_table(cluster)
     source, *followers = get_placement(connection)[0]

@@ -127,7 +127,8 @@ size_t stop_nodes(const ClusterLayout& layout, const std::vector<LocalNode>& nod
       return node.role != role || !find_running_pid(layout, node);
     });
     stopped_count += running_nodes.size();
-    running_nodes = signal_nodes(layout, running_nodes, SIGTERM,
+    // SIGINT skips the handover, for which no node would remain.
+    running_nodes = signal_nodes(layout, running_nodes, role == kEtcdRole ? SIGTERM : SIGINT,
                                  role == kEtcdRole ? kEtcdStopTimeout : kStopTimeout);
     running_nodes = signal_nodes(layout, running_nodes, SIGKILL, kStopTimeout);
     if (!running_nodes.empty()) {

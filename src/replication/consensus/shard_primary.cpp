@@ -75,6 +75,9 @@ void ShardPrimary::update_followers() {
     }
   }
   update_transfer_target();
+  is_moving_ |= transfer_target_ != 0 ||
+                !std::ranges::is_permutation(members, replica_.get_placement().replicas);
+  if (is_moving_) schedule_move_step();
 }
 
 void ShardPrimary::replicate_entries() {
@@ -196,6 +199,7 @@ void ShardPrimary::advance_commit_index() {
   }
   replica_.set_replicated_index(std::min(replicated_index_, learner_index));
   start_serving_if_ready();
+  if (is_moving_) schedule_move_step();
 }
 
 // When two members become three, the new one and the primary are a majority. If the primary then
@@ -272,6 +276,7 @@ void ShardPrimary::start_serving_if_ready() {
   is_serving_ = true;
   loop_.use_ceiling(loop_.get_context().clock.generate_timestamp(), now);
   replica_.get_state_machine().start_primary(replica_.get_epoch());
+  loop_.get_context().request_report();
 }
 
 // The bound can only fall, and a late vote that lowers it calls start_serving_if_ready.
@@ -301,13 +306,8 @@ void ShardPrimary::handle_tick(TimePoint now) {
   if (is_serving_ && !has_majority(now)) stop_serving();
   start_serving_if_ready();
   if (!is_serving_) return;
-  if (unreported_membership_index_ > 0 &&
-      unreported_membership_index_ <= replica_.get_commit_index()) {
-    unreported_membership_index_ = 0;
-    loop_.get_context().request_report();
-  }
-  advance_move(now);
-  change_membership();
+  record_catch_up_progress(now);
+  advance_move();
 }
 
 void ShardPrimary::change_membership() {

@@ -37,6 +37,8 @@ class ShardPrimary {
   void stop_serving();
   void handle_tick(TimePoint now);
   void handle_late_vote(const proto::ShardVote& vote);
+  // `node_id` has imported a copy from this replica.
+  void handle_copy_end(NodeId node_id);
 
   // Adds this shard's part to `request` for `link`, and the size of its entries, which are lent
   // from the log, to `entry_byte_count`.
@@ -90,6 +92,8 @@ class ShardPrimary {
       // The next probe is due at the next tick.
       kAwaitingCopy,
     } mode = Mode::kStreaming;
+
+    [[nodiscard]] bool is_streaming() const { return mode == Mode::kStreaming && match_index > 0; }
   };
 
   Follower* find_follower(const SentAppend& append);
@@ -107,7 +111,12 @@ class ShardPrimary {
   [[nodiscard]] const Follower* find_transfer_target() const;
   // Makes `transfer_target_` that of the placement, and ends a cutover to another target.
   void update_transfer_target();
-  void advance_move(TimePoint now);
+  void record_catch_up_progress(TimePoint now);
+  void start_cutover_if_ready(TimePoint now);
+  // Takes the step toward the placement that is due, if any.
+  void advance_move();
+  // Calls advance_move in the next loop iteration.
+  void schedule_move_step();
 
   ReplicationLoop& loop_;
   ShardReplica& replica_;
@@ -128,6 +137,9 @@ class ShardPrimary {
   NodeId transfer_target_ = 0;
   // Exists only while serving with a transfer target.
   std::optional<ShardCutover> cutover_;
+  // The shard may not have reached its placement, so each acknowledgement can make a step due.
+  bool is_moving_ = false;
+  bool is_move_step_scheduled_ = false;
   bool is_serving_ = false;
   bool has_served_ = false;
   bool is_awaiting_lease_expiry_ = false;

@@ -32,21 +32,49 @@ bool ShardPrimary::has_target_whole_log() const {
          replica_.get_commit_index() == log_.get_last_index();
 }
 
-void ShardPrimary::advance_move(TimePoint now) {
-  CatchUpTracker& tracker = replica_.get_catch_up_tracker();
-  const auto is_streaming = [](const Follower& follower) {
-    return follower.mode == Follower::Mode::kStreaming && follower.match_index > 0;
-  };
-  for (const Follower& follower : followers_) {
-    if (!is_streaming(follower)) continue;
-    tracker.record_match(follower.node_id, follower.match_index, is_move_target(follower.node_id),
-                         follower.is_backlogged, now);
+void ShardPrimary::handle_copy_end(NodeId node_id) {
+  auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+  if (follower == followers_.end() || follower->mode != Follower::Mode::kAwaitingCopy) return;
+  follower->mode = Follower::Mode::kProbeDue;
+  enqueue_follower(*follower);
+}
+
+void ShardPrimary::schedule_move_step() {
+  if (std::exchange(is_move_step_scheduled_, true)) return;
+  loop_.get_event_loop().post_callback([&replica = replica_] {
+    ShardPrimary* primary = replica.get_primary();
+    if (primary == nullptr) return;
+    primary->is_move_step_scheduled_ = false;
+    if (primary->is_serving_) primary->advance_move();
+  });
+}
+
+void ShardPrimary::advance_move() {
+  if (unreported_membership_index_ > 0 &&
+      unreported_membership_index_ <= replica_.get_commit_index()) {
+    unreported_membership_index_ = 0;
+    loop_.get_context().request_report();
   }
+  if (transfer_target_ != 0) start_cutover_if_ready(loop_.get_time());
+  change_membership();
+  if (is_moving_) is_moving_ = create_progress_report().has_value();
+}
+
+void ShardPrimary::record_catch_up_progress(TimePoint now) {
+  for (const Follower& follower : followers_) {
+    if (!follower.is_streaming()) continue;
+    replica_.get_catch_up_tracker().record_match(follower.node_id, follower.match_index,
+                                                 is_move_target(follower.node_id),
+                                                 follower.is_backlogged, now);
+  }
+}
+
+void ShardPrimary::start_cutover_if_ready(TimePoint now) {
   const Follower* target = find_transfer_target();
-  if (target == nullptr || !target->is_member || !is_streaming(*target) || target->is_backlogged ||
+  if (target == nullptr || !target->is_member || !target->is_streaming() || target->is_backlogged ||
       !target->link->is_responsive(now) || target->match_index < target->catch_up_index ||
       log_.get_membership_index() > replica_.get_commit_index() ||
-      !tracker.is_lag_small(target->node_id, target->match_index)) {
+      !replica_.get_catch_up_tracker().is_lag_small(target->node_id, target->match_index)) {
     return;
   }
   if (!cutover_) cutover_.emplace(loop_, replica_);

@@ -108,6 +108,12 @@ class ShardReplica final : public Replica {
   void enqueue_apply();
   void apply_entries(TimePoint deadline);
   void trim_log();
+  std::string encode_checkpoint();
+  void store_checkpoint(std::string_view encoded);
+  Task<> restore_checkpoint(proto::ReplicaCheckpoint checkpoint);
+  // Writes a record with the replica's present state, whose rows `replacement` restores.
+  Task<> write_replacement(proto::ReplicaReplacement replacement);
+  Task<> replay_replacement(const proto::ReplicaReplacement& replacement);
   Task<> mark_data_missing();
   Task<> copy_shard(PeerLink& source);
   Task<> delete_data(LogIndex removal_index);

@@ -1,10 +1,21 @@
 // The parts of ShardReplica that replace its durable state: checkpoints, recovery, copy, deletion.
+//
+// A copy or a deletion is durable through a ReplicaReplacement in the log, so it needs no flush of
+// the write buffer that the loop's shards share. Recovery starts from the last replacement, or from
+// the store's checkpoint if that is as recent. Invariants:
+// - The store keeps a prefix of its ordinary writes, and each replacement writes a checkpoint to
+// it.
+//   A store with an older checkpoint therefore has no ordinary write from after the replacement.
+// - No row is deleted or imported before a replacement that marks the data as missing is durable.
+//   This covers the changes that bypass the write buffer.
+// - Earlier replacements are never replayed: they would delete the rows that bypassed it.
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <limits>
 #include <stdexcept>
+#include <vector>
 
 #include "common/corruption_error.h"
 #include "replication/consensus/shard_replica.h"
@@ -16,6 +27,31 @@ namespace {
 
 constexpr uint32_t kCheckpointVersion = 1;
 constexpr char kCheckpointKey[] = "checkpoint";
+// A larger checkpoint is worth a flush, and its sync would delay the commits of all shards.
+constexpr size_t kMaxLoggedCheckpointSize = size_t{4} << 20;
+
+proto::ReplicaCheckpoint parse_checkpoint(const std::string& encoded) {
+  proto::ReplicaCheckpoint checkpoint;
+  if (!checkpoint.ParseFromString(encoded)) throw CorruptionError("malformed checkpoint");
+  if (checkpoint.version() != kCheckpointVersion) {
+    throw std::runtime_error(fmt::format("checkpoint version is {}; expected {}",
+                                         checkpoint.version(), kCheckpointVersion));
+  }
+  return checkpoint;
+}
+
+Task<> wait_until_durable(ReplicationLoop& loop) {
+  struct Sync {
+    bool is_finished = false;
+    WaitQueue finished;
+  };
+  const auto sync = std::make_shared<Sync>();
+  loop.get_log_writer().call_when_durable([sync] {
+    sync->is_finished = true;
+    sync->finished.notify_all();
+  });
+  while (!sync->is_finished) co_await sync->finished.wait_for_notification(loop.get_event_loop());
+}
 
 }  // namespace
 
@@ -29,8 +65,7 @@ Task<std::optional<std::string>> read_checkpoint(MvccStore& store, ShardId shard
 
 // A checkpoint holds the unapplied entries and the epoch too, so no earlier record is needed. The
 // store keeps a prefix of its writes, so a checkpoint implies the writes of the entries in `state`.
-void ShardReplica::write_checkpoint() {
-  if (!std::exchange(needs_checkpoint_, false)) return;
+std::string ShardReplica::encode_checkpoint() {
   proto::ReplicaCheckpoint checkpoint;
   checkpoint.set_version(kCheckpointVersion);
   checkpoint.set_sequence(record_sequence_);
@@ -40,51 +75,87 @@ void ShardReplica::write_checkpoint() {
   *checkpoint.mutable_base() = log_.describe_applied_entry();
   log_.lend_entries(log_.get_applied_index() + 1, std::numeric_limits<size_t>::max(),
                     *checkpoint.mutable_entries());
-  const std::string encoded = checkpoint.SerializeAsString();
+  std::string encoded = checkpoint.SerializeAsString();
   ShardLog::reclaim_entries(*checkpoint.mutable_entries());
   if (encoded.empty()) {
-    return loop_.terminate_process(
+    loop_.terminate_process(
         fmt::format("the checkpoint of shard {} exceeds the size limit of 2 GiB", shard_id_));
   }
+  return encoded;
+}
+
+void ShardReplica::write_checkpoint() {
+  if (needs_checkpoint_) store_checkpoint(encode_checkpoint());
+}
+
+void ShardReplica::store_checkpoint(std::string_view encoded) {
+  needs_checkpoint_ = false;
+  if (encoded.empty()) return;
   loop_.get_store().write_record(RecordSpace::kReplicaState, shard_id_, kCheckpointKey, encoded);
+}
+
+Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
+  proto::LogRecord record;
+  record.set_sequence(++record_sequence_);
+  record.set_epoch(epoch_);
+  replacement.set_checkpoint(encode_checkpoint());
+  replacement.set_garbage_collection_horizon(loop_.get_store().get_garbage_collection_horizon());
+  store_checkpoint(replacement.checkpoint());
+  const bool is_logged = replacement.checkpoint().size() <= kMaxLoggedCheckpointSize;
+  if (is_logged) *record.mutable_replacement() = std::move(replacement);
+  loop_.get_log_writer().write_record(shard_id_, record);
+  if (is_appointed()) await_record_sync();
+  if (!is_logged) co_await loop_.get_store().flush_writes();
 }
 
 Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint,
                                    std::string records) {
-  if (encoded_checkpoint) {
-    proto::ReplicaCheckpoint checkpoint;
-    if (!checkpoint.ParseFromString(*encoded_checkpoint)) {
-      throw CorruptionError("malformed checkpoint");
-    }
-    if (checkpoint.version() != kCheckpointVersion) {
-      throw std::runtime_error(fmt::format("checkpoint version is {}; expected {}",
-                                           checkpoint.version(), kCheckpointVersion));
-    }
-    is_data_missing_ = checkpoint.is_data_missing();
-    record_sequence_ = checkpoint.sequence();
-    epoch_ = checkpoint.epoch();
-    log_.install_base(checkpoint.base());
-    commit_index_ = log_.get_applied_index();
-    for (proto::LogEntry& entry : *checkpoint.mutable_entries()) {
-      log_.append_entry(std::move(entry));
-    }
-    // An empty store is the valid state of an empty log.
-    if (is_data_missing_ && log_.get_last_index() == 0) {
-      co_await loop_.get_store().clear_shard(shard_id_);
-      // A worker without other writes would never flush the deletion.
-      co_await loop_.get_copier().flush_store();
-      is_data_missing_ = false;
-    }
-    state_machine_->restore_state(checkpoint.state());
-  }
-  split_records(records, [this](ShardId, std::string_view encoded_record) {
-    replay_record(parse_record(encoded_record));
+  proto::ReplicaCheckpoint checkpoint;
+  if (encoded_checkpoint) checkpoint = parse_checkpoint(*encoded_checkpoint);
+  std::optional<proto::ReplicaReplacement> replacement;
+  std::vector<proto::LogRecord> later_records;
+  split_records(records, [&](ShardId, std::string_view encoded_record) {
+    proto::LogRecord record = parse_record(encoded_record);
+    if (record.sequence() <= checkpoint.sequence()) return;
+    if (!record.has_replacement()) return later_records.push_back(std::move(record));
+    replacement = std::move(*record.mutable_replacement());
+    later_records.clear();
   });
+  if (replacement) {
+    co_await replay_replacement(*replacement);
+  } else if (encoded_checkpoint) {
+    co_await restore_checkpoint(std::move(checkpoint));
+  }
+  for (proto::LogRecord& record : later_records) replay_record(std::move(record));
   used_epoch_ = epoch_;
 }
 
+Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
+  is_data_missing_ = checkpoint.is_data_missing();
+  record_sequence_ = checkpoint.sequence();
+  epoch_ = checkpoint.epoch();
+  log_.install_base(checkpoint.base());
+  commit_index_ = log_.get_applied_index();
+  for (proto::LogEntry& entry : *checkpoint.mutable_entries()) log_.append_entry(std::move(entry));
+  // An empty store is the valid state of an empty log.
+  if (is_data_missing_ && log_.get_last_index() == 0) {
+    co_await loop_.get_store().clear_shard(shard_id_);
+    is_data_missing_ = false;
+  }
+  state_machine_->restore_state(checkpoint.state());
+}
+
+Task<> ShardReplica::replay_replacement(const proto::ReplicaReplacement& replacement) {
+  MvccStore& store = loop_.get_store();
+  store.raise_garbage_collection_horizon(replacement.garbage_collection_horizon());
+  if (replacement.clears_store()) co_await store.clear_shard(shard_id_);
+  for (const std::string& chunk : replacement.chunks())
+    co_await store.replay_shard_chunk(shard_id_, chunk);
+  co_await restore_checkpoint(parse_checkpoint(replacement.checkpoint()));
+  store_checkpoint(encode_checkpoint());
+}
+
 void ShardReplica::replay_record(proto::LogRecord record) {
-  if (record.sequence() <= record_sequence_) return;
   if (record.sequence() != ++record_sequence_) {
     throw CorruptionError(
         fmt::format("found log record {}; expected {}", record.sequence(), record_sequence_));
@@ -110,14 +181,13 @@ std::optional<std::pair<proto::LogBase, std::string>> ShardReplica::save_state_f
   return std::pair(log_.describe_applied_entry(), state_machine_->save_state());
 }
 
-// The store keeps a prefix of its writes, so the checkpoint is durable before any later deletion.
 Task<> ShardReplica::mark_data_missing() {
   if (is_data_missing_) co_return;
   co_await state_machine_->detach_readers();
   is_data_missing_ = true;
   state_machine_->restore_state({});
-  needs_checkpoint_ = true;
-  write_checkpoint();
+  co_await write_replacement({});
+  co_await wait_until_durable(loop_);
 }
 
 void ShardReplica::start_copy(PeerLink& source) {
@@ -132,21 +202,18 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
   ShardCopier& copier = loop_.get_copier();
   co_await mark_data_missing();
   co_await copier.acquire_import_slot();
-  std::optional<std::pair<proto::LogBase, std::string>> copy;
+  std::optional<ImportedShard> copy;
   // In a later epoch the source is likely to be unreachable.
   if (epoch == epoch_) {
     copy = co_await copier.import_shard(source, *this);
   }
   copier.release_import_slot();
   if (copy) {
-    log_.install_base(copy->first);
+    log_.install_base(copy->base);
     commit_index_ = log_.get_applied_index();
-    state_machine_->restore_state(copy->second);
-    copy.reset();
+    state_machine_->restore_state(std::exchange(copy->state, {}));
     is_data_missing_ = false;
-    needs_checkpoint_ = true;
-    write_checkpoint();
-    co_await copier.flush_store(/*can_wait=*/!is_appointed());
+    co_await write_replacement(std::move(copy->replacement));
   }
   is_copying_ = false;
   if (takeover_ != nullptr) takeover_->handle_copy_end(source);
@@ -172,13 +239,11 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   log_.truncate_entries(log_.get_applied_index() + 1);
   log_.install_base({});
   commit_index_ = 0;
-  needs_checkpoint_ = true;
-  write_checkpoint();
   co_await loop_.get_store().clear_shard(shard_id_);
   is_data_missing_ = false;
-  needs_checkpoint_ = true;
-  write_checkpoint();
-  co_await loop_.get_copier().flush_store(/*can_wait=*/true);
+  proto::ReplicaReplacement deletion;
+  deletion.set_clears_store(true);
+  co_await write_replacement(std::move(deletion));
   is_copying_ = false;
   advance_takeover();
 }

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
@@ -14,11 +13,8 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kMinFlushInterval = 500ms;
-constexpr Duration kMaxFlushDelay = 8s;
-// Compacting a flush can rewrite all of the loop's data. Flushes that many copies and deletions
-// share are spaced so that this happens at this rate at most (journal/rebalancing.md).
-constexpr double kRewrittenBytesPerSecond = 10e6;
+// An export duplicates the shard's buffered writes in memory, unless they are this much of all.
+constexpr double kMinFlushedShare = 0.25;
 constexpr size_t kMaxConcurrentImports = 4;
 constexpr size_t kStatePartSize = size_t{1} << 20;
 // An export keeps table files on the disk.
@@ -51,44 +47,13 @@ void ShardCopier::release_import_slot() {
   import_finished_.notify_all();
 }
 
-Task<> ShardCopier::flush_store(bool can_wait) {
-  const TimePoint deadline = loop_.get_time() + (can_wait ? kMaxFlushDelay : 0s);
-  // A flush that is already running can have missed the caller's writes.
-  const uint64_t required_count = started_flush_count_ + 1;
-  ++flush_waiter_count_;
-  while (finished_flush_count_ < required_count) {
-    if (started_flush_count_ > finished_flush_count_) {
-      co_await flush_finished_.wait_for_notification(loop_.get_event_loop());
-      continue;
-    }
-    const TimePoint now = loop_.get_time();
-    const Duration interval =
-        std::clamp(rewrite_interval_, kMinFlushInterval, flush_waiter_count_ * kMinFlushInterval);
-    if (now < deadline &&
-        (now < flush_end_time_ + interval || loop_.get_store().has_compaction_backlog())) {
-      co_await flush_finished_.wait_for_notification(loop_.get_event_loop(),
-                                                     now + kReplicationTickInterval);
-      continue;
-    }
-    ++started_flush_count_;
-    co_await loop_.get_store().flush_writes();
-    ++finished_flush_count_;
-    flush_end_time_ = loop_.get_time();
-    flush_finished_.notify_all();
-    if (can_wait) co_await measure_rewrite_interval();
+Task<> ShardCopier::import_chunk(ShardId shard_id, std::string chunk,
+                                 proto::ReplicaReplacement& replacement) {
+  if (co_await loop_.get_store().import_shard_chunk(shard_id, chunk)) {
+    replacement.add_chunks(std::move(chunk));
+  } else {
+    replacement.set_clears_store(false);
   }
-  --flush_waiter_count_;
-}
-
-Task<> ShardCopier::measure_rewrite_interval() {
-  std::vector<ShardId> shard_ids;
-  for (ShardId shard_id = 0; shard_id < loop_.get_view().get_shard_count(); ++shard_id) {
-    if (loop_.find_replica(shard_id) != nullptr) shard_ids.push_back(shard_id);
-  }
-  const std::vector<uint64_t> sizes =
-      co_await loop_.get_store().estimate_shard_sizes(std::move(shard_ids), {});
-  rewrite_interval_ = std::chrono::duration_cast<Duration>(
-      std::accumulate(sizes.begin(), sizes.end(), 0.0) / kRewrittenBytesPerSecond * 1s);
 }
 
 Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
@@ -114,8 +79,8 @@ Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
   }
 }
 
-Task<std::optional<std::pair<proto::LogBase, std::string>>> ShardCopier::import_shard(
-    PeerLink& source, ShardReplica& replica) {
+Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
+                                                             ShardReplica& replica) {
   MvccStore& store = loop_.get_store();
   const ShardId shard_id = replica.get_shard_id();
   proto::ShardCopyRequest request;
@@ -130,30 +95,34 @@ Task<std::optional<std::pair<proto::LogBase, std::string>>> ShardCopier::import_
   co_await store.clear_shard(shard_id);
   while (store.is_overloaded()) co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
 
-  std::string state;
+  ImportedShard copy;
+  copy.replacement.set_clears_store(true);
   bool was_placed = false;
   std::optional<proto::ShardCopyResponse> part = co_await fetch_part(source, replica, request);
   while (part) {
-    state += part->state_part();
-    if (part->is_finished()) co_return std::pair(part->base(), std::move(state));
+    copy.state += part->state_part();
+    if (part->is_finished()) break;
     // The move has been canceled if this worker has left the placement.
     const bool is_placed =
         contains_node(replica.get_placement().replicas, loop_.get_local_node_id());
     if (std::exchange(was_placed, is_placed) && !is_placed) break;
     request.set_part_index(request.part_index() + 1);
-    const std::string chunk = std::move(*part->mutable_chunk());
+    std::string chunk = std::move(*part->mutable_chunk());
     TaskGroup steps(loop_.get_event_loop());
     steps.start_task(fetch_part(source, replica, request), part);
-    if (!chunk.empty()) steps.start_task(store.import_shard_chunk(shard_id, chunk));
+    if (!chunk.empty())
+      steps.start_task(import_chunk(shard_id, std::move(chunk), copy.replacement));
     co_await steps.wait_for_tasks();
   }
-  request.set_is_cancellation(true);
+  request.set_is_end(true);
   source.get_rpc_peer().send_message(request);
-  co_return std::nullopt;
+  if (!part || !part->is_finished()) co_return std::nullopt;
+  copy.base = part->base();
+  co_return copy;
 }
 
 void ShardCopier::refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
-  if (request.is_cancellation()) return;
+  if (request.is_end()) return;
   loop_.get_context().rpc_node.send_error(
       caller, SqlError(SqlState::kConnectionFailure, "copy {} of shard {} is not available",
                        request.copy_id(), request.shard_id()));
@@ -162,16 +131,16 @@ void ShardCopier::refuse_request(const proto::ShardCopyRequest& request, RpcCall
 void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
   if (const auto found = exports_.find(request.copy_id()); found != exports_.end()) {
     Export& shard_export = *found->second;
-    if (shard_export.request.is_cancellation() ||
-        (request.part_index() < shard_export.request.part_index() && !request.is_cancellation())) {
+    if (shard_export.request.is_end() ||
+        (request.part_index() < shard_export.request.part_index() && !request.is_end())) {
       return refuse_request(request, caller);
     }
     shard_export.request = request;
-    if (!request.is_cancellation()) shard_export.caller = caller;
+    if (!request.is_end()) shard_export.caller = caller;
     return shard_export.request_arrived.notify_all();
   }
   ShardReplica* replica = loop_.find_replica(request.shard_id());
-  if (replica == nullptr || request.part_index() != 0 || request.is_cancellation()) {
+  if (replica == nullptr || request.part_index() != 0 || request.is_end()) {
     return refuse_request(request, caller);
   }
   loop_.get_event_loop().spawn_task(serve_export(*replica, request, caller));
@@ -182,7 +151,7 @@ Task<> ShardCopier::serve_export(ShardReplica& replica, proto::ShardCopyRequest 
   Export shard_export{.request = request, .caller = caller};
   exports_.emplace(request.copy_id(), &shard_export);
   const absl::Cleanup unregister_export = [&] { exports_.erase(request.copy_id()); };
-  co_await loop_.get_store().limit_buffered_writes(request.shard_id());
+  co_await loop_.get_store().limit_buffered_writes(request.shard_id(), kMinFlushedShare);
   if (auto saved = replica.save_state_for_copy(request.commit_index(), request.commit_epoch())) {
     shard_export.exporter = loop_.get_store().export_shard(request.shard_id());
     std::tie(shard_export.base, shard_export.state) = std::move(*saved);
@@ -216,6 +185,8 @@ Task<> ShardCopier::send_parts(ShardReplica& replica, Export& shard_export) {
   shard_export.exporter.reset();
   shard_export.state = std::string();
   co_await wait_for_request(shard_export, part_index, sent_part, kResumeTimeout);
+  if (ShardPrimary* primary = replica.get_primary())
+    primary->handle_copy_end(shard_export.request.sender_id());
 }
 
 Task<proto::ShardCopyResponse> ShardCopier::read_part(Export& shard_export) {
@@ -236,7 +207,7 @@ Task<bool> ShardCopier::wait_for_request(Export& shard_export, uint64_t part_ind
                                          const proto::ShardCopyResponse& previous_part,
                                          Duration timeout) {
   const TimePoint deadline = loop_.get_time() + timeout;
-  while (!shard_export.request.is_cancellation()) {
+  while (!shard_export.request.is_end()) {
     if (const std::optional<RpcCaller> caller = shard_export.caller) {
       if (shard_export.request.part_index() == part_index) co_return true;
       if (shard_export.request.part_index() + 1 != part_index) break;

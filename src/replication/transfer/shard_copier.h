@@ -27,6 +27,15 @@ class CopyRateLimiter {
   TimePoint next_time_ = TimePoint::min();
 };
 
+// A copy whose rows are in the store.
+struct ImportedShard {
+  // The state machine's state, and its last entry.
+  std::string state;
+  proto::LogBase base;
+  // What a recovery needs to restore the rows. It has no checkpoint yet.
+  proto::ReplicaReplacement replacement;
+};
+
 // Transfers whole shards between the stores of two workers, for one event loop. The receiver pulls
 // parts of about 1 MiB, so it sets the pace. While it imports one part, the next one travels and
 // the source reads a third. After a broken connection it asks for the same part again. A copy
@@ -42,12 +51,8 @@ class ShardCopier {
   Task<> acquire_import_slot();
   void release_import_slot();
   // Replaces the shard's data in the store by the source's, which includes the committed entries of
-  // `replica`. Returns the state machine's state and its last entry, or nothing after a failure.
-  Task<std::optional<std::pair<proto::LogBase, std::string>>> import_shard(PeerLink& source,
-                                                                           ShardReplica& replica);
-  // Like MvccStore::flush_writes, but concurrent callers share one flush. Each flush adds a table
-  // file that has to be compacted, so one that `can_wait` is spaced out and yields to compactions.
-  Task<> flush_store(bool can_wait = false);
+  // `replica`. Returns nothing after a failure.
+  Task<std::optional<ImportedShard>> import_shard(PeerLink& source, ShardReplica& replica);
 
   // ---- Source ----
 
@@ -65,7 +70,7 @@ class ShardCopier {
     WaitQueue request_arrived;
   };
 
-  Task<> measure_rewrite_interval();
+  Task<> import_chunk(ShardId shard_id, std::string chunk, proto::ReplicaReplacement& replacement);
   // Returns nothing after a failure that repeating `request` does not overcome.
   Task<std::optional<proto::ShardCopyResponse>> fetch_part(PeerLink& source, ShardReplica& replica,
                                                            const proto::ShardCopyRequest& request);
@@ -81,12 +86,6 @@ class ShardCopier {
   CopyRateLimiter& rate_limiter_;
   size_t import_count_ = 0;
   WaitQueue import_finished_;
-  uint64_t started_flush_count_ = 0;
-  uint64_t finished_flush_count_ = 0;
-  TimePoint flush_end_time_ = TimePoint::min();
-  int flush_waiter_count_ = 0;
-  Duration rewrite_interval_{};
-  WaitQueue flush_finished_;
   // By copy id. Each belongs to its serve_export task.
   std::map<uint64_t, Export*> exports_;
 };

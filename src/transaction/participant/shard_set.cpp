@@ -51,7 +51,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
       if (auto primary = stopped.lock()) primaries.push_back(std::move(primary));
     }
     if (primaries.empty()) co_return;
-    co_await environment.store.limit_buffered_writes(state_.get_shard_id());
+    co_await environment.store.limit_buffered_writes(state_.get_shard_id(), /*min_share=*/0);
     const auto rows = environment.store.create_shard_snapshot(state_.get_shard_id());
     for (const auto& primary : primaries) primary->detach_from_replica(rows);
     for (const auto& primary : primaries) {

@@ -9,6 +9,7 @@
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
+#include "worker/worker.h"
 
 namespace tessera {
 namespace {
@@ -152,6 +153,51 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
               std::to_string(clients.deposit_count));
     EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
   }
+}
+
+// Does what SIGTERM does, and returns its duration.
+Duration stop_worker(CutoverCluster& cluster, SimulatedCluster::WorkerNode& worker) {
+  const Duration start_time = cluster.simulator.get_elapsed_time();
+  cluster.simulator.run_task(worker.process.get_loop(0), worker.role->hand_over_primaries());
+  worker.process.crash_process();
+  return cluster.simulator.get_elapsed_time() - start_time;
+}
+
+TEST(Cutover, RollingRestartCausesNoClientError) {
+  for (const uint64_t seed : list_seeds(4)) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    CutoverCluster cluster(seed, 1 + seed % 2);
+    ClientGroup clients(cluster);
+    start_mixed_clients(cluster, clients);
+    for (SimulatedCluster::WorkerNode& worker : cluster.workers) {
+      EXPECT_LT(stop_worker(cluster, worker), 5s);
+      cluster.simulator.run_for(cluster.simulator.generate_duration(0ms, 2s));
+      worker.process.restart_process();
+      // The next worker stops before or after this one has got its primaries back.
+      cluster.simulator.run_for(cluster.simulator.generate_duration(100ms, 5s));
+    }
+    clients.stop_clients();
+    ASSERT_THAT(clients.errors, IsEmpty());
+    EXPECT_LT(clients.longest_latency, 500ms);
+    EXPECT_EQ(cluster.run_with_retries(make_balance_query(cluster.accounts[63])),
+              std::to_string(clients.deposit_count));
+  }
+}
+
+TEST(Cutover, StoppingWorkerWaitsForALaggingReplicaButNotForADeadOneOrTheController) {
+  CutoverCluster cluster;
+  auto& workers = cluster.workers;
+  for (const size_t index : {1, 2, 3}) {
+    cluster.simulator.partition_processes(workers[0].process, workers[index].process);
+  }
+  workers[0].process.restart_process();
+  cluster.simulator.run_for(1s);
+  EXPECT_GE(stop_worker(cluster, workers[1]), 10s);
+  workers[0].process.crash_process();
+  cluster.simulator.run_for(2s);
+  EXPECT_LT(stop_worker(cluster, workers[2]), 500ms);
+  for (SimulatedProcess* controller : cluster.controllers) controller->crash_process();
+  EXPECT_LT(stop_worker(cluster, workers[3]), 1s);
 }
 
 void verify_move_of_hot_shard(CutoverCluster& cluster, ClientGroup& clients) {

@@ -168,7 +168,7 @@ void FaultInjector::crash_process(SimulatedProcess& process) {
 
 void FaultInjector::replace_disk() {
   const size_t index = draw_below(cluster_.shape.replica_count / 2);
-  auto& [process, key_value_store] = cluster_.workers[index];
+  auto& [process, key_value_store, role] = cluster_.workers[index];
   DiskImage current{process.get_disk().save_image(), key_value_store};
   current.key_value_store.set_overloaded(false);
   current.key_value_store.set_full(false);

@@ -71,7 +71,7 @@ std::vector<std::string> PlacementChecker::find_violations(SqlClient& client) {
     if (replicas.size() != cluster_.shape.replica_count || replicas[0] != row[1]) {
       violations.push_back(fmt::format("shard has the placement {}", row));
     }
-    for (auto& [process, store] : cluster_.workers) {
+    for (auto& [process, store, role] : cluster_.workers) {
       const bool is_placed = std::ranges::count(replicas, process.get_name()) > 0;
       if (is_placed && !process.is_running()) {
         violations.push_back(fmt::format("{} of shard {} is down", process.get_name(), row));
@@ -81,7 +81,7 @@ std::vector<std::string> PlacementChecker::find_violations(SqlClient& client) {
       }
     }
   }
-  for (const auto& [process, store] : cluster_.workers) {
+  for (const auto& [process, store, role] : cluster_.workers) {
     const proto::NodeHeartbeatRequest& heartbeat = heartbeats_[process.get_name()];
     if (!process.is_running()) continue;
     for (const proto::ShardProgressReport& progress : heartbeat.shard_progress()) {

@@ -90,7 +90,9 @@ void SimulatedCluster::add_worker() {
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
   node.process.start_role([&node, options](SimulatedProcess& process) {
-    return std::make_shared<Worker>(process, node.key_value_store, options);
+    auto role = std::make_shared<Worker>(process, node.key_value_store, options);
+    node.role = role.get();
+    return role;
   });
 }
 

@@ -13,6 +13,8 @@
 
 namespace tessera {
 
+class Worker;
+
 struct ClusterShape {
   uint32_t worker_count = 3;
   // Further workers, which start without shards.
@@ -35,6 +37,8 @@ class SimulatedCluster {
   struct WorkerNode {
     SimulatedProcess& process;
     SimulatedKeyValueStore key_value_store;
+    // Valid while the process is running.
+    Worker* role = nullptr;
   };
   struct CoordinatorNode {
     SimulatedProcess& process;

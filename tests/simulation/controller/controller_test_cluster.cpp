@@ -38,6 +38,8 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
       }
     }
   }
+  report.sync_delay = node.sync_delay;
+  report.is_active |= node.sync_delay > Duration::zero();
   report.oldest_snapshot = node.role == NodeRole::kWorker
                                ? node.process->get_loop(loop_index).get_wall_time()
                                : node.oldest_snapshot;

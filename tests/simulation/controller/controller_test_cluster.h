@@ -29,6 +29,8 @@ struct TestNode {
   // If false, the members of its shards stay those from before a move.
   bool can_add_members = true;
   uint64_t shard_size_bytes = 0;
+  // If it is not 0, the worker reports that it has requests.
+  Duration sync_delay{};
   Timestamp oldest_snapshot = kMaxTimestamp;
 
   [[nodiscard]] NodeId get_id() const { return derive_node_id(name); }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "metadata/map_file.h"
 #include "simulation/controller/controller_test_cluster.h"
 
 namespace tessera {
@@ -58,6 +59,48 @@ TEST_F(MoveTest, TakesEachStepOnlyAfterThePreviousOne) {
   cluster_.workers[1]->is_lagging = false;
   EXPECT_EQ(cluster_.wait_for_outcome(outcome), "");
   EXPECT_FALSE(has_replica(0, source));
+}
+
+TEST_F(MoveTest, OnlyTheWorkersOfAShardSyncItsMove) {
+  const auto count_syncs = [](const TestNode* worker) {
+    return worker->process->get_disk().get_sync_count();
+  };
+  const TestNode* source = cluster_.workers[0];
+  const TestNode* other = *std::ranges::find_if(
+      cluster_.workers, [this](const TestNode* worker) { return !has_replica(0, *worker); });
+  const uint64_t source_count = count_syncs(source);
+  const uint64_t other_count = count_syncs(other);
+  ASSERT_EQ(
+      cluster_.wait_for_outcome(cluster_.start_request(AdminRequest::MOVE_SHARD, spare_->name, 0)),
+      "");
+  EXPECT_EQ(count_syncs(source), source_count + 3);
+  EXPECT_EQ(count_syncs(other), other_count);
+}
+
+TEST(MapFile, SavesADeltaThatSkipsVersions) {
+  proto::ClusterMapDelta whole_map;
+  whole_map.set_version(1);
+  whole_map.add_shards()->add_replicas(1);
+  proto::ClusterMapDelta delta = whole_map;
+  delta.mutable_shards(0)->set_replicas_version(2);
+  delta.set_version(2);
+  EXPECT_FALSE(must_save_delta(delta, whole_map, /*worker_id=*/2));
+  delta.set_version(3);
+  EXPECT_TRUE(must_save_delta(delta, whole_map, /*worker_id=*/2));
+}
+
+TEST_F(MoveTest, RebalanceSlowsDownWhileRequestsAreDelayed) {
+  for (TestNode* worker : cluster_.workers) worker->can_add_members = false;
+  spare_->sync_delay = 1ms;
+  simulator_.run_for(2s);
+  spare_->sync_delay = 20ms;
+  simulator_.run_for(1s);
+  cluster_.start_request(AdminRequest::REBALANCE);
+  simulator_.run_for(1s);
+  EXPECT_EQ(count_moves(ShardMove::COPYING), 1);
+  spare_->sync_delay = 1ms;
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_moves(ShardMove::COPYING), 8);
 }
 
 TEST_F(MoveTest, BoundsConcurrentCopiesAndCancelsAllMoves) {

@@ -31,11 +31,14 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   void discard_range(std::string_view start_key, std::string_view end_key) override;
   void compact_entries() override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
-  [[nodiscard]] bool has_compaction_backlog() const override { return is_overloaded_; }
+  [[nodiscard]] bool has_compaction_backlog() const override {
+    return is_overloaded_ || has_backlog_;
+  }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  void set_compaction_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   // While the store is full, commit_batch throws without any effect.
   void set_full(bool is_full) { is_full_ = is_full; }
   [[nodiscard]] Timestamp get_horizon() const { return horizon_; }
@@ -57,6 +60,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   uint64_t cache_miss_percent_;
   Timestamp horizon_ = 0;
   bool is_overloaded_ = false;
+  bool has_backlog_ = false;
   bool is_full_ = false;
 };
 
