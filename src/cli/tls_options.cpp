@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <boost/asio/ip/address.hpp>
 #include <stdexcept>
 #include <vector>
 
@@ -53,9 +52,7 @@ std::shared_ptr<const TlsContext> load_tls_context(const std::string& directory)
 }
 
 void require_loopback_address(std::string_view flag, const std::string& address) {
-  const std::string host = parse_socket_address(address).host;
-  boost::system::error_code parse_error;
-  if (host == "localhost" || boost::asio::ip::make_address(host, parse_error).is_loopback()) return;
+  if (is_loopback_address(address)) return;
   throw std::runtime_error(fmt::format(
       "{} {} is not a loopback address, so the node needs --tls-dir (see `tessera certificates "
       "--help`); --insecure or TESSERA_INSECURE=1 runs it without authentication and encryption",

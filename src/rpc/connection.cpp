@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/shared_link_pool.h"
+
 namespace tessera {
 namespace {
 
@@ -16,8 +18,8 @@ constexpr std::string_view kClosedByPeer = "connection closed by the other side"
 
 }  // namespace
 
-void RpcConnection::start_outgoing(std::string address, const RpcMessage& handshake,
-                                   Duration delay) {
+void RpcConnection::start_outgoing(std::string address, const RpcMessage& handshake, Duration delay,
+                                   SharedLinkPool* link_pool) {
   address_ = std::move(address);
   ByteQueue frame;
   append_frame(frame, {.type = FrameType::kHandshake}, &handshake);
@@ -27,7 +29,8 @@ void RpcConnection::start_outgoing(std::string address, const RpcMessage& handsh
     if (!stream) return close_connection(std::move(error));
     send_handshake(std::move(stream), frame);
   };
-  loop_.start_timer(loop_.get_time() + delay, [this, handle_connected] {
+  loop_.start_timer(loop_.get_time() + delay, [this, link_pool, handle_connected] {
+    if (link_pool != nullptr) return link_pool->connect_stream(loop_, address_, handle_connected);
     loop_.get_network().connect_stream(address_, kRpcConnectTimeout, handle_connected);
   });
 }
@@ -201,10 +204,6 @@ void RpcConnection::finish_call(uint64_t request_id, RpcStatus status, std::stri
 void RpcConnection::schedule_flush() {
   if (is_flush_scheduled_ || is_write_blocked_ || !is_established_ || is_closed_) return;
   is_flush_scheduled_ = true;
-  if (batch_interval_ > 0ns && loop_.get_time() < next_flush_time_) {
-    flush_timer_id_ = loop_.start_timer(next_flush_time_, [this] { flush_output(); });
-    return;
-  }
   // Deferring twice lets the messages of other deferred callbacks join this write.
   loop_.defer_callback([this] {
     if (!is_closed_) loop_.defer_callback([this] { flush_output(); });
@@ -215,11 +214,6 @@ void RpcConnection::flush_output() {
   is_flush_scheduled_ = false;
   if (is_closed_) return;
   if (!output_.write_to_stream(*stream_)) return close_connection(std::string(kClosedByPeer));
-  if (batch_interval_ > 0ns) {
-    // Aligned, so that one wakeup flushes all of the loop's connections.
-    const TimePoint now = loop_.get_time();
-    next_flush_time_ = now - now.time_since_epoch() % batch_interval_ + batch_interval_;
-  }
   has_written_in_interval_ = true;
   is_write_blocked_ = !output_.is_empty();
   output_.release_memory(kMaxIdleBufferCapacity);
@@ -230,7 +224,6 @@ void RpcConnection::close_connection(std::string reason) {
   stream_.reset();
   loop_.cancel_timer(handshake_timer_id_);
   loop_.cancel_timer(read_timer_id_);
-  loop_.cancel_timer(flush_timer_id_);
   // Deferred callbacks run in FIFO order, so a scheduled flush precedes the destruction.
   loop_.defer_callback([this, reason = std::move(reason)] {
     fail_pending_calls(reason);

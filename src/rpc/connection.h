@@ -19,6 +19,7 @@ inline constexpr Duration kRpcKeepaliveInterval = 500ms;
 inline constexpr Duration kRpcConnectTimeout = 1s;
 
 class RpcConnection;
+class SharedLinkPool;
 
 // The node that owns an RpcConnection.
 class RpcConnectionOwner {
@@ -35,12 +36,13 @@ class RpcConnectionOwner {
 // One connection with its buffers and pending calls. Private to src/rpc.
 class RpcConnection : private StreamObserver {
  public:
-  RpcConnection(RpcConnectionOwner& owner, EventLoop& loop, ConnectionId id,
-                Duration batch_interval)
-      : owner_(owner), loop_(loop), id_(id), batch_interval_(batch_interval) {}
+  RpcConnection(RpcConnectionOwner& owner, EventLoop& loop, ConnectionId id)
+      : owner_(owner), loop_(loop), id_(id) {}
 
   // Connects after `delay`. Frames are queued until the other side accepts `handshake`.
-  void start_outgoing(std::string address, const RpcMessage& handshake, Duration delay);
+  // If `link_pool` is null, the connection gets a socket of its own.
+  void start_outgoing(std::string address, const RpcMessage& handshake, Duration delay,
+                      SharedLinkPool* link_pool);
   // Takes over a detached stream whose handshake has been verified.
   void start_incoming(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id);
 
@@ -88,7 +90,6 @@ class RpcConnection : private StreamObserver {
   RpcConnectionOwner& owner_;
   EventLoop& loop_;
   const ConnectionId id_;
-  const Duration batch_interval_;
   std::string address_;
   std::unique_ptr<Stream> stream_;
   ByteQueue input_;
@@ -98,8 +99,6 @@ class RpcConnection : private StreamObserver {
   uint64_t peer_cluster_id_ = 0;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
-  TimerId flush_timer_id_ = 0;
-  TimePoint next_flush_time_ = TimePoint::min();
   int silent_interval_count_ = 0;
   bool is_incoming_ = false;
   bool is_established_ = false;

@@ -11,14 +11,38 @@ constexpr size_t kSizeOffset = 1;
 constexpr size_t kMethodIdOffset = 5;
 constexpr size_t kRequestIdOffset = 9;
 constexpr size_t kHeaderSize = 17;
+constexpr uint64_t kHasEchoedClock = uint64_t{1} << 32;
+
+// Returns the space for the payload.
+uint8_t* append_header(ByteQueue& output, const FrameHeader& header, size_t payload_size) {
+  auto* bytes = reinterpret_cast<uint8_t*>(output.append_uninitialized(kHeaderSize + payload_size));
+  bytes[0] = static_cast<uint8_t>(header.type);
+  boost::endian::store_little_u32(bytes + kSizeOffset, payload_size);
+  boost::endian::store_little_u32(bytes + kMethodIdOffset, header.method_id);
+  boost::endian::store_little_u64(bytes + kRequestIdOffset, header.request_id);
+  return bytes + kHeaderSize;
+}
 
 }  // namespace
+
+FrameHeader encode_batch_clocks(const BatchClocks& clocks) {
+  return {FrameType::kBatchStart, clocks.sender_clock,
+          clocks.echoed_clock ? kHasEchoedClock | *clocks.echoed_clock : 0};
+}
+
+BatchClocks decode_batch_clocks(const FrameHeader& header) {
+  BatchClocks clocks{.sender_clock = header.method_id};
+  if ((header.request_id & kHasEchoedClock) != 0) {
+    clocks.echoed_clock = static_cast<uint32_t>(header.request_id);
+  }
+  return clocks;
+}
 
 FrameParseStatus parse_frame(std::string_view& input, size_t max_payload_size, Frame& frame) {
   if (input.empty()) return FrameParseStatus::kIncomplete;
   const auto* bytes = reinterpret_cast<const uint8_t*>(input.data());
   const auto type = static_cast<FrameType>(bytes[0]);
-  if (type < FrameType::kHandshake || type > FrameType::kAbort) {
+  if (type < FrameType::kHandshake || type > FrameType::kChannelClose) {
     return FrameParseStatus::kMalformed;
   }
   if (input.size() < kHeaderSize) return FrameParseStatus::kIncomplete;
@@ -35,13 +59,14 @@ FrameParseStatus parse_frame(std::string_view& input, size_t max_payload_size, F
 bool append_frame(ByteQueue& output, const FrameHeader& header, const RpcMessage* payload) {
   const size_t payload_size = payload != nullptr ? payload->ByteSizeLong() : 0;
   if (payload_size > kMaxRpcPayloadSize) return false;
-  auto* bytes = reinterpret_cast<uint8_t*>(output.append_uninitialized(kHeaderSize + payload_size));
-  bytes[0] = static_cast<uint8_t>(header.type);
-  boost::endian::store_little_u32(bytes + kSizeOffset, payload_size);
-  boost::endian::store_little_u32(bytes + kMethodIdOffset, header.method_id);
-  boost::endian::store_little_u64(bytes + kRequestIdOffset, header.request_id);
-  if (payload != nullptr) payload->SerializeWithCachedSizesToArray(bytes + kHeaderSize);
+  uint8_t* bytes = append_header(output, header, payload_size);
+  if (payload != nullptr) payload->SerializeWithCachedSizesToArray(bytes);
   return true;
+}
+
+void append_raw_frame(ByteQueue& output, const FrameHeader& header, std::string_view payload) {
+  payload.copy(reinterpret_cast<char*>(append_header(output, header, payload.size())),
+               payload.size());
 }
 
 void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& error) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "rpc/rpc_node.h"
@@ -10,7 +11,7 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kRpcProtocolVersion = 1;
+inline constexpr uint32_t kRpcProtocolVersion = 2;
 inline constexpr size_t kMaxRpcPayloadSize = size_t{256} << 20;
 // The limit before the handshake has succeeded.
 inline constexpr size_t kMaxHandshakePayloadSize = 4096;
@@ -27,6 +28,12 @@ enum class FrameType : uint8_t {
   // Replaces an oversized message that has no response. The receiver closes the connection, because
   // a connection never skips a message.
   kAbort = 7,
+  // The frames of a SharedLink, which starts with kBatchStart. The payloads of a channel's
+  // kChannelData frames form a stream of the frames above. `request_id` identifies the channel.
+  kBatchStart = 8,
+  kChannelOpen = 9,
+  kChannelData = 10,
+  kChannelClose = 11,
 };
 
 // On the wire: type (1 byte), payload size (4), method_id (4), request_id (8), payload. Integers
@@ -42,6 +49,16 @@ struct Frame {
   std::string_view payload;
 };
 
+// The contents of a kBatchStart frame, in microseconds.
+struct BatchClocks {
+  uint32_t sender_clock = 0;
+  // The receiver's last `sender_clock` plus the time since it arrived, so that the receiver can
+  // measure the round trip without the time for which this batch was held.
+  std::optional<uint32_t> echoed_clock;
+};
+FrameHeader encode_batch_clocks(const BatchClocks& clocks);
+BatchClocks decode_batch_clocks(const FrameHeader& header);
+
 enum class FrameParseStatus : uint8_t { kComplete, kIncomplete, kMalformed };
 
 // If `input` starts with a complete frame, stores it in `frame` and removes it from `input`.
@@ -50,6 +67,8 @@ FrameParseStatus parse_frame(std::string_view& input, size_t max_payload_size, F
 // Serializes `payload`, which can be null, directly into `output`. Returns false, without
 // appending, if it exceeds kMaxRpcPayloadSize.
 bool append_frame(ByteQueue& output, const FrameHeader& header, const RpcMessage* payload);
+
+void append_raw_frame(ByteQueue& output, const FrameHeader& header, std::string_view payload);
 
 // Appends a kError frame.
 void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& error);

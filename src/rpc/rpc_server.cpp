@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "rpc/rpc_node.h"
+#include "rpc/shared_link_pool.h"
 #include "rpc/stream_rpc_node.h"
 #include "rpc/transport.pb.h"
 
@@ -23,18 +25,18 @@ constexpr Duration kRefusalLogInterval = 5s;
 // that it names.
 class StreamRpcServer : public RpcServer {
  public:
-  StreamRpcServer(Runtime& runtime, const std::string& listen_address, std::string cluster_name,
-                  Duration batch_interval)
-      : loop_(runtime.get_monitor_loop()), cluster_name_(std::move(cluster_name)) {
+  StreamRpcServer(Runtime& runtime, const std::string& listen_address, std::string cluster_name)
+      : loop_(runtime.get_monitor_loop()),
+        cluster_name_(std::move(cluster_name)),
+        link_pool_(runtime, loop_, std::bind_front(&StreamRpcServer::start_handshake, this)) {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       nodes_.push_back(
-          std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_, batch_interval));
+          std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_, &link_pool_));
     }
-    nodes_.push_back(std::make_unique<StreamRpcNode>(loop_, cluster_name_, Duration::zero()));
+    nodes_.push_back(std::make_unique<StreamRpcNode>(loop_, cluster_name_, nullptr));
     if (listen_address.empty()) return;
     listener_ = loop_.get_network().create_listener(
-        listen_address,
-        [this](std::unique_ptr<Stream> stream) { start_handshake(std::move(stream)); });
+        listen_address, std::bind_front(&StreamRpcServer::start_handshake, this));
   }
 
   RpcNode& get_node(size_t loop_index) override { return *nodes_.at(loop_index); }
@@ -76,6 +78,11 @@ class StreamRpcServer : public RpcServer {
       Frame frame;
       const FrameParseStatus status = parse_frame(input, kMaxHandshakePayloadSize, frame);
       if (status == FrameParseStatus::kIncomplete) continue;
+      if (status == FrameParseStatus::kComplete && frame.header.type == FrameType::kBatchStart) {
+        handshake.stream->detach_from_loop();
+        link_pool_.adopt_link(std::move(handshake.stream), std::move(handshake.input));
+        break;
+      }
       proto::RpcHandshake message;
       if (status == FrameParseStatus::kComplete && frame.header.type == FrameType::kHandshake &&
           input.empty() &&
@@ -137,14 +144,16 @@ class StreamRpcServer : public RpcServer {
   std::list<Handshake> handshakes_;
   std::unique_ptr<Listener> listener_;
   TimePoint next_log_time_;
+  // Destroyed first, so that closing the channels above posts no callbacks.
+  SharedLinkPool link_pool_;
 };
 
 }  // namespace
 
 std::unique_ptr<RpcServer> create_rpc_server(Runtime& runtime, const std::string& listen_address,
                                              const std::string& cluster_name,
-                                             Duration batch_interval) {
-  return std::make_unique<StreamRpcServer>(runtime, listen_address, cluster_name, batch_interval);
+                                             Duration /*batch_interval*/) {
+  return std::make_unique<StreamRpcServer>(runtime, listen_address, cluster_name);
 }
 
 }  // namespace tessera

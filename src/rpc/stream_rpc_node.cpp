@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "rpc/transport.pb.h"
+#include "runtime/socket_address.h"
 
 namespace tessera {
 namespace {
@@ -67,8 +68,12 @@ class StreamRpcNode::Peer : public RpcPeer {
     handshake.set_cluster_name(node_.cluster_name_);
     handshake.set_loop_index(loop_index_);
     handshake.set_cluster_id(node_.cluster_id_);
+    // Failure detection must not depend on a busy loop. On loopback, a packet costs less than
+    // passing its messages between threads (journal/transport.md).
+    const bool is_shared = loop_index_ != kMonitorLoopIndex && !is_loopback_address(address_);
     connection_->start_outgoing(address_, handshake,
-                                std::max(next_attempt_time_ - get_loop().get_time(), 0ns));
+                                std::max(next_attempt_time_ - get_loop().get_time(), 0ns),
+                                is_shared ? node_.link_pool_ : nullptr);
   }
 
   StreamRpcNode& node_;
@@ -78,10 +83,10 @@ class StreamRpcNode::Peer : public RpcPeer {
   TimePoint next_attempt_time_;
 };
 
-StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name, Duration batch_interval)
+StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name, SharedLinkPool* link_pool)
     : loop_(loop),
       cluster_name_(std::move(cluster_name)),
-      batch_interval_(batch_interval),
+      link_pool_(link_pool),
       read_buffer_(kReadBufferSize) {}
 
 StreamRpcNode::~StreamRpcNode() { loop_.cancel_timer(keepalive_timer_id_); }
@@ -178,7 +183,7 @@ RpcConnection& StreamRpcNode::create_connection() {
   const ConnectionId connection_id = next_connection_id_++;
   RpcConnectionOwner& owner = *this;
   return *(connections_[connection_id] =
-               std::make_unique<RpcConnection>(owner, loop_, connection_id, batch_interval_));
+               std::make_unique<RpcConnection>(owner, loop_, connection_id));
 }
 
 RpcConnection* StreamRpcNode::find_open_connection(ConnectionId connection_id) {

@@ -20,7 +20,8 @@ namespace tessera {
 // The RpcNode of one event loop, over Streams. Private to src/rpc.
 class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
  public:
-  StreamRpcNode(EventLoop& loop, std::string cluster_name, Duration batch_interval);
+  // If `link_pool` is null, each outgoing connection gets a socket of its own.
+  StreamRpcNode(EventLoop& loop, std::string cluster_name, SharedLinkPool* link_pool);
   ~StreamRpcNode() override;
 
   RpcPeer& get_peer(const std::string& address, uint32_t loop_index) override;
@@ -54,7 +55,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
 
   EventLoop& loop_;
   const std::string cluster_name_;
-  const Duration batch_interval_;
+  SharedLinkPool* const link_pool_;
   std::atomic<uint64_t> cluster_id_ = 0;
   std::vector<char> read_buffer_;
   // These two have stable addresses, because a running handler can register another.

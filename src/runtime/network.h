@@ -42,6 +42,8 @@ class Stream {
   virtual IoResult read_bytes(std::span<char> buffer) = 0;
   // The bytes that it does not accept must be the start of the next call's `data`.
   virtual IoResult write_bytes(std::string_view data) = 0;
+  // From now on, write_bytes accepts nothing while `byte_count` accepted bytes wait to be sent.
+  virtual void limit_unsent_bytes(size_t /*byte_count*/) {}
   // Returns a text that both ends of a loopback connection compute alike, and that no other open
   // connection has. It is empty if the stream is not a plain loopback connection.
   [[nodiscard]] virtual std::string get_loopback_id() const { return ""; }

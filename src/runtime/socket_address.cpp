@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include <boost/asio/ip/address.hpp>
+
 #include <cstdint>
 #include <stdexcept>
 
@@ -21,6 +23,16 @@ SocketAddress parse_socket_address(std::string_view address) {
   }
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   return {std::string(host), static_cast<uint16_t>(port)};
+}
+
+bool is_loopback_address(std::string_view address) {
+  try {
+    const std::string host = parse_socket_address(address).host;
+    boost::system::error_code parse_error;
+    return host == "localhost" || boost::asio::ip::make_address(host, parse_error).is_loopback();
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
 
 }  // namespace tessera

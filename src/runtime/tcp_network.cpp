@@ -87,6 +87,10 @@ class TcpStream : public Stream, private DescriptorWatcher {
     return {byte_count, false};
   }
 
+  void limit_unsent_bytes(size_t byte_count) override {
+    set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
+  }
+
   [[nodiscard]] std::string get_loopback_id() const override {
     std::set<std::string> endpoints;
     for (const auto read_address : {::getsockname, ::getpeername}) {

@@ -77,6 +77,10 @@ class TlsStream : public Stream, private StreamObserver {
     return {is_closed_ ? 0 : accepted_size, is_closed_};
   }
 
+  void limit_unsent_bytes(size_t byte_count) override {
+    transport_->limit_unsent_bytes(byte_count);
+  }
+
  private:
   static BIO_METHOD* create_bio_method() {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "Stream");

@@ -50,6 +50,8 @@ class MessageTap {
   void stall_frame(Duration delay) { stall_delay_ = delay; }
 
  private:
+  void report_frames(TappedFrame tapped, std::string_view data) const;
+
   Simulator& simulator_;
   std::vector<Listener> listeners_;
   std::optional<Duration> stall_delay_;
