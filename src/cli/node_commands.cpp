@@ -301,11 +301,6 @@ void add_member_flags(CLI::App& command, NodeArguments& arguments) {
       ->delimiter(',');
   command.add_option("--zone", node.zone, "Failure domain; replicas are spread over zones")
       ->check(validate_name);
-  command
-      .add_option_function<uint32_t>(
-          "--batch-interval-us", [&node](uint32_t count) { node.batch_interval = count * 1us; },
-          "Shortest time between two packets to one peer, for networks with a low packet rate")
-      ->check(CLI::Range(0, 50000));
   arguments.thread_count = std::min(count_available_cores(), kMaxThreadCount);
   command.add_option("--threads", arguments.thread_count, "Number of event loops")
       ->check(CLI::Range(1U, kMaxThreadCount));

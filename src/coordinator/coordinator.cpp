@@ -49,8 +49,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   load_time_zone_names();
   auto& rpc_server = components_->rpc_server;
   auto& cluster_client = components_->cluster_client;
-  rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name,
-                                 options.node.batch_interval);
+  rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
   auto& id_allocator = components_->id_allocator.emplace(runtime.get_loop(0), *cluster_client);

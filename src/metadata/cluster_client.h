@@ -20,10 +20,6 @@ struct NodeOptions {
   // The address at which other nodes reach `listen_address`.
   std::string advertised_address;
   std::vector<std::string> controller_addresses;
-  // Each connection writes at most once per interval. That raises the peak throughput where the
-  // network limits the packet rate, and is off because it adds up to as much latency to each hop
-  // (journal/fleet.md). Turn it on if round trips grow under load while the cores are not busy.
-  Duration batch_interval{};
 };
 
 // A serving primary's report on a shard whose membership differs from its placement, or that has a

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rpc/shared_link_pool.h"
+#include "rpc/transport.pb.h"
 
 namespace tessera {
 namespace {
@@ -59,6 +60,8 @@ void RpcConnection::start_incoming(std::unique_ptr<Stream> stream, uint64_t peer
 
 void RpcConnection::send_request(MethodId method_id, const RpcMessage& request, Duration timeout,
                                  RpcPeer::RawCallback callback) {
+  idle_interval_count_ = 0;
+  ++sent_request_count_;
   const uint64_t request_id = callback ? next_request_id_++ : 0;
   if (!append_frame(output_, {FrameType::kRequest, method_id, request_id}, &request)) {
     auto error = std::make_unique<SqlError>(make_message_size_error(request));
@@ -101,6 +104,10 @@ void RpcConnection::check_keepalive() {
   if (++silent_interval_count_ > kRpcSilenceTimeout / kRpcKeepaliveInterval) {
     return close_connection(fmt::format("nothing received for {} ms", kRpcSilenceTimeout / 1ms));
   }
+  if (!is_incoming_ && pending_calls_.empty() &&
+      ++idle_interval_count_ > kRpcIdleTimeout / kRpcKeepaliveInterval) {
+    send_idle_query();
+  }
   if (!std::exchange(has_written_in_interval_, false) && output_.is_empty()) {
     append_frame(output_, {.type = FrameType::kKeepalive}, nullptr);
     schedule_flush();
@@ -113,6 +120,17 @@ void RpcConnection::abandon_requests() {
   // An attempt to connect cannot be canceled, so it continues for later requests.
   output_.consume_bytes(output_.get_size());
   fail_pending_calls(reason);
+}
+
+void RpcConnection::send_idle_query() {
+  // The response covers only the requests that precede the query.
+  send_request(get_method_id<proto::RpcIdleQuery>(), proto::RpcIdleQuery(), kNoTimeout,
+               [this, request_count = sent_request_count_ + 1](RpcStatus status, std::string_view,
+                                                               std::unique_ptr<SqlError>) {
+                 if (status == RpcStatus::kOk && sent_request_count_ == request_count) {
+                   close_connection("it was idle");
+                 }
+               });
 }
 
 void RpcConnection::handle_readable() {

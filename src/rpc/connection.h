@@ -17,6 +17,8 @@ namespace tessera {
 inline constexpr Duration kRpcKeepaliveInterval = 500ms;
 // The limit for the TCP connection, and again for the handshake.
 inline constexpr Duration kRpcConnectTimeout = 1s;
+// After this long without a request, the connecting side sends an RpcIdleQuery.
+inline constexpr Duration kRpcIdleTimeout = 60s;
 
 class RpcConnection;
 class SharedLinkPool;
@@ -71,6 +73,7 @@ class RpcConnection : private StreamObserver {
     TimerId timer_id = 0;
   };
 
+  void send_idle_query();
   void handle_readable() override;
   void handle_writable() override;
   void send_handshake(std::unique_ptr<Stream> stream, std::string_view handshake_frame);
@@ -100,6 +103,9 @@ class RpcConnection : private StreamObserver {
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
   int silent_interval_count_ = 0;
+  // Keepalive intervals since the last request.
+  int idle_interval_count_ = 0;
+  uint64_t sent_request_count_ = 0;
   bool is_incoming_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;

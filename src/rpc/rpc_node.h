@@ -127,7 +127,8 @@ struct RpcCaller {
 //
 // Connections are symmetric: handlers also receive the messages that the accepting side sends with
 // send_to_connection. Both sides close a connection whose other side stops answering keepalives
-// for kRpcSilenceTimeout, so a call without a timeout still ends when its peer is gone.
+// for kRpcSilenceTimeout, so a call without a timeout still ends when its peer is gone. A node
+// that handles proto::RpcIdleQuery lets its callers close the connections that they do not use.
 class RpcNode {
  public:
   virtual ~RpcNode() = default;
@@ -190,10 +191,8 @@ class RpcServer {
 
 // Listens on `listen_address` ("host:port"), or only makes outgoing connections if it is empty.
 // Connections between nodes with different values of `cluster_name` are refused. Throws
-// std::runtime_error, naming the address and the cause, if the port cannot be bound. Each
-// connection writes at most once per `batch_interval`.
+// std::runtime_error, naming the address and the cause, if the port cannot be bound.
 std::unique_ptr<RpcServer> create_rpc_server(Runtime& runtime, const std::string& listen_address,
-                                             const std::string& cluster_name,
-                                             Duration batch_interval = {});
+                                             const std::string& cluster_name);
 
 }  // namespace tessera

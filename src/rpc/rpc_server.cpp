@@ -151,8 +151,7 @@ class StreamRpcServer : public RpcServer {
 }  // namespace
 
 std::unique_ptr<RpcServer> create_rpc_server(Runtime& runtime, const std::string& listen_address,
-                                             const std::string& cluster_name,
-                                             Duration /*batch_interval*/) {
+                                             const std::string& cluster_name) {
   return std::make_unique<StreamRpcServer>(runtime, listen_address, cluster_name);
 }
 

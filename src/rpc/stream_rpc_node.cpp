@@ -160,7 +160,9 @@ bool StreamRpcNode::handle_request(RpcConnection& connection, const Frame& frame
   if (handler != handlers_.end()) return handler->second(frame.payload, caller);
   const SqlError error(SqlState::kInternalError, "RPC method_id {:#x} has no handler on this node",
                        frame.header.method_id);
-  spdlog::warn("{}", error.message);
+  if (frame.header.method_id != get_method_id<proto::RpcIdleQuery>()) {
+    spdlog::warn("{}", error.message);
+  }
   send_error(caller, error);
   return true;
 }
@@ -192,7 +194,10 @@ RpcConnection* StreamRpcNode::find_open_connection(ConnectionId connection_id) {
 }
 
 void StreamRpcNode::schedule_keepalive_check() {
-  keepalive_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcKeepaliveInterval, [this] {
+  // Aligned, so that the keepalives of all loops share their packets.
+  const TimePoint now = loop_.get_time();
+  const TimePoint interval_start = now - now.time_since_epoch() % kRpcKeepaliveInterval;
+  keepalive_timer_id_ = loop_.start_timer(interval_start + kRpcKeepaliveInterval, [this] {
     keepalive_timer_id_ = 0;
     for (const auto& [connection_id, connection] : connections_) connection->check_keepalive();
     if (!connections_.empty()) schedule_keepalive_check();

@@ -44,6 +44,11 @@ void ExecutionService::cancel_connection(ConnectionId connection_id) {
   }
 }
 
+bool ExecutionService::has_execution(ConnectionId connection_id) const {
+  const auto entry = streams_.lower_bound({connection_id, 0});
+  return entry != streams_.end() && entry->first.first == connection_id;
+}
+
 Timestamp ExecutionService::find_oldest_snapshot() {
   Timestamp oldest = shards_.get_environment().generate_snapshot();
   for (const auto& [id, stream] : streams_) {

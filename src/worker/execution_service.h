@@ -16,6 +16,7 @@ class ExecutionService {
   ExecutionService(RpcNode& rpc_node, ShardSet& shards, ProgramRunner& program_runner);
 
   void cancel_connection(ConnectionId connection_id);
+  [[nodiscard]] bool has_execution(ConnectionId connection_id) const;
   // Returns a lower bound of the snapshots that requests use now or take later.
   Timestamp find_oldest_snapshot();
   [[nodiscard]] bool has_running_request() const { return !streams_.empty(); }

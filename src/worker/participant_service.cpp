@@ -1,6 +1,7 @@
 #include "worker/participant_service.h"
 
 #include "metadata/id_block_allocator.h"
+#include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
@@ -31,6 +32,12 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   rpc_node.register_handler<proto::ActivityRequest>(
       [this](const proto::ActivityRequest& /*request*/, RpcCaller caller) {
         rpc_node_.send_response(caller, list_activity());
+      });
+  rpc_node.register_handler<proto::RpcIdleQuery>(
+      [this](const proto::RpcIdleQuery& query, RpcCaller caller) {
+        if (!is_connection_in_use(caller.connection_id))
+          return rpc_node_.send_response(caller, query);
+        rpc_node_.send_error(caller, SqlError(SqlState::kObjectInUse, "the connection is in use"));
       });
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
   rpc_node.get_loop().spawn_task(update_load_rates());
@@ -209,6 +216,15 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
                                     ? TransactionOutcome::make_commit(request.commit_timestamp())
                                     : TransactionOutcome::make_abort());
   }
+}
+
+bool ParticipantService::is_connection_in_use(ConnectionId connection_id) {
+  for (const auto& [shard_id, primary] : shards_.get_primaries()) {
+    for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
+      if (transaction->connection_id == connection_id) return true;
+    }
+  }
+  return executions_.has_execution(connection_id);
 }
 
 void ParticipantService::handle_disconnect(ConnectionId connection_id) {

@@ -39,6 +39,8 @@ class ParticipantService {
                        proto::PrepareResponse& response);
   Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
   Task<> finish_shards(proto::FinishRequest request);
+  // Returns true if handle_disconnect would affect an execution or a transaction.
+  bool is_connection_in_use(ConnectionId connection_id);
   void handle_disconnect(ConnectionId connection_id);
   proto::ActivityResponse list_activity();
 

@@ -43,8 +43,8 @@ struct Worker::Components {
 Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options)
     : components_(std::make_unique<Components>()) {
   Components& parts = *components_;
-  parts.rpc_server = create_rpc_server(runtime, options.node.listen_address,
-                                       options.node.cluster_name, options.node.batch_interval);
+  parts.rpc_server =
+      create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   parts.cluster_client =
       create_cluster_client(runtime, *parts.rpc_server, NodeRole::kWorker, options.node);
   parts.storage = create_storage_engine(runtime, key_value_store, options.transaction_memory_size);

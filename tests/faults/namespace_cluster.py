@@ -152,8 +152,6 @@ class NamespaceCluster(LocalCluster):
         if role != "etcd":
             flags["listen"] = f"{address}:{RPC_PORT}"
             flags["tls-dir"] = tls_directory
-        if role in ("worker", "coordinator"):
-            flags["batch-interval-us"] = self.settings.get("batch_interval_us")
         if role == "worker":
             flags["cache-mib"] = self.settings["cache_mib"]
             flags["memory-mib"] = self.settings.get("memory_mib")

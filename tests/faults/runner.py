@@ -274,7 +274,6 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--evict", action="store_true",
                         help="keep the cluster's table files out of the page cache")
-    parser.add_argument("--batch-interval-us", type=int, help="the nodes' flag, with --partitions")
     for setting, default in CLUSTER_SETTINGS.items():
         parser.add_argument(f"--{setting.replace('_', '-')}", type=int, default=default)
     arguments = parser.parse_args()
@@ -287,8 +286,6 @@ def main() -> None:
     settings = {name: getattr(arguments, name) for name in CLUSTER_SETTINGS}
     if arguments.memory_mib:
         settings["cache_mib"] = None
-    if arguments.partitions:
-        settings["batch_interval_us"] = arguments.batch_interval_us
     cluster = (
         NamespaceCluster(directory, arguments.seed, arguments.clock_skew_ms, **settings)
         if arguments.partitions

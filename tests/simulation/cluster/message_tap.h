@@ -1,7 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "rpc/frame.h"
@@ -9,7 +12,7 @@
 
 namespace tessera {
 
-// An RPC frame at the moment when its source writes it.
+// An RPC frame at the moment when its source writes its last byte.
 struct TappedFrame {
   template <typename Request>
   [[nodiscard]] bool is_request() const {
@@ -31,8 +34,7 @@ struct TappedFrame {
   Frame frame;
 };
 
-// Shows the simulation's RPC traffic to a test, which needs no hooks in production code. It misses
-// the frames of a write that starts inside a frame, which happens only on a congested connection.
+// Shows the simulation's RPC traffic to a test, which needs no hooks in production code.
 class MessageTap {
  public:
   // Runs inside the source process, so it must inject faults through Simulator::schedule_event.
@@ -50,11 +52,15 @@ class MessageTap {
   void stall_frame(Duration delay) { stall_delay_ = delay; }
 
  private:
-  void report_frames(TappedFrame tapped, std::string_view data) const;
+  // A stream id, and a channel id or 0.
+  using ChannelKey = std::pair<uint64_t, uint64_t>;
+
+  void report_frames(TappedFrame tapped, ChannelKey key, std::string_view data);
 
   Simulator& simulator_;
   std::vector<Listener> listeners_;
   std::optional<Duration> stall_delay_;
+  std::map<ChannelKey, std::string> incomplete_frames_;
 };
 
 }  // namespace tessera

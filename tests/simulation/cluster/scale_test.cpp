@@ -38,14 +38,14 @@ class ScaleScenario {
  public:
   explicit ScaleScenario(uint32_t worker_count)
       : cluster_(1, {.worker_count = worker_count, .shard_count = 2048, .zone_count = kZoneCount}) {
-    simulator_.set_write_interceptor(
-        [this](SimulatedProcess& source, SimulatedProcess& target, std::string_view data) {
-          Traffic& traffic = traffic_[&source];
-          ++traffic.message_count;
-          traffic.byte_count += static_cast<double>(data.size());
-          traffic.receivers.insert(&target);
-          return std::nullopt;
-        });
+    simulator_.set_write_interceptor([this](SimulatedProcess& source, SimulatedProcess& target,
+                                            std::string_view data, uint64_t) {
+      Traffic& traffic = traffic_[&source];
+      ++traffic.message_count;
+      traffic.byte_count += static_cast<double>(data.size());
+      traffic.receivers.insert(&target);
+      return std::nullopt;
+    });
   }
 
   WorkerCost run_scenario() {

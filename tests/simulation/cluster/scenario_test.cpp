@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "metadata/heartbeat.pb.h"
+#include "rpc/connection.h"
+#include "rpc/transport.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
 #include "transaction/messages.pb.h"
@@ -359,6 +361,28 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
     cluster.start_process(worker);
     cluster.simulator.run_for(15s);
   }
+}
+
+TEST(Scenario, IdleCoordinatorKeepsOnlyTheConnectionOfAnOpenTransaction) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  SqlClient& client = open_client(cluster);
+  const std::string count_query = "SELECT count(*) FROM accounts WHERE balance = 7";
+  EXPECT_EQ(cluster.run_query(client, count_query), "0");
+  const std::string id = cluster.run_query(client, "SELECT min(id) FROM accounts");
+  EXPECT_EQ(cluster.run_query(client, "BEGIN; UPDATE accounts SET balance = 7 WHERE id = " + id),
+            "");
+  cluster.simulator.run_for(kRpcIdleTimeout + 10s);
+  int idle_query_count = 0;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    if (&frame.source == &cluster.coordinators[0].process &&
+        frame.target.get_name().starts_with("worker") && frame.is_request<proto::RpcIdleQuery>()) {
+      ++idle_query_count;
+    }
+  });
+  cluster.simulator.run_for(kRpcIdleTimeout);
+  EXPECT_EQ(idle_query_count, 1);
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  EXPECT_EQ(cluster.run_query(client, count_query), "1");
 }
 
 TEST(Scenario, LockingReadThatStopsEarlyCanCommit) {

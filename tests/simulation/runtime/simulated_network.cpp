@@ -111,7 +111,8 @@ class SimulatedNetwork::SimulatedStream : public Stream {
     local.peer->unread_byte_count += byte_count;
     const EndpointPointer peer = get_peer(endpoint_);
     if (simulator.write_interceptor_ && !peer->is_reset_sent) {
-      if (const auto delay = simulator.write_interceptor_(*local.process, *peer->process, data)) {
+      if (const auto delay =
+              simulator.write_interceptor_(*local.process, *peer->process, data, id_)) {
         network_.send_segment(peer, SegmentType::kData, data, *delay);
         network_.send_segment(peer, SegmentType::kReset);
         network_.send_segment(endpoint_, SegmentType::kReset);
@@ -133,6 +134,7 @@ class SimulatedNetwork::SimulatedStream : public Stream {
  private:
   SimulatedNetwork& network_;
   EndpointPointer endpoint_;
+  const uint64_t id_ = ++network_.stream_count_;
 };
 
 std::unique_ptr<Listener> SimulatedNetwork::create_listener(SimulatedLoop& loop,

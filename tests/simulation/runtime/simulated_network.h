@@ -63,6 +63,7 @@ class SimulatedNetwork {
   std::vector<std::weak_ptr<Connection>> connections_;
   // Only used for lookups, so its address order affects nothing.
   std::set<std::pair<const SimulatedProcess*, const SimulatedProcess*>> blocked_links_;
+  uint64_t stream_count_ = 0;
 };
 
 }  // namespace tessera

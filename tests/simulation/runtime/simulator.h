@@ -170,8 +170,9 @@ class Simulator {
   void reset_connections(SimulatedProcess& process);
   // `interceptor` is called inside each write to a stream. If it returns a delay, the source sees a
   // reset at once, while the target still receives `data` after that delay, and then the reset.
-  using WriteInterceptor = std::function<std::optional<Duration>(
-      SimulatedProcess& source, SimulatedProcess& target, std::string_view data)>;
+  using WriteInterceptor =
+      std::function<std::optional<Duration>(SimulatedProcess& source, SimulatedProcess& target,
+                                            std::string_view data, uint64_t stream_id)>;
   void set_write_interceptor(WriteInterceptor interceptor) {
     write_interceptor_ = std::move(interceptor);
   }

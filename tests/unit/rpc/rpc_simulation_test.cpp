@@ -26,13 +26,11 @@ constexpr const char* kServerAddress = "server:1";
 
 class RpcFixture {
  public:
-  explicit RpcFixture(uint64_t seed = 1, const std::string& client_cluster_name = "cluster",
-                      Duration batch_interval = {})
+  explicit RpcFixture(uint64_t seed = 1, const std::string& client_cluster_name = "cluster")
       : simulator(seed),
         server(simulator.add_process("server", 2)),
         client(simulator.add_process("client")),
-        client_rpc(
-            client.own_object(create_rpc_server(client, "", client_cluster_name, batch_interval))),
+        client_rpc(client.own_object(create_rpc_server(client, "", client_cluster_name))),
         client_node(client_rpc.get_node(0)),
         peer(client_node.get_peer(kServerAddress, 1)) {
     server.start_role([this](Runtime& runtime) { return create_server(runtime); });
@@ -144,23 +142,6 @@ TEST(Rpc, RefusesRequestsOnceItKnowsThatTheClusterIdsDiffer) {
   fixture.server_rpc->set_cluster_id(2);
   EXPECT_EQ(fixture.call_server(RecordedMessage()).status, RpcStatus::kRemoteError);
   EXPECT_EQ(fixture.recorded_values.size(), 1);
-}
-
-TEST(Rpc, WritesOncePerBatchInterval) {
-  RpcFixture fixture(1, "cluster", 10ms);
-  ASSERT_EQ(fixture.call_server(EchoRequest()).status, RpcStatus::kOk);
-  int write_count = 0;
-  fixture.simulator.set_write_interceptor([&](SimulatedProcess& source, auto&, auto) {
-    write_count += &source == &fixture.client ? 1 : 0;
-    return std::nullopt;
-  });
-  for (int index = 0; index < 100; ++index) {
-    fixture.peer.send_message(RecordedMessage());
-    fixture.simulator.run_for(1ms);
-  }
-  fixture.simulator.run_for(20ms);
-  EXPECT_EQ(fixture.recorded_values.size(), 100);
-  EXPECT_LE(write_count, 12);
 }
 
 TEST(Rpc, IgnoresResponseAfterTimeout) {

@@ -39,7 +39,7 @@ Task<> run_clients(ProcessRuntime& runtime, RpcNode& node, std::string address,
   runtime.request_stop();
 }
 
-TEST(RpcSocket, EchoesConcurrentCallsOnEveryLoop) {
+void check_concurrent_calls(const std::string& host) {
   const auto runtime = create_process_runtime({.loop_count = 3});
   std::unique_ptr<RpcServer> server;
   const std::string address = listen_on_free_port(
@@ -51,11 +51,16 @@ TEST(RpcSocket, EchoesConcurrentCallsOnEveryLoop) {
     });
   }
   int success_count = 0;
-  runtime->get_loop(1).spawn_task(
-      run_clients(*runtime, server->get_node(1), address, success_count));
+  runtime->get_loop(1).spawn_task(run_clients(
+      *runtime, server->get_node(1), host + address.substr(address.rfind(':')), success_count));
   runtime->run_loops();
   EXPECT_EQ(success_count, 3 * (2 + 10 * 200));
 }
+
+TEST(RpcSocket, EchoesConcurrentCallsOnEveryLoop) { check_concurrent_calls("127.0.0.1"); }
+
+// 0.0.0.0 is not a loopback address, but Linux connects it to 127.0.0.1.
+TEST(RpcSocket, EchoesConcurrentCallsOverASharedLink) { check_concurrent_calls("0.0.0.0"); }
 
 TEST(RpcSocket, ReportsBusyPortAndRefusedConnection) {
   const auto runtime = create_process_runtime({});
