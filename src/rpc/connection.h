@@ -56,6 +56,9 @@ class RpcConnection : private StreamObserver {
   // Call it once per kRpcKeepaliveInterval. Silence is counted in calls, not in time, so a stall of
   // the local loop counts as one interval.
   void check_keepalive();
+  // For both sides of a connection whose requests get a response at once and leave no state. Only a
+  // pending call then needs the other side to send anything.
+  void disable_keepalives() { uses_keepalives_ = false; }
   // Fails the pending calls, and drops the requests that have not been written.
   void abandon_requests();
 
@@ -106,6 +109,7 @@ class RpcConnection : private StreamObserver {
   // Keepalive intervals since the last request.
   int idle_interval_count_ = 0;
   uint64_t sent_request_count_ = 0;
+  bool uses_keepalives_ = true;
   bool is_incoming_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;

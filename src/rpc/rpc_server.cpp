@@ -108,10 +108,9 @@ class StreamRpcServer : public RpcServer {
     stream->detach_from_loop();
     StreamRpcNode& node =
         message.loop_index() == kMonitorLoopIndex ? *nodes_.back() : *nodes_[message.loop_index()];
-    node.get_loop().post_callback(
-        [&node, stream = std::move(stream), cluster_id = message.cluster_id()]() mutable {
-          node.adopt_stream(std::move(stream), cluster_id);
-        });
+    node.get_loop().post_callback([&node, stream = std::move(stream), message]() mutable {
+      node.adopt_stream(std::move(stream), message);
+    });
   }
 
   [[nodiscard]] std::optional<std::string> find_refusal_reason(

@@ -63,6 +63,7 @@ class StreamRpcNode::Peer : public RpcPeer {
   void open_connection() {
     connection_ = &node_.create_connection();
     node_.connection_peers_[connection_->get_id()] = this;
+    if (loop_index_ == kMonitorLoopIndex) connection_->disable_keepalives();
     proto::RpcHandshake handshake;
     handshake.set_protocol_version(kRpcProtocolVersion);
     handshake.set_cluster_name(node_.cluster_name_);
@@ -131,8 +132,11 @@ void StreamRpcNode::send_error(RpcCaller caller, const SqlError& error) {
   }
 }
 
-void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id) {
-  create_connection().start_incoming(std::move(stream), peer_cluster_id);
+void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream,
+                                 const proto::RpcHandshake& handshake) {
+  RpcConnection& connection = create_connection();
+  if (handshake.loop_index() == kMonitorLoopIndex) connection.disable_keepalives();
+  connection.start_incoming(std::move(stream), handshake.cluster_id());
 }
 
 void StreamRpcNode::register_raw(MethodId method_id, RawHandler handler) {

@@ -14,6 +14,7 @@
 
 #include "rpc/connection.h"
 #include "rpc/rpc_node.h"
+#include "rpc/transport.pb.h"
 
 namespace tessera {
 
@@ -33,7 +34,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   EventLoop& get_loop() override { return loop_; }
 
   // Takes over a detached stream whose handshake has been verified.
-  void adopt_stream(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id);
+  void adopt_stream(std::unique_ptr<Stream> stream, const proto::RpcHandshake& handshake);
   // Thread-safe.
   void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
