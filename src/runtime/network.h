@@ -44,6 +44,9 @@ class Stream {
   virtual IoResult write_bytes(std::string_view data) = 0;
   // From now on, write_bytes accepts nothing while `byte_count` accepted bytes wait to be sent.
   virtual void limit_unsent_bytes(size_t /*byte_count*/) {}
+  // While the events are disabled, write_bytes does not use the loop and causes no handle_writable.
+  // Any thread may then call both methods, if no other call runs and no handle_writable is due.
+  virtual void set_writable_events_enabled(bool /*is_enabled*/) {}
   // Returns a text that both ends of a loopback connection compute alike, and that no other open
   // connection has. It is empty if the stream is not a plain loopback connection.
   [[nodiscard]] virtual std::string get_loopback_id() const { return ""; }

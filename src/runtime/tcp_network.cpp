@@ -83,10 +83,11 @@ class TcpStream : public Stream, private DescriptorWatcher {
         ::send(descriptor_, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (result < 0 && errno != EAGAIN) return {0, true};
     const size_t byte_count = std::max<ssize_t>(result, 0);
-    if (byte_count < data.size()) watch_writable_once();
+    if (byte_count < data.size() && has_writable_events_) watch_writable_once();
     return {byte_count, false};
   }
 
+  void set_writable_events_enabled(bool is_enabled) override { has_writable_events_ = is_enabled; }
   void limit_unsent_bytes(size_t byte_count) override {
     set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
   }
@@ -116,6 +117,7 @@ class TcpStream : public Stream, private DescriptorWatcher {
   const int descriptor_;
   StreamObserver* observer_ = nullptr;
   bool may_have_input_ = true;
+  bool has_writable_events_ = true;
 };
 
 class TcpListener : public Listener, private DescriptorWatcher {

@@ -77,6 +77,9 @@ class TlsStream : public Stream, private StreamObserver {
     return {is_closed_ ? 0 : accepted_size, is_closed_};
   }
 
+  void set_writable_events_enabled(bool is_enabled) override {
+    transport_->set_writable_events_enabled(is_enabled);
+  }
   void limit_unsent_bytes(size_t byte_count) override {
     transport_->limit_unsent_bytes(byte_count);
   }
