@@ -1,7 +1,7 @@
 """Row locks give PostgreSQL's results after waits, rollbacks and commits that are in doubt."""
 
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -9,9 +9,10 @@ from servers import locate_keys
 
 
 @contextmanager
-def hold_row_in_doubt(cluster):
+def hold_row_in_doubt(cluster, paused_controllers=()):
     """Yields a row id and the future of a COMMIT that sets the row's price from 10 to 999. The
-    other participant of the COMMIT is paused. It can hold the catalog."""
+    other participant of the COMMIT is paused. It can hold the catalog. A failover resolves the
+    COMMIT unless `paused_controllers` names all controllers."""
     writer = cluster.open_session()
     writer.run_query("""
         CREATE TABLE products (id int PRIMARY KEY, price int, charge int,
@@ -23,7 +24,9 @@ def hold_row_in_doubt(cluster):
     writer.run_query(
         f"BEGIN; UPDATE products SET price = 999 WHERE id IN ({row.key}, {paused_row.key})"
     )
-    with cluster.pause_node(paused_row.primary):
+    with ExitStack() as stack:
+        for name in (*paused_controllers, paused_row.primary):
+            stack.enter_context(cluster.pause_node(name))
         yield row.key, writer.start_query("COMMIT", delay_seconds=0.2)
 
 
@@ -48,7 +51,7 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     """
     session = cluster.open_session()
     session.run_query("SET lock_timeout = '100ms'")
-    with hold_row_in_doubt(cluster) as (row_id, _):
+    with hold_row_in_doubt(cluster, ["controller-1", "controller-2"]) as (row_id, _):
         result = session.try_query(
             f"SELECT price FROM products WHERE id = {row_id} FOR UPDATE NOWAIT"
         )
