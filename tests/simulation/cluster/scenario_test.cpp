@@ -5,6 +5,7 @@
 
 #include "metadata/heartbeat.pb.h"
 #include "rpc/connection.h"
+#include "transaction/id_block.pb.h"
 #include "rpc/transport.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
@@ -346,6 +347,10 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
   ScenarioCluster cluster({.coordinator_count = 1});
   const MetadataRecords old_records = cluster.metadata.get_records();
   uint64_t previous_block = 0;
+  uint64_t request_count = 0;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    request_count += frame.is_request<proto::IdBlockRequest>() ? 1 : 0;
+  });
   for (size_t round = 0; round < 6; ++round) {
     SimulatedProcess& worker = cluster.workers[round % 3].process;
     worker.crash_process();
@@ -355,8 +360,10 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
     cluster.simulator.run_for(15s);
     const uint64_t block =
         get_id_block(std::stoull(cluster.run_with_retries("SELECT tessera_next_xact_id()")));
-    // Consecutive blocks show that no random margin is what keeps them apart.
-    if (round > 0) EXPECT_EQ(block, previous_block + 1);
+    EXPECT_GT(block, previous_block);
+    // No random margin keeps them apart: only a request whose response is lost skips a block.
+    if (round > 0) EXPECT_LE(block, previous_block + request_count);
+    request_count = 0;
     previous_block = block;
     cluster.start_process(worker);
     cluster.simulator.run_for(15s);
