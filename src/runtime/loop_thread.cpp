@@ -20,8 +20,11 @@ namespace tessera {
 namespace {
 
 // The sanitizers' longjmp assumes one stack per thread, so their builds never detach.
-constexpr bool kCanSwitchStacks =
-    !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer);
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr bool kCanSwitchStacks = false;
+#else
+constexpr bool kCanSwitchStacks = true;
+#endif
 
 constexpr size_t kStackSize = size_t{8} << 20;
 constexpr size_t kGuardSize = size_t{64} << 10;

@@ -100,14 +100,16 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::CreateTableAsStatement& statement) {
     session_.transaction.check_writable("CREATE TABLE AS");
     std::optional<uint64_t> row_count;
-    const auto create_table = [&]() -> Task<> {
-      row_count = co_await create_table_as(session_, statement, parameter_types_, parameters_);
-    };
-    co_await run_hiding_row_values(session_, create_table());
+    co_await run_hiding_row_values(session_, run_create_table_as(statement, row_count));
     co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
   }
 
  private:
+  Task<> run_create_table_as(const ast::CreateTableAsStatement& statement,
+                             std::optional<uint64_t>& row_count) {
+    row_count = co_await create_table_as(session_, statement, parameter_types_, parameters_);
+  }
+
   static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
     return fmt::format(
         "{} {}", verb,

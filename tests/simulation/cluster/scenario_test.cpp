@@ -5,10 +5,10 @@
 
 #include "metadata/heartbeat.pb.h"
 #include "rpc/connection.h"
-#include "transaction/id_block.pb.h"
 #include "rpc/transport.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
+#include "transaction/id_block.pb.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
