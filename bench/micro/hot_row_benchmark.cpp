@@ -15,6 +15,8 @@ namespace {
 
 constexpr int kDefaultClientCount = 32;
 constexpr int kSellerCount = 1000;
+constexpr int kMeasuredCommitCount = 4000;
+constexpr Duration kMaxDuration = 10s;
 // Clients are next to their coordinator on every network.
 constexpr Duration kClientRoundTrip = 200us;
 constexpr Duration kBlockingDelay = 500us;
@@ -46,18 +48,26 @@ class HotRowRun {
   ~HotRowRun() { cluster_.simulator.crash_all_processes(); }
 
   // Returns commits per second.
-  double measure_load(Load load, int client_count, Duration duration) {
+  double measure_load(Load load, int client_count) {
     for (int index = 0; index < client_count; ++index) {
       SqlClient& client = open_client(cluster_, index % cluster_.coordinators.size());
       client.get_loop().spawn_task(run_client(client, load));
     }
-    cluster_.simulator.run_for(duration / 4);
-    commit_count_ = 0;
-    cluster_.simulator.run_for(duration);
-    return static_cast<double>(commit_count_) / std::chrono::duration<double>(duration).count();
+    // The clients that have queued before the row became hot commit one at a time.
+    measure_commit_rate(kMeasuredCommitCount / 4 + 4 * client_count);
+    return measure_commit_rate(kMeasuredCommitCount);
   }
 
  private:
+  double measure_commit_rate(int commit_count) {
+    Simulator& simulator = cluster_.simulator;
+    const Duration start_time = simulator.get_elapsed_time();
+    commit_count_ = 0;
+    std::ignore = simulator.run_until([&] { return commit_count_ >= commit_count; }, kMaxDuration);
+    return commit_count_ /
+           std::chrono::duration<double>(simulator.get_elapsed_time() - start_time).count();
+  }
+
   static std::string make_update(int id) {
     return fmt::format("UPDATE counters SET value = value + 1 WHERE id = {}", id);
   }
@@ -92,7 +102,7 @@ class HotRowRun {
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
   absl::zipf_distribution<int> sellers_{kSellerCount, 1.001};
   uint64_t order_count_ = 0;
-  uint64_t commit_count_ = 0;
+  int commit_count_ = 0;
 };
 
 }  // namespace
@@ -105,12 +115,12 @@ int main(int argument_count, char** arguments) {
   fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11}\n", client_count, "round trip",
              "one listing", "transfers", "autocommit");
   for (const Duration round_trip : {200us, 1000us, 3000us}) {
-    const auto measure_load = [&](Load load, int round_trip_count) {
+    const auto measure_load = [&](Load load) {
       return HotRowRun(round_trip, argument_count > 2 ? arguments[2] : "")
-          .measure_load(load, client_count, round_trip_count * (round_trip + kBlockingDelay));
+          .measure_load(load, client_count);
     };
     fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f}\n", round_trip / 1us,
-               measure_load(Load::kCheckout, 2000), measure_load(Load::kTransfer, 4000),
-               measure_load(Load::kAutocommit, 500));
+               measure_load(Load::kCheckout), measure_load(Load::kTransfer),
+               measure_load(Load::kAutocommit));
   }
 }

@@ -90,23 +90,36 @@ void TransactionSpeculation::record_error() {
   }
 }
 
-// An application that changes several rows of another table after an increment can rely on that
-// increment, instead of a lock order, to prevent deadlocks.
+// An application that changes several rows of a table after an increment can rely on that
+// increment, instead of a lock order, to prevent deadlocks. A loop over the increment's own
+// statement does not.
 void TransactionSpeculation::record_commit() {
-  absl::InlinedVector<RelationId, 4> changed_ids;
-  absl::InlinedVector<RelationId, 4> repeated_ids;
+  struct LaterChanges {
+    RelationId relation_id = 0;
+    // 0 unless all are the same increment.
+    uint64_t statement_hash = 0;
+    bool has_several_rows = false;
+  };
+  absl::InlinedVector<LaterChanges, 4> tables;
   for (auto write = writes_.rbegin(); write != writes_.rend(); ++write) {
-    const auto is_other_table = [&](RelationId id) { return id != write->relation_id; };
+    const uint64_t hash = write->traits.statement_hash;
     if (write->traits.role == SpeculationRole::kIncrement) {
-      if (std::ranges::any_of(repeated_ids, is_other_table)) {
-        policy_.record_error_risk(write->traits.statement_hash);
+      if (std::ranges::any_of(tables, [hash](const LaterChanges& table) {
+            return table.has_several_rows && table.statement_hash != hash;
+          })) {
+        policy_.record_error_risk(hash);
       } else {
-        policy_.record_commit(write->traits.statement_hash);
+        policy_.record_commit(hash);
       }
     }
-    if (write->is_insert || !std::ranges::all_of(repeated_ids, is_other_table)) continue;
-    (std::ranges::all_of(changed_ids, is_other_table) ? changed_ids : repeated_ids)
-        .push_back(write->relation_id);
+    if (write->is_insert) continue;
+    auto* table = std::ranges::find(tables, write->relation_id, &LaterChanges::relation_id);
+    if (table == tables.end()) {
+      tables.push_back({write->relation_id, hash});
+    } else {
+      table->has_several_rows = true;
+      if (table->statement_hash != hash) table->statement_hash = 0;
+    }
   }
 }
 

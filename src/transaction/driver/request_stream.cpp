@@ -72,8 +72,10 @@ uint64_t RequestStream::get_victim_rank() const {
   const bool is_retryable = request_.has_ordered_rows && shard_count_ > 1 &&
                             transaction.retry_policy.has_ordered_retry(command_id_);
   const bool is_ddl = transaction.has_changed_relation || request_.waits_for_writers_of != 0;
+  // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
+  const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;
   return transaction.start_time | (is_ddl ? 0 : kOrdinaryVictimRank) |
-         (is_retryable ? kRetryableVictimRank : 0);
+         (is_retryable || is_revalidation ? kRetryableVictimRank : 0);
 }
 
 bool RequestStream::follows_unanswered_call() const {

@@ -219,6 +219,30 @@ TEST_F(Speculation, StatementStopsSpeculatingAfterARevalidation) {
   start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
 }
 
+TEST_F(Speculation, MutexOfSeveralRowsDoesNotSpeculate) {
+  create_hot_stock();
+  SqlClient& transfer = begin_sale();
+  EXPECT_EQ(run_query(transfer, "UPDATE accounts SET balance = balance - 1 WHERE id = 2"), "");
+  EXPECT_EQ(run_query(transfer, kCredit), "");
+  commit_transaction(transfer);
+  run_concurrently("EXECUTE sell(0, 0)");
+  begin_sale();
+  start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
+}
+
+TEST_F(Speculation, RevalidationIsTheOnlyVictimOfItsDeadlocks) {
+  constexpr char kWrite[] = "UPDATE accounts SET note = 'a' WHERE id = 2";
+  create_hot_stock();
+  SqlClient& reader = begin_sale();
+  EXPECT_EQ(run_query(reader, kWrite), "");
+  const Reply first_reply = start_blocked_query(begin_sale(), fmt::format("{}; COMMIT", kWrite));
+  const Reply second_reply = start_blocked_query(begin_sale(), fmt::format("{}; COMMIT", kWrite));
+  EXPECT_EQ(run_query(reader, "SELECT available FROM stock"), "error 40P01");
+  EXPECT_EQ(poll_reply(first_reply), "");
+  EXPECT_EQ(poll_reply(second_reply), "");
+  EXPECT_EQ(read_available(), "8");
+}
+
 TEST_F(Speculation, TimeoutInTheQueueAbortsOnlyThatTransaction) {
   create_hot_stock();
   SqlClient& first = begin_sale();
