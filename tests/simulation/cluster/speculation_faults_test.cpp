@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kInitialAvailable = 60;
 constexpr int kNoGuard = -1'000'000;
+constexpr int kHighGuard = 30;
 // The last transactions of each period depend on the lock. That stops the statement from
 // speculating, so each period has a statement of its own.
 constexpr int kPeriodLength = 300;
@@ -101,7 +102,7 @@ class SpeculationWorkload final : public FaultedWorkload {
     // Guards above the quantity can be falsified by other checkouts before the item sells out.
     const bool is_restock = choice < 16;
     const int change = is_restock ? 40 : -1 - draw_below(8);
-    const int min_available = is_restock ? kNoGuard : choice < 40 ? 30 : -change;
+    const int min_available = is_restock ? kNoGuard : choice < 28 ? kHighGuard : -change;
     history_.transactions[number] = {.available_change = change, .min_available = min_available};
     const auto result = co_await run_prepared(
         client,
@@ -128,6 +129,10 @@ class SpeculationWorkload final : public FaultedWorkload {
       const bool is_concurrent = holder_count_++ > 0;
       const absl::Cleanup count_exit = [this] { --holder_count_; };
       if (is_concurrent) ++path_counts_["concurrent increment"];
+      // Lets later checkouts commit first, and readers see that.
+      if (history_.transactions[number].min_available == kHighGuard) {
+        co_await client.get_loop().sleep_for(draw_below(30) * 1ms);
+      }
       if (draw_below(2) == 0) co_await record_sale(client, number);
       if (number % kPeriodLength >= kPeriodLength - kDependentCount &&
           history_.transactions[number].price_change == 0) {
