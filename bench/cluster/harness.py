@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,9 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
+from faults.namespace_cluster import NamespaceCluster  # noqa: E402
+from faults.runner import run_cluster  # noqa: E402
+from faults.slow_nodes import enable_hung_disks, hang_disk, throttle_process  # noqa: E402, F401
 from local_cluster import (  # noqa: E402, F401
     REPOSITORY_ROOT, TESSERA_BINARY, LocalCluster, run_tessera,
 )
@@ -115,15 +118,20 @@ def add_core_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 @contextmanager
-def run_default_cluster(arguments: argparse.Namespace, **settings: int) -> Iterator[LocalCluster]:
+def run_default_cluster(arguments: argparse.Namespace, uses_namespaces: bool = False, /,
+                        **settings: int) -> Iterator[LocalCluster]:
     """Runs a new cluster on the server cores, and moves this thread to the client cores."""
     os.sched_setaffinity(0, arguments.client_cores)
     flags: dict[str, int | None] = {"shards": None, "threads": None, "cache_mib": None, **settings}
     with tempfile.TemporaryDirectory(prefix="tessera-mix-") as directory:
-        cluster = LocalCluster(Path(directory), **flags)
-        try:
+        cluster: LocalCluster
+        if uses_namespaces:
+            # Each of the 4 workers and 2 coordinators would otherwise take all cores.
+            flags["threads"] = max(1, len(arguments.server_cores) // 5)
+            cluster = NamespaceCluster(Path(directory), seed=0, clock_skew_ms=0, **flags)
+        else:
+            cluster = LocalCluster(Path(directory), **flags)
+        with ExitStack() as cleanup:
             with use_cores(arguments.server_cores):
-                cluster.start_nodes()
+                cleanup.enter_context(run_cluster(cluster))
             yield cluster
-        finally:
-            cluster.kill_nodes()

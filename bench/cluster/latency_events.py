@@ -10,12 +10,14 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
 from harness import (
-    TESSERA_BINARY, LocalCluster, add_core_arguments, get_endpoints, move_shards_continuously,
-    run_default_cluster, run_tessera, use_cores,
+    TESSERA_BINARY, LocalCluster, NamespaceCluster, add_core_arguments, enable_hung_disks,
+    get_endpoints, hang_disk, move_shards_continuously, run_default_cluster, throttle_process,
+    use_cores,
 )
 
 OFFERED_SHARE = 0.6
@@ -30,6 +32,14 @@ class EventBenchmark:
         self.cluster = cluster
         self.arguments = arguments
         self.endpoints = get_endpoints(cluster)
+        self.command_prefix: list[str] = []
+        if isinstance(cluster, NamespaceCluster):
+            self.command_prefix = cluster.router.command_prefix
+            self.endpoints = [f"{endpoint} sslmode=require" for endpoint in self.endpoints]
+
+    def run_client(self, *command: str) -> str:
+        return subprocess.check_output(
+            [*self.command_prefix, *command, "-d", self.endpoints[0]], text=True)
 
     def run_mix(self, rate: int, seconds: int, cause_event: Callable[[], object]) -> Any:
         """Calls `cause_event` LEAD_SECONDS after the warm-up, and returns the report."""
@@ -41,7 +51,7 @@ class EventBenchmark:
         ]
         progress_path = self.cluster.directory / "progress"
         with progress_path.open("w") as progress, subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=progress
+            self.command_prefix + command, stdout=subprocess.PIPE, stderr=progress
         ) as process:
             while process.poll() is None and progress_path.stat().st_size == 0:
                 time.sleep(0.01)
@@ -59,14 +69,32 @@ class EventBenchmark:
         """Starts the stopped nodes, and waits until every shard has its preferred primary."""
         self.start_nodes()
         query = r"SELECT 1 FROM tessera_shards WHERE replica_workers !~ ('^\W*' || primary_worker)"
-        with self.cluster.open_connection() as connection:
-            while connection.execute(query).fetchall():
-                time.sleep(0.2)
+        while self.run_client("psql", "-XAtc", query):
+            time.sleep(0.2)
 
     def pause_worker(self) -> None:
         self.cluster.signal_nodes(signal.SIGSTOP, WORKER)
         time.sleep(PAUSE_SECONDS)
         self.cluster.signal_nodes(signal.SIGCONT, WORKER)
+
+    def slow_worker(self, slow_process: Callable[[int], AbstractContextManager[None]]) -> None:
+        query = f"SELECT 1 FROM tessera_nodes WHERE name = '{WORKER}' AND is_suspected"
+        with slow_process(self.cluster.get_pids()[WORKER]):
+            start_time = time.monotonic()
+            end_time = start_time + PAUSE_SECONDS
+            while time.monotonic() < end_time and not self.run_client("psql", "-XAtc", query):
+                time.sleep(0.1)
+            if (now := time.monotonic()) < end_time:
+                print(f"  suspected after {now - start_time:.1f} s", flush=True)
+                time.sleep(end_time - now)
+
+    def partition_worker(self, peer_role: str | None = None) -> None:
+        assert isinstance(self.cluster, NamespaceCluster)
+        peers = [node["name"] for node in self.cluster.get_nodes(peer_role)]
+        self.cluster.drop_packets([WORKER], peers)
+        self.cluster.drop_packets(peers, [WORKER])
+        time.sleep(PAUSE_SECONDS)
+        self.cluster.heal_network()
 
     def move_shards(self) -> None:
         with move_shards_continuously(self.endpoints[0]):
@@ -100,12 +128,34 @@ EVENTS: dict[str, Callable[[EventBenchmark], object]] = {
     "none": lambda benchmark: None,
     "kill": lambda benchmark: benchmark.cluster.kill_nodes(WORKER),
     "pause": EventBenchmark.pause_worker,
+    "throttle": lambda benchmark: benchmark.slow_worker(throttle_process),
+    "hung_disk": lambda benchmark: benchmark.slow_worker(hang_disk),
+    "isolate": EventBenchmark.partition_worker,
+    "cut_from_coordinators": lambda benchmark: benchmark.partition_worker("coordinator"),
     "sigterm": lambda benchmark: benchmark.cluster.signal_nodes(signal.SIGTERM, WORKER),
     "rejoin": EventBenchmark.start_nodes,
     "kill_coordinator": lambda benchmark: benchmark.cluster.kill_nodes("coordinator-2"),
     "moves": EventBenchmark.move_shards,
     "add_worker": EventBenchmark.add_worker,
 }
+# These run on a second cluster, with one network namespace per node and TLS for the clients.
+NETWORK_EVENTS = {"isolate", "cut_from_coordinators"}
+
+
+def measure_events(arguments: argparse.Namespace, uses_namespaces: bool) -> dict[str, Any]:
+    """Returns the timeline of each selected event that needs this kind of cluster."""
+    names = [name for name in arguments.events if (name in NETWORK_EVENTS) == uses_namespaces]
+    if not names:
+        return {}
+    with enable_hung_disks(), run_default_cluster(arguments, uses_namespaces) as cluster:
+        benchmark = EventBenchmark(cluster, arguments)
+        benchmark.run_client(str(TESSERA_BINARY), "bench", "load", "--escrow",
+                             f"--buyers={arguments.buyers}")
+        peak_rate = benchmark.run_mix(arguments.rate or 0, 6, lambda: None)["total"]["tps"]
+        rate = arguments.rate or int(peak_rate * OFFERED_SHARE)
+        print(f"| Event | Of {rate} tps | p99, ms | Slowest, ms | Retried, unknown, failed |")
+        print("|---" * 5 + "|", flush=True)
+        return {name: benchmark.measure_event(name, rate) for name in names}
 
 
 def main() -> None:
@@ -118,15 +168,8 @@ def main() -> None:
     parser.add_argument("--rate", type=int, help="offered tps; by default 60%% of the peak")
     parser.add_argument("--output", type=Path, help="a file for the timelines, to plot")
     arguments = parser.parse_args()
-    with run_default_cluster(arguments) as cluster:
-        benchmark = EventBenchmark(cluster, arguments)
-        run_tessera("bench", "load", "-d", benchmark.endpoints[0], "--escrow",
-                    f"--buyers={arguments.buyers}")
-        peak_rate = benchmark.run_mix(arguments.rate or 0, 6, lambda: None)["total"]["tps"]
-        rate = arguments.rate or int(peak_rate * OFFERED_SHARE)
-        print(f"| Event | Of {rate} tps | p99, ms | Slowest, ms | Retried, unknown, failed |")
-        print("|---" * 5 + "|", flush=True)
-        timelines = {name: benchmark.measure_event(name, rate) for name in arguments.events}
+    timelines = measure_events(arguments, uses_namespaces=False)
+    timelines |= measure_events(arguments, uses_namespaces=True)
     if arguments.output:
         arguments.output.write_text("event\tseconds\ttps\tp99_ms\n" + "".join(
             f"{name}\t{sample['time']:.1f}\t{sample['tps']:.0f}\t{sample['p99_ms'] or 0:.1f}\n"

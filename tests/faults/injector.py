@@ -8,13 +8,14 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
 from faults.history import RECOVERY_TIMEOUT_SECONDS, Fault
 from faults.namespace_cluster import NamespaceCluster
 from faults.shard_mover import ShardMover
+from faults.slow_nodes import hang_disk, throttle_process
 from local_cluster import LocalCluster, run_tessera, wait_until
 
 MAX_OVERLAP_SECONDS = 2.5
@@ -31,6 +32,7 @@ class FaultInjector:
         self.backups: dict[str, Path] = {}
         self.stopped_nodes: set[str] = set()
         self.has_restarted_nodes = False
+        self.slowdowns = ExitStack()
         self.shard_mover = ShardMover(cluster, seed)
 
     def get_names(self, *roles: str) -> list[str]:
@@ -67,6 +69,18 @@ class FaultInjector:
     def pause_nodes(self, names: list[str]) -> None:
         pids = self.signal_nodes(names, signal.SIGSTOP)
         wait_until(lambda: all(map(is_process_paused, pids)))
+
+    def cause_wrong_suspicion(self, names: list[str]) -> None:
+        """The nodes run again during their failover."""
+        self.pause_nodes(names)
+        time.sleep(self.random.uniform(0.1, 0.25))
+        self.signal_nodes(names, signal.SIGCONT)
+
+    def slow_nodes(
+        self, names: list[str], slow_process: Callable[[int], AbstractContextManager[None]]
+    ) -> None:
+        for pid in self.signal_nodes(names):
+            self.slowdowns.enter_context(slow_process(pid))
 
     def wipe_nodes(self, names: list[str]) -> None:
         self.kill_nodes(names)
@@ -121,6 +135,7 @@ class FaultInjector:
         self.cluster.start_nodes()
 
     def heal_cluster(self) -> None:
+        self.slowdowns.close()
         if isinstance(self.cluster, NamespaceCluster):
             self.cluster.heal_network()
         self.cluster.signal_nodes(signal.SIGCONT)
@@ -151,6 +166,7 @@ class FaultInjector:
             "all_controllers": (self.get_names("controller"), "available"),
             "all_etcd": (self.get_names("etcd"), "available"),
             "worker_and_coordinator": (workers[:1] + coordinator, "available"),
+            "worker_and_all_coordinators": (workers[:1] + self.get_names("coordinator"), ""),
             "worker_and_controller": (workers[:1] + self.choose_nodes("controller"), "available"),
             "worker_and_control_plane": (workers[:1] + control_plane, ""),
             "worker_and_peers": (workers[:1] + self.get_names("worker"), ""),
@@ -174,6 +190,9 @@ class FaultInjector:
             "kill": self.kill_nodes,
             "terminate": self.terminate_nodes,
             "pause": self.pause_nodes,
+            "suspect": self.cause_wrong_suspicion,
+            "throttle": partial(self.slow_nodes, slow_process=throttle_process),
+            "hang_disk": partial(self.slow_nodes, slow_process=hang_disk),
             "wipe": self.wipe_nodes,
             "back_up": self.back_up_workers,
             "restore": self.restore_workers,
@@ -198,6 +217,8 @@ class FaultInjector:
         elif action.endswith("stale_majority"):
             unreachable_workers = names[:1]
         coordinators = self.get_names("coordinator")
+        if target == "worker_and_all_coordinators" and action == "cut_links":
+            coordinators = []  # The worker fails over, so each of them must make progress.
         return Fault(
             f"{action}:{target}", names, expectation, unreachable_workers,
             unreachable_endpoints=[

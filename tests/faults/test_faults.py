@@ -8,6 +8,7 @@ from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
 from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
+from faults.slow_nodes import enable_hung_disks
 from local_cluster import LocalCluster
 from seeds import list_seeds
 
@@ -63,6 +64,17 @@ def test_extended_workload(cluster: LocalCluster) -> None:
     assert sqlstate_counts["23505"] > 0 and sqlstate_counts["23503"] > 0
 
 
+def test_slow_workers(tmp_path: Path) -> None:
+    cluster = LocalCluster(tmp_path)
+    with enable_hung_disks(), run_cluster(cluster):
+        check_faults(cluster, seed=SEED + 4, fault_names=[
+            "hang_disk:worker",
+            "throttle:worker",
+            "suspect:worker:brief",
+        ])
+    shutil.rmtree(tmp_path)
+
+
 def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:
     cluster = NamespaceCluster(tmp_path, seed=SEED + 1, clock_skew_ms=5000, threads=1)
     with run_cluster(cluster):
@@ -75,6 +87,7 @@ def test_partitions_with_skewed_clocks(tmp_path: Path) -> None:
             "cut_links:two_workers",
             "restore_to_stale_majority:three_workers",
             "cut_links:worker_and_peers",
+            "cut_links:worker_and_all_coordinators",
         ])
     # The history of a failed test is kept.
     shutil.rmtree(tmp_path)

@@ -17,7 +17,7 @@ constexpr Duration kActivityDuration = 1s;
 constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kConnectingProbeTimeout = 250ms;
 constexpr Duration kSlowRoundTrip = 40ms;
-constexpr Duration kSlowSeriesDuration = 1s;
+constexpr Duration kMaxSlowDuration = 1s;
 
 // Bounds the effect of one probe that waited through a pause.
 constexpr Duration kMaxPeakRoundTrip = 250ms;
@@ -186,12 +186,15 @@ void PeerProber::record_response(Target& target) {
   target.peak_round_trip =
       std::clamp(round_trip, target.peak_round_trip - target.peak_round_trip / kPeakDecayDivisor,
                  kMaxPeakRoundTrip);
-  if (round_trip < kSlowRoundTrip + get_allowance(target)) {
-    target.slow_start_time.reset();
-    return set_condition(target, Condition::kHealthy);
+  const bool is_slow = round_trip >= kSlowRoundTrip + get_allowance(target);
+  target.slow_duration = std::clamp<Duration>(
+      target.slow_duration + (is_slow ? std::min(round_trip, kMaxPeakRoundTrip) : -kProbeInterval),
+      0ms, kMaxSlowDuration + kMaxPeakRoundTrip);
+  if (target.slow_duration >= kMaxSlowDuration) {
+    set_condition(target, Condition::kLate);
+  } else if (!is_slow) {
+    set_condition(target, Condition::kHealthy);
   }
-  if (!target.slow_start_time) target.slow_start_time = now;
-  if (now - *target.slow_start_time >= kSlowSeriesDuration) set_condition(target, Condition::kLate);
 }
 
 void PeerProber::set_condition(Target& target, Condition condition) {

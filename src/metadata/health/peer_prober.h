@@ -47,8 +47,8 @@ class PeerProber {
     // The longest recent round trip, which decays, and the shortest one ever.
     Duration peak_round_trip{};
     std::optional<Duration> min_round_trip;
-    // The first of the current series of slow responses.
-    std::optional<TimePoint> slow_start_time;
+    // The time spent waiting for slow responses, less one probe interval for each timely one.
+    Duration slow_duration{};
   };
 
   Task<> run_ticks();

@@ -36,6 +36,14 @@ void FaultInjector::add_process_faults() {
     process.pause_process();
     schedule_undo([&process] { process.resume_process(); });
   });
+  // The worker runs again at any step of its failover.
+  add_fault_kind("wrong suspicion", 2, [this](SimulatedProcess& process) {
+    SimulatedProcess& worker = find_worker_or_draw(process).process;
+    worker.pause_process();
+    simulator_.schedule_event(simulator_.generate_duration(100ms, 250ms), [this, &worker] {
+      if (is_running_) worker.resume_process();
+    });
+  });
   add_fault_kind("clock jump", 2, [this](SimulatedProcess& process) {
     process.shift_wall_clock(simulator_.generate_duration(-60s, 60s));
   });
@@ -64,6 +72,19 @@ void FaultInjector::add_network_faults() {
     }
     schedule_undo([this] { simulator_.heal_partitions(); });
   });
+  add_fault_kind("one-way partition from a role", 2, [this](SimulatedProcess& process) {
+    const std::string_view role = draw_below(2) == 0 ? "coordinator" : "worker";
+    const bool is_inbound = draw_below(2) == 0;
+    for (SimulatedProcess* peer : cluster_.list_processes()) {
+      if (peer == &process || !peer->get_name().starts_with(role)) continue;
+      simulator_.block_link(is_inbound ? *peer : process, is_inbound ? process : *peer);
+    }
+    schedule_undo([this] { simulator_.heal_partitions(); });
+  });
+  add_fault_kind("slow network", 2, [this](SimulatedProcess& process) {
+    process.set_delays({.network = simulator_.generate_duration(20ms, 400ms)});
+    schedule_undo([&process] { process.set_delays({}); });
+  });
   add_fault_kind("connection reset", 1,
                  [this](SimulatedProcess& process) { simulator_.reset_connections(process); });
 }
@@ -81,6 +102,11 @@ void FaultInjector::add_storage_faults() {
     schedule_undo([this] { cluster_.metadata.set_available(true); });
   });
   add_fault_kind("disk failure", 3, [this](SimulatedProcess& process) { fail_disk(process); });
+  add_fault_kind("slow or hung disk", 2, [this](SimulatedProcess& process) {
+    SimulatedProcess& worker = find_worker_or_draw(process).process;
+    worker.set_delays({.log = draw_below(2) == 0 ? 1h : simulator_.generate_duration(20ms, 1s)});
+    schedule_undo([&worker] { worker.set_delays({}); });
+  });
   add_fault_kind("overloaded store", 1, [this](SimulatedProcess& process) {
     SimulatedKeyValueStore& store = find_worker_or_draw(process).key_value_store;
     store.set_overloaded(true);

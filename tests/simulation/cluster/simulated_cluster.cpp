@@ -125,6 +125,7 @@ void SimulatedCluster::heal_cluster() {
     node.key_value_store.set_full(false);
   }
   for (SimulatedProcess* process : list_processes()) {
+    process->set_delays({});
     process->get_disk().set_write_failure_probability(0);
     process->get_disk().set_sync_failure_probability(0);
     start_process(*process);

@@ -15,6 +15,7 @@ constexpr Duration kInitialWallTime = 1893456000s;
 constexpr Duration kMinWakeDelay = 1us;
 constexpr Duration kMaxWakeDelay = 10us;
 constexpr Duration kMaxPostDelay = 20us;
+constexpr Duration kLogDelayPollInterval = 10ms;
 
 }  // namespace
 
@@ -51,7 +52,20 @@ TimerId SimulatedLoop::start_timer(TimePoint deadline, Callback callback) {
   return timer_id;
 }
 
-void SimulatedLoop::submit_blocking(BlockingPool /*pool*/, Callback work, Callback completion) {
+void SimulatedLoop::submit_blocking(BlockingPool pool, Callback work, Callback completion) {
+  start_job(pool, get_time(), std::move(work), std::move(completion));
+}
+
+void SimulatedLoop::start_job(BlockingPool pool, TimePoint submit_time, Callback work,
+                              Callback completion) {
+  if (pool == BlockingPool::kLog && get_time() < submit_time + process_.delays_.log) {
+    start_timer(get_time() + kLogDelayPollInterval,
+                [this, pool, submit_time, work = std::move(work),
+                 completion = std::move(completion)]() mutable {
+                  start_job(pool, submit_time, std::move(work), std::move(completion));
+                });
+    return;
+  }
   const SimulatorOptions& options = simulator_.options_;
   const Duration delay =
       simulator_.generate_duration(options.min_blocking_delay, options.max_blocking_delay);

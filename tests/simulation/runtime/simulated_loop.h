@@ -41,6 +41,7 @@ class SimulatedLoop : public EventLoop, public Network {
 
  private:
   void run_iteration();
+  void start_job(BlockingPool pool, TimePoint submit_time, Callback work, Callback completion);
 
   SimulatedProcess& process_;
   Simulator& simulator_;

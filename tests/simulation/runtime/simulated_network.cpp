@@ -260,7 +260,8 @@ void SimulatedNetwork::send_segment(const EndpointPointer& target, SegmentType t
                                     std::string_view data, Duration delay) {
   if (target->is_reset_sent) return;
   target->is_reset_sent = type == SegmentType::kReset;
-  TimePoint time = simulator_.events_->get_time() + generate_latency() + delay;
+  TimePoint time = simulator_.events_->get_time() + generate_latency() + delay +
+                   target->peer->process->delays_.network;
   if (!target->in_flight.empty()) time = std::max(time, target->in_flight.back().arrival_time);
   target->in_flight.push_back({time, type, std::string(data)});
   simulator_.events_->add_event(time, [this, target] { deliver_segments(target); });

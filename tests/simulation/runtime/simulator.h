@@ -45,6 +45,13 @@ struct CrashOptions {
   bool is_silent = false;
 };
 
+struct ProcessDelays {
+  // Added to everything that the process sends.
+  Duration network{};
+  // Precedes each job of BlockingPool::kLog. A change applies to the waiting jobs too.
+  Duration log{};
+};
+
 // One node with its disk. It is running when it is created, and the same object, with the same
 // loops, serves as the Runtime after each restart. Call the fault methods from the test or from
 // another process, never from this process's own code.
@@ -82,6 +89,8 @@ class SimulatedProcess : public Runtime {
   // Like SIGSTOP and SIGCONT: clocks advance and connections stay open, but nothing runs.
   void pause_process();
   void resume_process();
+  // The delays survive a restart.
+  void set_delays(const ProcessDelays& delays) { delays_ = delays; }
   void shift_wall_clock(Duration offset) {
     max_earlier_wall_clock_error_ = get_max_wall_clock_error();
     wall_clock_offset_ += offset;
@@ -115,6 +124,7 @@ class SimulatedProcess : public Runtime {
   Duration monotonic_clock_offset_;
   Duration wall_clock_offset_;
   Duration max_earlier_wall_clock_error_{};
+  ProcessDelays delays_;
   // Counts the crashes.
   uint64_t crash_count_ = 0;
   bool is_running_ = true;

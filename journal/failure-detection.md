@@ -1,0 +1,54 @@
+# Failure detection and the short lease
+
+## The problem
+
+`bench/cluster/latency_events.py` showed a slowest transaction of 1.5 to 2.0 s after a kill, and 3.0
+to 3.5 s after a pause. A worker that was cut off from the coordinators only, was slow, or had a hung
+disk never lost its primaries. The path of the slowest transaction had these waits:
+
+| Step | Before | Now |
+|---|---|---|
+| Detection | 1.5 s without heartbeats | A refused connection, or a probe 100 ms late at two nodes |
+| Planning | The controller's next 100 ms tick | At once |
+| Earlier lease | 1 s, then the next 100 ms tick | 150 ms, with a timer of its own |
+| Calls to a paused primary | 3 s without keepalives | Closed when the map arrives |
+| Recovery's question to a replaced home shard | 3 s | Dropped at the new epoch |
+| Repeating a failed question | 100 ms, once per link of a chain of early releases | From 1 ms, in log order |
+| The coordinator's retry delay after 150 ms | 32 ms | 20 ms |
+
+The write to etcd, the sync of the map, the takeover and the new ceiling take one sync each, and
+overlap with the lease wait, except for the last.
+
+## Options
+
+These were compared by reasoning; only the chosen ones were built.
+
+**What to observe.** Timing the ordinary requests costs no messages, but a request can wait for a
+lock, and an event loop can be busy for 100 ms with one statement. A failover would then abort that
+statement and send it to the next worker. Probes between threads that do nothing else tell a busy
+process from a stopped one. They go per pair of processes, not per pair of loops, and a node sends at
+most 320 routine probes per second.
+
+**Who probes.** Heartbeats every 30 ms would cost the controller 33,000 messages per second at 1,000
+nodes, also when idle, and would miss a partition from the coordinators. So the nodes that carry
+traffic probe, and the controller asks idle ones only when somebody has a suspicion.
+
+**Abandoning calls.** Ending single calls at a new epoch needs a check in each sender, and a new way
+to be wrong about delivery. Closing the connections needs neither: the simulation already resets
+connections at random. The price is that calls to the shards that a failed worker keeps fail too. A
+planned transfer closes nothing.
+
+**The lease.** A fixed 150 ms would never be valid on arrival over a round trip of 135 ms, and the
+shard would be down instead of slow. The holder therefore asks for a tick plus three response times.
+A refused connection does not end a lease early, since a firewall can send the same reset.
+
+**Disks.** Comparing a worker with the whole cluster would accuse all three replicas of a shard that
+takes a bulk load. It is compared with the workers that log the same entries.
+
+## What failed
+
+- Starting to serve required only recent contact with a majority, on the guess that each response
+  checks the lease anyway. The first seed of `replication_simulation_test` found a deposed primary
+  that started after its successor. It requires a lease again.
+- A failover 1 ms after a kill chose replicas by lag reports that were up to 200 ms old. The request to
+  probe now also triggers a heartbeat.

@@ -1,0 +1,58 @@
+"""Faults that make a process slow without stopping its heartbeats."""
+
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from unittest.mock import patch
+
+STOPPED_SECONDS = 0.15
+RUNNING_SECONDS = 0.02
+
+
+@contextmanager
+def enable_hung_disks() -> Iterator[None]:
+    """hang_disk works on the processes that start within this context."""
+    with tempfile.TemporaryDirectory(prefix="tessera-hung-disk-") as directory:
+        library_path = f"{directory}/hung_disk.so"
+        source_path = Path(__file__).with_name("hung_disk.c")
+        subprocess.run(
+            ["clang-19", "-O2", "-shared", "-fPIC", "-o", library_path, source_path], check=True
+        )
+        with patch.dict(os.environ, LD_PRELOAD=library_path, HUNG_DISK_DIRECTORY=directory):
+            yield
+
+
+@contextmanager
+def hang_disk(pid: int) -> Iterator[None]:
+    flag_path = Path(os.environ["HUNG_DISK_DIRECTORY"], str(pid))
+    flag_path.touch()
+    try:
+        yield
+    finally:
+        flag_path.unlink()
+
+
+@contextmanager
+def throttle_process(pid: int) -> Iterator[None]:
+    """Lets the process run for RUNNING_SECONDS after each STOPPED_SECONDS."""
+    is_finished = threading.Event()
+
+    def send_signals() -> None:
+        with suppress(ProcessLookupError):
+            while not is_finished.wait(RUNNING_SECONDS):
+                os.kill(pid, signal.SIGSTOP)
+                is_finished.wait(STOPPED_SECONDS)
+                os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=send_signals, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()

@@ -1,0 +1,213 @@
+// How soon a worker's shards are served again after each kind of fault, and when they must stay.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "simulation/environment.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+
+constexpr size_t kClientCount = 4;
+
+// Each coordinator has clients that keep updating two accounts per transaction.
+class LoadedCluster : public ScenarioCluster {
+ public:
+  explicit LoadedCluster(uint64_t seed = 1) : ScenarioCluster({.worker_count = 4}, seed) {
+    for (size_t index = 0; index < kClientCount; ++index) {
+      SqlClient& client = open_client(*this, index % coordinators.size());
+      client.get_loop().spawn_task(repeat_transaction(client, 2 * index));
+    }
+    simulator.run_for(1500ms);
+  }
+
+  // Returns the duration of the slowest transaction so far, with its retries.
+  Duration measure_max_latency(Duration duration) {
+    simulator.run_for(duration);
+    for (const auto& [client, start_time] : start_times_) {
+      max_latency_ = std::max(max_latency_, simulator.get_elapsed_time() - start_time);
+    }
+    return std::exchange(max_latency_, 0ms);
+  }
+  std::string count_primaries() {
+    return run_with_retries(fmt::format(
+        "SELECT count(*) FROM tessera_shards WHERE primary_worker = '{}'", worker.get_name()));
+  }
+  std::string find_max_epoch() { return run_with_retries("SELECT max(epoch) FROM tessera_shards"); }
+  void pause_worker(Duration duration) {
+    worker.pause_process();
+    simulator.run_for(duration);
+    worker.resume_process();
+  }
+
+  SimulatedProcess& worker = *accounts[0].primary;
+
+ private:
+  Task<> repeat_transaction(SqlClient& client, size_t account_index) {
+    for (;; account_index = (account_index + 2 * kClientCount) % accounts.size()) {
+      const std::string text =
+          make_deposit(accounts[account_index]) + make_deposit(accounts[account_index + 1]);
+      start_times_[&client] = simulator.get_elapsed_time();
+      for (bool has_committed = false; !has_committed;) {
+        try {
+          co_await client.execute_query(text);
+          has_committed = true;
+        } catch (const SqlError& error) {
+          EXPECT_EQ(error.sqlstate, SqlState::kSerializationFailure) << error.message;
+        }
+      }
+      max_latency_ = std::max(max_latency_, simulator.get_elapsed_time() - start_times_[&client]);
+      co_await client.get_loop().sleep_for(30ms);
+    }
+  }
+
+  std::map<SqlClient*, Duration> start_times_;
+  Duration max_latency_{};
+};
+
+void expect_max_latency(Duration limit, const std::function<void(LoadedCluster&)>& inject_fault) {
+  for (const uint64_t seed : list_seeds(3)) {
+    LoadedCluster cluster(seed);
+    cluster.simulator.run_for(cluster.simulator.generate_duration(0ms, 200ms));
+    inject_fault(cluster);
+    EXPECT_LT(cluster.measure_max_latency(2s) / 1ms, limit / 1ms) << "seed=" << seed;
+  }
+}
+
+TEST(Failover, FollowsAKillWithin250Milliseconds) {
+  expect_max_latency(250ms, [](LoadedCluster& cluster) { cluster.worker.crash_process(); });
+}
+
+TEST(Failover, FollowsAPowerLossOrPauseWithin300Milliseconds) {
+  expect_max_latency(300ms, [](LoadedCluster& cluster) { cluster.worker.pause_process(); });
+  expect_max_latency(300ms, [](LoadedCluster& cluster) {
+    cluster.worker.crash_process({.is_power_loss = true, .is_silent = true});
+  });
+}
+
+TEST(Failover, FollowsAPartialPartitionWithinASecond) {
+  for (const std::string role : {"coordinator", "worker"}) {
+    expect_max_latency(1s, [&role](LoadedCluster& cluster) {
+      for (SimulatedProcess* peer : cluster.list_processes()) {
+        if (peer != &cluster.worker && peer->get_name().starts_with(role)) {
+          cluster.simulator.block_link(*peer, cluster.worker);
+        }
+      }
+    });
+  }
+}
+
+TEST(Failover, DemotesASlowWorkerUntilItRecovers) {
+  const std::vector<std::pair<Duration, Duration>> network_and_log_delays = {
+      {60ms, 0ms}, {150ms, 0ms}, {0ms, 400ms}, {0ms, 1h}};
+  for (const auto& [network_delay, log_delay] : network_and_log_delays) {
+    SCOPED_TRACE(fmt::format("network {} ms, log {} ms", network_delay / 1ms, log_delay / 1ms));
+    LoadedCluster cluster;
+    cluster.worker.set_delays({network_delay, log_delay});
+    cluster.measure_max_latency(2900ms);
+    EXPECT_EQ(cluster.count_primaries(), "0");
+    EXPECT_LT(cluster.measure_max_latency(6s) / 1ms, 30);
+    EXPECT_EQ(cluster.find_max_epoch(), "2");
+    cluster.worker.set_delays({});
+    cluster.simulator.run_for(6s);
+    EXPECT_EQ(cluster.count_primaries(), "2");
+  }
+}
+
+TEST(Failover, DemotesNoWorkerThatIsAsSlowAsTheOthers) {
+  LoadedCluster cluster;
+  for (const ProcessDelays delays : {ProcessDelays{.network = 150ms}, ProcessDelays{.log = 3s}}) {
+    for (auto& worker : cluster.workers) worker.process.set_delays(delays);
+    cluster.simulator.run_for(8s);
+    cluster.heal_cluster();
+    cluster.simulator.run_for(1s);
+  }
+  EXPECT_EQ(cluster.find_max_epoch(), "1");
+}
+
+TEST(Failover, DemotesNoWorkerAfterAPauseOfAllProcesses) {
+  LoadedCluster cluster;
+  for (SimulatedProcess* process : cluster.list_processes()) process->pause_process();
+  cluster.simulator.run_for(1s);
+  for (SimulatedProcess* process : cluster.list_processes()) {
+    process->resume_process();
+    cluster.simulator.run_for(10ms);
+  }
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.find_max_epoch(), "1");
+}
+
+TEST(Failover, DemotesNoWorkerThatOnlyOneCoordinatorSuspects) {
+  LoadedCluster cluster;
+  cluster.simulator.partition_processes(cluster.worker, cluster.coordinators[0].process);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.find_max_epoch(), "1");
+}
+
+TEST(Failover, ReturnsThePrimariesOfAFlappingWorkerEverLater) {
+  LoadedCluster cluster;
+  Duration previous_delay{};
+  for (int pause_count = 0; pause_count < 3; ++pause_count) {
+    cluster.pause_worker(500ms);
+    Duration delay{};
+    for (; delay < 30s && cluster.count_primaries() == "0"; delay += 500ms) {
+      cluster.simulator.run_for(500ms);
+    }
+    EXPECT_GT(delay, std::exchange(previous_delay, delay) + 1s);
+  }
+}
+
+TEST(Failover, DoesNotResendAnAbandonedWrite) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client, make_deposit(account)), "");
+  for (auto& coordinator : cluster.coordinators) {
+    cluster.simulator.block_link(*account.primary, coordinator.process);
+  }
+  const auto reply = ScenarioCluster::start_query(client, make_deposit(account));
+  cluster.simulator.run_for(1500ms);
+  EXPECT_EQ(reply->value_or("timeout"), "error 08007");
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "2");
+}
+
+TEST(Failover, CoordinatorLearnsPlacementsFromWorkers) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  for (SimulatedProcess* controller : cluster.controllers) {
+    cluster.simulator.partition_processes(*controller, cluster.coordinators.back().process);
+  }
+  account.primary->crash_process({.is_silent = true});
+  cluster.simulator.run_for(3s);
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(account)), "");
+}
+
+TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
+  for (const bool is_primary_lost : {false, true}) {
+    ScenarioCluster cluster({.worker_count = 5});
+    const Account& lost = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
+    const std::vector lost_workers{lost.followers[0],
+                                   is_primary_lost ? lost.primary : lost.followers[1]};
+    const Account& healthy = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+      return std::ranges::any_of(lost_workers, [&](SimulatedProcess* worker) {
+        return account.primary != worker && std::ranges::count(account.followers, worker) == 0;
+      });
+    });
+    cluster.simulator.run_for(2s);
+    for (SimulatedProcess* worker : lost_workers) worker->crash_process({.is_silent = true});
+    cluster.simulator.run_for(7s);
+    for (const auto& [query, expected] : std::vector<std::pair<std::string, std::string>>{
+             {make_deposit(lost), "error 40001"},
+             {make_deposit(healthy), ""},
+             {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(healthy), "1"}}) {
+      const auto reply = ScenarioCluster::start_query(open_client(cluster, 1), query);
+      cluster.simulator.run_for(50ms);
+      EXPECT_EQ(reply->value_or("timeout"), expected) << query;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tessera
