@@ -166,7 +166,7 @@ class RandomFaultRun {
   void inject_fault() {
     const NodeId node_id = choose_node();
     SimulatedProcess& process = cluster_.get_process(node_id);
-    const size_t fault = generate_index(20);
+    const size_t fault = generate_index(21);
     spdlog::debug("{} ms: fault {} on node {}", simulator_.get_elapsed_time() / 1ms, fault,
                   node_id);
     switch (fault) {
@@ -216,6 +216,10 @@ class RandomFaultRun {
         return cluster_.get_store(node_id).set_overloaded(true);
       case 17:
         return heal_faults();
+      case 20:
+        // Varies the lease durations.
+        return process.set_delays(
+            {.network = generate_index(3) * simulator_.generate_duration(0ms, 150ms)});
       default:
         return replace_primary(node_id);
     }
@@ -228,6 +232,7 @@ class RandomFaultRun {
       SimulatedProcess& process = cluster_.get_process(node_id);
       const std::string& reason = process.get_termination_reason();
       EXPECT_TRUE(reason.empty() || reason.starts_with("could not write the log")) << reason;
+      process.set_delays({});
       process.get_disk().set_sync_failure_probability(0);
       process.get_disk().set_write_failure_probability(0);
       cluster_.get_store(node_id).set_overloaded(false);
