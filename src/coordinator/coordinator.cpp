@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/access_control/session_identity.h"
+#include "coordinator/catalog/cache_prefetch.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
@@ -64,6 +65,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     register_catalog_handlers(loop);
     register_lock_announcement_handler(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);
+    if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     register_activity_handler(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });

@@ -185,5 +185,30 @@ TEST(Failover, CoordinatorLearnsPlacementsFromWorkers) {
   EXPECT_EQ(cluster.run_with_retries(make_deposit(account)), "");
 }
 
+TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
+  for (const bool is_primary_lost : {false, true}) {
+    ScenarioCluster cluster({.worker_count = 5});
+    const Account& lost = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
+    const std::vector lost_workers{lost.followers[0],
+                                   is_primary_lost ? lost.primary : lost.followers[1]};
+    const Account& healthy = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+      return std::ranges::any_of(lost_workers, [&](SimulatedProcess* worker) {
+        return account.primary != worker && std::ranges::count(account.followers, worker) == 0;
+      });
+    });
+    cluster.simulator.run_for(2s);
+    for (SimulatedProcess* worker : lost_workers) worker->crash_process({.is_silent = true});
+    cluster.simulator.run_for(7s);
+    for (const auto& [query, expected] : std::vector<std::pair<std::string, std::string>>{
+             {make_deposit(lost), "error 40001"},
+             {make_deposit(healthy), ""},
+             {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(healthy), "1"}}) {
+      const auto reply = ScenarioCluster::start_query(open_client(cluster, 1), query);
+      cluster.simulator.run_for(50ms);
+      EXPECT_EQ(reply->value_or("timeout"), expected) << query;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tessera
