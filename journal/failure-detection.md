@@ -45,6 +45,23 @@ A refused connection does not end a lease early, since a firewall can send the s
 **Disks.** Comparing a worker with the whole cluster would accuse all three replicas of a shard that
 takes a bulk load. It is compared with the workers that log the same entries.
 
+## Measurements
+
+One run on 8 virtual machines (5 workers and 2 coordinators of 4 cores, round trips of at least 2 ms)
+offered 5,000 tps of the skewed mix with escrow, at a p50 of 10 ms. The audit was exact.
+
+| Event | Suspected after, at most | Slowest transaction, with retries |
+|---|---|---|
+| Power loss | 0.3 s | 565 ms |
+| Isolation | 0.3 s | 447 ms |
+| Pause | 0.3 s | 386 ms |
+| Cut off from the coordinators | 0.6 s | 659 ms |
+| 150 ms of network delay | 0.3 s | 544 ms |
+| Disk limited to 10 operations per second | 2.1 s | 285 ms |
+
+A whole cluster, its load generator and 8 busy loops shared 2 cores for 7 minutes, on a machine with a
+load average near 100. No worker was suspected.
+
 ## What failed
 
 - Starting to serve required only recent contact with a majority, on the guess that each response

@@ -30,6 +30,7 @@ from faults.history import (
 )
 from faults.injector import FaultInjector
 from faults.namespace_cluster import NamespaceCluster
+from faults.slow_nodes import enable_hung_disks
 from local_cluster import REPOSITORY_ROOT, LocalCluster
 
 PROCESS_FAULTS = [
@@ -40,7 +41,9 @@ PROCESS_FAULTS = [
         "worker_and_coordinator", "worker_and_controller", "worker_and_control_plane",
         "two_workers", "all_workers", "all_nodes",
     )
-] + ["terminate:worker", "terminate:coordinator", "terminate:all_workers"]
+] + ["terminate:worker", "terminate:coordinator", "terminate:all_workers"] + [
+    "suspect:worker", "throttle:worker", "throttle:coordinator"
+]
 DISK_FAULTS = ["wipe:worker", "back_up:worker", "restore:worker", "wipe:coordinator"]
 # These rely on `cluster start`, which replaces etcd members.
 ETCD_DISK_FAULTS = ["wipe:etcd_member", "wipe:all_etcd"]
@@ -54,7 +57,8 @@ NETWORK_FAULTS = [
 ] + ["isolate:all_controllers", "isolate:all_etcd"] + [
     f"cut_links:{target}"
     for target in (
-        "worker_and_coordinator", "worker_and_control_plane", "worker_and_peers", "two_workers"
+        "worker_and_coordinator", "worker_and_control_plane", "worker_and_peers", "two_workers",
+        "worker_and_all_coordinators",
     )
 ]
 MOVE_FAULT = "move:shards"
@@ -281,6 +285,8 @@ def main() -> None:
         *PROCESS_FAULTS, MOVE_FAULT, *2 * DISK_FAULTS,
         *(NETWORK_FAULTS + STALE_MAJORITY_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
     ]
+    if not arguments.faults and not arguments.partitions:
+        fault_names.append("hang_disk:worker")
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     settings = {name: getattr(arguments, name) for name in CLUSTER_SETTINGS}
@@ -297,7 +303,7 @@ def main() -> None:
     if arguments.evict:
         threading.Thread(target=evict_table_files, args=[directory], daemon=True).start()
     recorder_flags = [f"--extended={arguments.extended}", "--clients=12"]
-    with run_cluster(cluster):
+    with enable_hung_disks(), run_cluster(cluster):
         runner = FaultRunner(cluster, arguments.seed, recorder_flags if arguments.extended else [])
         history, violations = runner.run_faults(faults)
     print(format_report(history, violations))
