@@ -133,9 +133,10 @@ bool SharedLink::open_channel(EventLoop& caller_loop, Network::ConnectCallback& 
 }
 
 void SharedLink::stop_link() {
-  stream_.reset();
   loop_.cancel_timer(flush_timer_id_);
   loop_.cancel_timer(silence_timer_id_);
+  const std::lock_guard stream_lock(stream_mutex_);
+  stream_.reset();
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
 }
@@ -159,9 +160,13 @@ void SharedLink::enqueue_channel(const ChannelPointer& channel, size_t added_byt
   if (!std::exchange(channel->is_queued, true)) send_queue_.push_back(channel);
   const bool was_full = queued_byte_count_ >= kFullBatchSize;
   queued_byte_count_ += added_byte_count;
-  if (!std::exchange(is_flush_pending_, true) ||
-      (!was_full && queued_byte_count_ >= kFullBatchSize)) {
-    loop_.post_callback([self = shared_from_this()] { self->flush_output(); });
+  if (std::exchange(is_flush_pending_, true)) {
+    if (!was_full && queued_byte_count_ >= kFullBatchSize) post_flush();
+  } else if (EventLoop* loop = channel->loop) {
+    // Deferred, so that the loop's other channels join the batch.
+    loop->defer_callback([self = shared_from_this(), loop] { self->write_from_loop(*loop); });
+  } else {
+    post_flush();
   }
 }
 
@@ -184,6 +189,7 @@ void SharedLink::notify_observer(const ChannelPointer& channel, ObserverMethod m
 }
 
 void SharedLink::attach_stream(std::unique_ptr<Stream> stream) {
+  const std::lock_guard stream_lock(stream_mutex_);
   stream_ = std::move(stream);
   stream_->attach_to_loop(loop_, *this);
   stream_->limit_unsent_bytes(kMaxUnsentSocketSize);
@@ -197,7 +203,9 @@ void SharedLink::handle_readable() {
   if (stream_ == nullptr) return;
   std::array<char, kReadSize> buffer;
   for (int read_count = 0; read_count < kMaxTransfersPerIteration; ++read_count) {
+    std::unique_lock stream_lock(stream_mutex_);
     const IoResult result = stream_->read_bytes(buffer);
+    stream_lock.unlock();
     if (result.is_closed) return close_link(kClosedByPeer);
     if (result.byte_count == 0) return input_.release_memory(kMaxIdleBufferCapacity);
     input_.append_bytes({buffer.data(), result.byte_count});
@@ -209,7 +217,13 @@ void SharedLink::handle_readable() {
   loop_.post_callback([self = shared_from_this()] { self->handle_readable(); });
 }
 
-void SharedLink::handle_writable() { flush_output(); }
+void SharedLink::handle_writable() {
+  {
+    const std::lock_guard stream_lock(stream_mutex_);
+    is_awaiting_writable_ = false;
+  }
+  flush_output();
+}
 
 bool SharedLink::handle_input() {
   silent_interval_count_ = 0;
@@ -263,27 +277,56 @@ bool SharedLink::handle_frame(const Frame& frame) {
   }
 }
 
-void SharedLink::flush_output() {
-  if (stream_ == nullptr) return;
-  loop_.cancel_timer(std::exchange(flush_timer_id_, 0));
-  for (int write_count = 0; write_count < kMaxTransfersPerIteration; ++write_count) {
-    if (output_.is_empty() && !build_batch()) return output_.release_memory(kMaxIdleBufferCapacity);
-    if (!output_.write_to_stream(*stream_)) return close_link(kClosedByPeer);
-    if (!output_.is_empty()) return;
+void SharedLink::write_from_loop(EventLoop& caller_loop) {
+  const std::unique_lock stream_lock(stream_mutex_, std::try_to_lock);
+  if (!stream_lock || stream_ == nullptr || is_awaiting_writable_) return post_flush();
+  if (output_.is_empty() && build_batch(caller_loop.get_time())) {
+    stream_->set_writable_events_enabled(false);
+    output_.consume_bytes(stream_->write_bytes(output_.get_bytes()).byte_count);
+    stream_->set_writable_events_enabled(true);
   }
+  if (!output_.is_empty() || finish_flush()) post_flush();
+}
+
+void SharedLink::post_flush() {
   loop_.post_callback([self = shared_from_this()] { self->flush_output(); });
 }
 
-bool SharedLink::build_batch() {
-  const TimePoint now = loop_.get_time();
+void SharedLink::flush_output() {
+  if (stream_ == nullptr) return;
+  loop_.cancel_timer(std::exchange(flush_timer_id_, 0));
+  std::unique_lock stream_lock(stream_mutex_);
+  for (int write_count = 0; write_count < kMaxTransfersPerIteration; ++write_count) {
+    if (output_.is_empty() && !build_batch(loop_.get_time())) {
+      if (const std::optional<TimePoint> flush_time = finish_flush()) {
+        flush_timer_id_ = loop_.start_timer(*flush_time, [this] { flush_output(); });
+      }
+      return output_.release_memory(kMaxIdleBufferCapacity);
+    }
+    if (!output_.write_to_stream(*stream_)) {
+      stream_lock.unlock();
+      return close_link(kClosedByPeer);
+    }
+    if (!output_.is_empty()) {
+      is_awaiting_writable_ = true;
+      return;
+    }
+  }
+  post_flush();
+}
+
+std::optional<TimePoint> SharedLink::finish_flush() {
   const std::lock_guard lock(mutex_);
   is_flush_pending_ = !send_queue_.empty();
-  if (!is_flush_pending_) return false;
+  if (!is_flush_pending_) return std::nullopt;
+  return pacer_.get_next_write_time();
+}
+
+bool SharedLink::build_batch(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (send_queue_.empty()) return false;
   if (queued_byte_count_ < kFullBatchSize) {
-    if (now < pacer_.get_next_write_time()) {
-      flush_timer_id_ = loop_.start_timer(pacer_.get_next_write_time(), [this] { flush_output(); });
-      return false;
-    }
+    if (now < pacer_.get_next_write_time()) return false;
     pacer_.record_write(now);
   }
   BatchClocks clocks{.sender_clock = get_microseconds(now)};

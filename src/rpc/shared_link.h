@@ -34,8 +34,9 @@ class SharedLinkOwner {
 // A channel behaves like a TCP connection of its own. Its reader gets a prefix of the written
 // bytes, and all of them before the close unless the link fails. It never moves to another link.
 //
-// One loop does the link's I/O. A channel can be attached to any loop, and exchanges bytes with the
-// link through buffers under `mutex_`, which is never held during I/O or an observer's call.
+// A channel can be attached to any loop, and exchanges bytes with the link through buffers under
+// `mutex_`, which is never held during I/O or an observer's call. The link's own loop reads, and
+// writes whatever has to wait. On an idle link, the channel's loop writes, which saves a wakeup.
 class SharedLink : public std::enable_shared_from_this<SharedLink>, private StreamObserver {
  public:
   SharedLink(SharedLinkOwner& owner, EventLoop& loop) : owner_(owner), loop_(loop) {}
@@ -75,29 +76,40 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   // These two return false for a protocol violation.
   bool handle_input();
   bool handle_frame(const Frame& frame);
+  // Runs on `caller_loop`. It leaves to flush_output whatever it cannot write at once.
+  void write_from_loop(EventLoop& caller_loop);
+  void post_flush();
   void flush_output();
-  // Moves the next batch to `output_`. Returns false if none is due.
-  bool build_batch();
+  // Moves the next batch to `output_`. Returns false if none is due. Requires `stream_mutex_`.
+  bool build_batch(TimePoint now);
+  // Returns the time of the next flush. If nothing is queued, it ends the pending flush instead.
+  std::optional<TimePoint> finish_flush();
   void append_chunk(const ChannelPointer& channel);
   void schedule_silence_check();
   void close_link(const std::string& reason);
 
   SharedLinkOwner& owner_;
   EventLoop& loop_;
-  // Only `loop_` uses the members from here to `mutex_`.
-  std::unique_ptr<Stream> stream_;
+  // Only `loop_` uses the members from here to `stream_mutex_`.
   ByteQueue input_;
-  ByteQueue output_;
-  WritePacer pacer_;
-  // The other side's clock in its last batch, minus this side's when that batch was read.
-  std::optional<uint32_t> clock_offset_;
   std::vector<std::unique_ptr<Stream>> accepted_channels_;
   TimerId flush_timer_id_ = 0;
   TimerId silence_timer_id_ = 0;
   int silent_interval_count_ = 0;
   bool is_incoming_ = false;
 
+  // Guards the next three members and the calls of `stream_`. It is locked before `mutex_`.
+  std::mutex stream_mutex_;
+  // Only `loop_` changes the pointer.
+  std::unique_ptr<Stream> stream_;
+  ByteQueue output_;
+  bool is_awaiting_writable_ = false;
+
+  // Guards the members below it.
   std::mutex mutex_;
+  WritePacer pacer_;
+  // The other side's clock in its last batch, minus this side's when that batch was read.
+  std::optional<uint32_t> clock_offset_;
   // A channel stays here until its close has been sent or received.
   absl::btree_map<uint64_t, ChannelPointer> channels_;
   // The channels that have something to send, which take turns.
@@ -107,7 +119,7 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   uint64_t next_channel_id_ = 1;
   // Empty until the link is connected.
   std::optional<TimePoint> receive_time_;
-  // While it is true, a posted callback, a timer or handle_writable will call flush_output.
+  // While it is true, a callback, a timer or handle_writable will write the queued bytes.
   bool is_flush_pending_ = false;
   bool is_closed_ = false;
 };

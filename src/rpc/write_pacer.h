@@ -11,9 +11,9 @@ namespace tessera {
 // once; one at the limit writes at even intervals (journal/transport.md).
 class WritePacer {
  public:
-  static constexpr int kMaxInFlightBatchCount = 2;
+  static constexpr int kMaxInFlightBatchCount = 4;
   // Bounds the delay of a message on a distant link and after a stall.
-  static constexpr Duration kMaxRoundTripTime = 8ms;
+  static constexpr Duration kMaxRoundTripTime = 32ms;
 
   // The estimate falls faster than it rises, so that one slow sample delays little.
   void record_round_trip(Duration sample) {

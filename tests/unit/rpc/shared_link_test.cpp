@@ -84,7 +84,7 @@ TEST(SharedLink, CarriesAllPairsOfLoopsAndDelaysNoSequentialCall) {
   }
 }
 
-TEST(SharedLink, WritesTwoBatchesPerRoundTripWhenBusy) {
+TEST(SharedLink, WritesFourBatchesPerRoundTripWhenBusy) {
   LinkFixture fixture;
   fixture.warm_link();
   fixture.client_writes.clear();
@@ -94,7 +94,7 @@ TEST(SharedLink, WritesTwoBatchesPerRoundTripWhenBusy) {
   }
   fixture.simulator.run_for(2 * kRoundTripTime);
   EXPECT_EQ(fixture.large_message_count, 4000);
-  EXPECT_NEAR(static_cast<double>(fixture.client_writes.size()), 200, 15);
+  EXPECT_NEAR(static_cast<double>(fixture.client_writes.size()), 400, 30);
 }
 
 TEST(SharedLink, LargeMessageDoesNotBlockOtherChannels) {
