@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the skewed mix with escrow, in an open loop, through failures and moves.
+"""Measures the skewed mix with escrow, in an open loop, through failures, moves and heavy queries.
 
 Each event has a run of its own, whose audit must be exact. The output is a Markdown table.
 """
@@ -19,6 +19,7 @@ from harness import (
     get_endpoints, hang_disk, move_shards_continuously, run_default_cluster, throttle_process,
     use_cores,
 )
+from heavy_statements import run_heavy_statements
 
 OFFERED_SHARE = 0.6
 SAMPLE_SECONDS = 0.1
@@ -100,6 +101,9 @@ class EventBenchmark:
         with move_shards_continuously(self.endpoints[0]):
             time.sleep(self.arguments.seconds - LEAD_SECONDS)
 
+    def run_queries(self, session_count: int) -> None:
+        run_heavy_statements(self.cluster, session_count, self.arguments.seconds - LEAD_SECONDS)
+
     def add_worker(self) -> None:
         self.cluster.settings["workers"] = len(self.cluster.get_nodes("worker")) + 1
         self.start_nodes()
@@ -126,6 +130,8 @@ class EventBenchmark:
 
 EVENTS: dict[str, Callable[[EventBenchmark], object]] = {
     "none": lambda benchmark: None,
+    "heavy_1": lambda benchmark: benchmark.run_queries(1),
+    "heavy_40": lambda benchmark: benchmark.run_queries(40),
     "kill": lambda benchmark: benchmark.cluster.kill_nodes(WORKER),
     "pause": EventBenchmark.pause_worker,
     "throttle": lambda benchmark: benchmark.slow_worker(throttle_process),

@@ -43,6 +43,7 @@ struct NodeArguments {
   std::shared_ptr<const TlsContext> tls_context;
   bool is_insecure = false;
   std::string log_level = "info";
+  uint64_t memory_size_mib = 0;
   uint32_t thread_count = 1;
   uint32_t busy_poll_microseconds = 400;
   // Controllers only.
@@ -55,7 +56,6 @@ struct NodeArguments {
   uint32_t spare_thread_count = 0;
   std::vector<std::string> peer_lock_paths;
   // Workers only.
-  uint64_t memory_size_mib = 0;
   uint64_t cache_size_mib = kMaxMemorySizeMib;
   uint64_t copy_rate_mib = ReplicationOptions().copy_bytes_per_second >> 20;
   uint32_t decision_retention_seconds = WorkerOptions().decision_retention / 1s;
@@ -170,6 +170,7 @@ void run_coordinator(const NodeArguments& arguments) {
   set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
+  options.statement_memory_size = compute_shared_memory_size(arguments.memory_size_mib << 20);
   options.password = read_password_file(arguments.password_path);
   options.tls_context = arguments.tls_context;
   options.is_tls_required = !arguments.is_insecure;
@@ -301,6 +302,9 @@ void add_member_flags(CLI::App& command, NodeArguments& arguments) {
       ->delimiter(',');
   command.add_option("--zone", node.zone, "Failure domain; replicas are spread over zones")
       ->check(validate_name);
+  arguments.memory_size_mib = std::max(get_available_memory_mib() / 2, kMinMemorySizeMib);
+  command.add_option("--memory-mib", arguments.memory_size_mib, "Memory budget of the process")
+      ->check(CLI::Range(kMinMemorySizeMib, kMaxMemorySizeMib));
   arguments.thread_count = std::min(count_available_cores(), kMaxThreadCount);
   command.add_option("--threads", arguments.thread_count, "Number of event loops")
       ->check(CLI::Range(1U, kMaxThreadCount));
@@ -360,9 +364,6 @@ void add_worker_command(CLI::App& app) {
   // The log thread, compactions and network interrupts need the other cores.
   arguments.thread_count -= arguments.thread_count / 4;
   command.get_option("--threads")->capture_default_str();
-  arguments.memory_size_mib = std::max(get_available_memory_mib() / 2, kMinMemorySizeMib);
-  command.add_option("--memory-mib", arguments.memory_size_mib, "Memory budget of the process")
-      ->check(CLI::Range(kMinMemorySizeMib, kMaxMemorySizeMib));
   command
       .add_option("--cache-mib", arguments.cache_size_mib,
                   "Limits the caches and write buffers to less than their share of --memory-mib")

@@ -114,6 +114,7 @@ enum class SqlState : uint32_t {
   kDiskFull = encode_sqlstate("53100"),
   kOutOfMemory = encode_sqlstate("53200"),
   kTooManyConnections = encode_sqlstate("53300"),
+  kConfigurationLimitExceeded = encode_sqlstate("53400"),
   kProgramLimitExceeded = encode_sqlstate("54000"),
   kStatementTooComplex = encode_sqlstate("54001"),
   kTooManyColumns = encode_sqlstate("54011"),
@@ -134,7 +135,7 @@ enum class SqlState : uint32_t {
   // Internal codes, which never reach a client.
   // The plan was made for another version of a relation: plan again.
   kStalePlan = encode_sqlstate("TS001"),
-  // A reference table has too many rows for the workers: run the plan's fallback.
+  // A reference table or a subquery has too many rows for the workers: run the plan's fallback.
   kBroadcastTooLarge = encode_sqlstate("TS040"),
   // The receiver is not the shard's primary in the request's epoch, and the request had no effect.
   kNotPrimary = encode_sqlstate("TS002"),

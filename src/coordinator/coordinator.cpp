@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include "common/shared_memory_pool.h"
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/catalog/cache_prefetch.h"
 #include "coordinator/catalog/invalidation.h"
@@ -37,6 +38,7 @@ struct Coordinator::Components {
   }
 
   CoordinatorOptions options;
+  SharedMemoryPool memory_pool{options.statement_memory_size};
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::optional<IdBlockClient> id_allocator;
@@ -60,8 +62,8 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
         create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options)));
-    loop.spill_storage = create_spill_storage(runtime, index);
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
+    loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
     register_lock_announcement_handler(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);

@@ -26,6 +26,8 @@ struct CoordinatorOptions {
   std::shared_ptr<const TlsContext> tls_context;
   bool is_tls_required = false;
   size_t max_connection_count = kDefaultMaxConnectionCount;
+  // The bytes that all running statements share.
+  size_t statement_memory_size = SIZE_MAX;
 };
 
 // The coordinator role: client sessions, planning, and the driving side of transactions. Runtime

@@ -59,9 +59,9 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
     co_await run_query(session, compiler, target, kNoRowLimit, /*is_last_statement=*/false);
   }
   const std::chrono::duration<double, std::milli> duration = session.get_time() - start_time;
-  std::vector<std::string> lines =
-      explain_plan(*target.statement->compiled->plan, session.loop.cluster_view.get_shard_count(),
-                   {target.statistics, flags["timing"] != false});
+  std::vector<std::string> lines = explain_plan(
+      statistics.plan ? *statistics.plan : *target.statement->compiled->plan,
+      session.loop.cluster_view.get_shard_count(), {target.statistics, flags["timing"] != false});
   if (target.statistics != nullptr && flags["summary"] != false) {
     lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
   }

@@ -36,24 +36,27 @@ class ResultWriter {
 
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
-  void send_rows(const RowBatch& batch) {
+  // Sends the rows from `index` on until the output is full, at least one. Returns the next index.
+  size_t send_rows(const RowBatch& batch, size_t index) {
     if (cursor_ != nullptr) cursor_->append_rows(batch);
     if (cursor_ != nullptr || discards_rows_) {
       row_count_ += batch.get_row_count();
-      return;
+      return batch.get_row_count();
     }
     const FormatContext context = session_.transaction.get_format_context();
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+    while (index < batch.get_row_count()) {
       if (row_count_++ == 0) start_result();
       const std::span<const WireValue> values = session_.loop.row_encoder.encode_values(
-          batch.get_row(index), columns_, formats_, context);
+          batch.get_row(index++), columns_, formats_, context);
       if (copy_options_) {
         append_copy_row(*copy_options_, values, copy_data_);
         send_copy_data();
       } else {
         session_.client.send_data_row(values);
       }
+      if (session_.client.is_output_full()) break;
     }
+    return index;
   }
 
   void finish_result() {
@@ -141,6 +144,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   RowBatch batch;
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   TransactionSpeculation& speculation = session.transaction.get_speculation();
+  // A flush can be canceled. The rows of a committed request are all in memory already.
+  const auto should_flush = [&] {
+    return session.client.is_output_full() && transaction.get_committed_id() == 0;
+  };
   for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
@@ -176,17 +183,17 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     try {
       bool has_more = true;
       while (has_more && writer.get_row_count() < max_row_count) {
-        // A flush can be canceled. The rows of a committed request are all in memory already.
-        if (session.client.is_output_full() && transaction.get_committed_id() == 0) {
-          co_await session.client.flush_output();
-        }
+        if (should_flush()) co_await session.client.flush_output();
         has_more = co_await portal.execution->read_rows(
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         if (allows_speculation) {
           speculation.record_results(statement.compiled->plan, portal.parameters, batch);
         }
-        writer.send_rows(batch);
+        for (size_t index = 0; index < batch.get_row_count();) {
+          if (index > 0 && should_flush()) co_await session.client.flush_output();
+          index = writer.send_rows(batch, index);
+        }
         if (portal.cursor != nullptr) {
           co_await session.cursors.enforce_budget(*portal.cursor,
                                                   session.settings.get_values().work_memory);

@@ -109,7 +109,8 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
                          *transaction_, services_,
                          {.work_memory = settings_.get_values().work_memory,
-                          .spill_storage = loop_.spill_storage.get()});
+                          .spill_storage = loop_.spill_storage.get(),
+                          .temp_file_limit = settings_.get_values().temp_file_limit});
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,

@@ -140,6 +140,12 @@ std::string parse_work_memory(const SettingDefinition& definition, std::string_v
   return format_quantity(byte_count, kMemoryUnits);
 }
 
+std::string parse_temp_file_limit(const SettingDefinition& definition, std::string_view text,
+                                  SettingValues& values) {
+  values.temp_file_limit = parse_quantity(definition, text, kMemoryUnits, -1);
+  return values.temp_file_limit < 0 ? "-1" : format_quantity(values.temp_file_limit, kMemoryUnits);
+}
+
 std::string parse_application_name(const SettingDefinition& /*definition*/, std::string_view text,
                                    SettingValues& /*values*/) {
   std::string name(text.substr(0, kMaxNameLength));
@@ -425,6 +431,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"synchronize_seqscans", "off", parse_default_word, "Whether concurrent scans share reads."},
     {"synchronous_commit", "on", parse_commit_level,
      "No effect: a commit always waits for durability."},
+    {"temp_file_limit", "-1", parse_temp_file_limit,
+     "The size of the temporary files of one statement."},
     {"tessera.parallel_commit", "on", parse_parallel_commit,
      "Whether the shards of a small transaction log their votes in one round."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
@@ -499,12 +507,12 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
 
 std::pair<std::string, std::string_view> convert_to_base_unit(const SettingDefinition& definition,
                                                               std::string_view text) {
-  const bool is_memory = definition.name.ends_with("_mem");
+  const bool is_memory = definition.name.ends_with("_mem") || definition.name == "temp_file_limit";
   if (!is_memory && !definition.name.ends_with("_timeout")) return {std::string(text), ""};
   const auto units =
       is_memory ? std::span<const Unit>(kMemoryUnits) : std::span<const Unit>(kTimeUnits);
   const Unit& unit = units[units.size() - 2];
-  return {std::to_string(parse_quantity(definition, text, units, 0) / unit.size), unit.name};
+  return {std::to_string(parse_quantity(definition, text, units, -1) / unit.size), unit.name};
 }
 
 std::optional<bool> parse_boolean_word(std::string_view text) {

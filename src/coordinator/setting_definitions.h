@@ -42,6 +42,8 @@ struct SettingValues {
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
   size_t work_memory = kDefaultWorkMemory;
+  // In bytes. Negative: no limit.
+  int64_t temp_file_limit = -1;
   absl::TimeZone time_zone;
   int extra_float_digits = 1;
   TextStyles styles;

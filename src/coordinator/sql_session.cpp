@@ -195,7 +195,12 @@ Task<> SqlSession::execute_query(std::string_view text) {
         if (context_.client.is_output_full()) co_await context_.client.flush_output();
       }
       Portal portal{.statement = std::exchange(cached, nullptr), .sends_description = true};
-      if (is_template && !literals.bind_literals(portal)) {
+      bool is_bound = is_template && literals.bind_literals(portal);
+      if (is_bound && !portal.statement->compiled->foldable_expressions.empty()) {
+        is_bound = co_await literals.fold_constants(portal);
+      }
+      if (is_template && !is_bound) {
+        portal.parameters.clear();
         portal.statement = co_await compiler_.compile_text(text);
       } else if (!portal.statement) {
         portal.statement =

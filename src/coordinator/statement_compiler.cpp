@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/ddl/enums.h"
+#include "runtime/computation.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"
@@ -13,14 +14,11 @@ namespace {
 // Compiling this much text takes about a millisecond.
 constexpr size_t kMaxInlineTextSize = size_t{16} << 10;
 
-// Runs `work`, whose duration is proportional to `text_size`, on another thread if it would stall
-// the loop's other sessions.
+// Runs `work` without stalling the loop's other sessions. A short text can take long too, because
+// its constant expressions are evaluated.
 Task<> run_compilation(EventLoop& loop, size_t text_size, absl::FunctionRef<void()> work) {
-  if (text_size <= kMaxInlineTextSize) {
-    work();
-  } else {
-    co_await loop.run_blocking(BlockingPool::kBackground, work);
-  }
+  return text_size <= kMaxInlineTextSize ? run_computation(loop, work)
+                                         : loop.run_blocking(BlockingPool::kBackground, work);
 }
 
 // Returns the part of `statement` that the planner handles, or null.

@@ -59,7 +59,7 @@ constexpr std::string_view kNames =
     "ssl_prefer_server_ciphers stats_fetch_consistency superuser_reserved_connections "
     "synchronous_standby_names syslog_facility syslog_ident syslog_sequence_numbers "
     "syslog_split_messages tcp_keepalives_count tcp_keepalives_idle tcp_keepalives_interval "
-    "tcp_user_timeout temp_file_limit temp_tablespaces timezone_abbreviations trace_notify "
+    "tcp_user_timeout temp_tablespaces timezone_abbreviations trace_notify "
     "trace_recovery_messages trace_sort track_activities track_activity_query_size "
     "track_commit_timestamp track_counts track_functions track_wal_io_timing "
     "transform_null_equals unix_socket_directories unix_socket_group unix_socket_permissions "

@@ -99,9 +99,11 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
                    "UPDATE together with WITH HOLD");
   }
   session_.cursors.check_name_is_unused(statement.name);
+  const SettingValues& settings = session_.settings.get_values();
+  auto file =
+      session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit));
   auto cursor = std::make_shared<Cursor>(
-      statement, std::make_shared<RowSpool>(session_.loop.spill_storage->create_file(),
-                                            session_.settings.get_values().work_memory));
+      statement, std::make_shared<RowSpool>(std::move(file), settings.work_memory));
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,

@@ -275,10 +275,8 @@ class BufferedStorageEngine final : public StorageEngine {
  public:
   BufferedStorageEngine(Runtime& runtime, KeyValueStore& key_value_store,
                         size_t transaction_memory_size)
-      : context_{runtime,
-                 key_value_store,
-                 read_engine_records(key_value_store),
-                 {transaction_memory_size}} {
+      : context_{runtime, key_value_store, read_engine_records(key_value_store),
+                 SharedMemoryPool(transaction_memory_size)} {
     key_value_store.raise_garbage_collection_horizon(context_.horizon);
     for (size_t loop_index = 0; loop_index < runtime.get_loop_count(); ++loop_index) {
       stores_.push_back(std::make_unique<BufferedMvccStore>(context_, loop_index));

@@ -71,8 +71,8 @@ class MvccStore {
   // below the garbage collection horizon.
   virtual Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) = 0;
   // Appends the rows of `range` that are visible at `snapshot` to `rows`, in key order, stopping
-  // after `max_row_count` rows or about 256 KiB. Returns the start of the unread remainder of
-  // `range`, or nothing if the range is finished.
+  // after `max_row_count` rows, about 256 KiB, or many invisible rows. Returns the start of the
+  // unread remainder of `range`, or nothing if the range is finished.
   virtual Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
                                                      Timestamp snapshot, size_t max_row_count,
                                                      RowBuffer& rows) = 0;

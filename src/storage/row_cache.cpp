@@ -108,6 +108,23 @@ void RowCache::write_version(TableShard table, std::string_view key, Timestamp c
   evict_pages();
 }
 
+void RowCache::remove_tombstones(TableShard table, std::string_view start_key) {
+  PageIndex& index = *find_index(table);
+  const auto position = index.find(SearchKey{KeyHead<2>(start_key), start_key});
+  CachePage& page = *position->page;
+  byte_count_ -= page.get_memory_size();
+  page.compact_records(horizon_, 0);
+  CachePage* previous = position == index.begin() ? nullptr : std::prev(position)->page.get();
+  if (page.get_row_count() > 0 || previous == nullptr || previous->get_end_key() != start_key) {
+    byte_count_ += page.get_memory_size();
+    return;
+  }
+  byte_count_ -= previous->get_memory_size();
+  previous->set_end_key(page.get_end_key());
+  byte_count_ += previous->get_memory_size();
+  index.erase(position);
+}
+
 void RowCache::add_page(std::unique_ptr<CachePage> page) {
   const TableShard table = page->table;
   if (table.shard_id >= shards_.size()) shards_.resize(table.shard_id + 1);

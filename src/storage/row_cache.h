@@ -34,6 +34,9 @@ class RowCache {
                     const ScanResult& result);
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                      std::optional<std::string_view> value);
+  // Frees the tombstones up to the horizon in the page that starts at `start_key`. If that leaves
+  // no row, the preceding page takes over its range. Invalidates the page.
+  void remove_tombstones(TableShard table, std::string_view start_key);
   void erase_table(TableShard table);
   void erase_shard(ShardId shard_id);
   // Evicts until the pages fit into the current capacity.

@@ -12,8 +12,12 @@ constexpr size_t kMaxScanByteCount = size_t{256} << 10;
 // A scan reads this many stored keys on the event loop, and the rest on another thread.
 constexpr size_t kMaxLoopScanKeyCount = 64;
 constexpr size_t kMaxPoolScanKeyCount = 8192;
-// A scan lets the loop's other work run after this many cached pages.
-constexpr size_t kMaxPageCountPerSlice = 64;
+// A scan returns after this many cached pages and uncached rounds, or consecutive rounds, even if
+// it has found no visible row. Its caller can then yield, and notice a cancellation.
+constexpr size_t kMaxScanStepCount = 64;
+constexpr size_t kMaxScanRoundCount = 16;
+// A scan compacts a page in which it has passed this many tombstones that no snapshot needs.
+constexpr size_t kMinRemovedTombstoneCount = 8;
 constexpr size_t kPrefetchDistance = 6;
 constexpr size_t kFillKeyCount = 128;
 // A full cache takes a few rows on one in kAdmissionInterval misses. Frequently read rows enter it
@@ -36,7 +40,8 @@ class RowReader::Scan {
 
   // Takes the rows of `page`, which contains `start`. Returns false if it has stopped at a row
   // whose visible version is not cached.
-  bool take_page(const CachePage& page, Timestamp page_snapshot) {
+  bool take_page(const CachePage& page, Timestamp page_snapshot, Timestamp horizon) {
+    tombstones = {};
     const bool is_last_page =
         page.get_end_key().empty() || (!end.empty() && end <= page.get_end_key());
     const size_t first_index = start == page.start_key ? 0 : page.find_lower_bound(start);
@@ -51,9 +56,17 @@ class RowReader::Scan {
         return false;
       }
       if (row.value && !take_row(row.key, *row.value)) return true;
+      if (row.value) continue;
+      ++tombstones.count;
+      if (row.commit_timestamp <= horizon) ++tombstones.obsolete_count;
+      tombstones.newest_timestamp = std::max(tombstones.newest_timestamp, row.commit_timestamp);
     }
     advance_to(is_last_page ? std::nullopt : std::optional(page.get_end_key()));
     return true;
+  }
+
+  void skip_to(const std::string& key) {
+    advance_to(!end.empty() && end <= key ? std::nullopt : std::optional(key));
   }
 
   void take_result(ScanResult result) {
@@ -84,6 +97,12 @@ class RowReader::Scan {
   const std::string end;
   size_t remaining_row_count;
   size_t round_count = 0;
+  // Those that the last take_page has passed. An obsolete one is not above the horizon.
+  struct {
+    size_t count = 0;
+    size_t obsolete_count = 0;
+    Timestamp newest_timestamp = 0;
+  } tombstones;
 
  private:
   // Returns false, and ends the call before the row, if the row limit has been reached.
@@ -142,7 +161,13 @@ Task<std::optional<std::string>> RowReader::scan_rows(TableShard table, const Ke
                                                       RowBuffer& rows, ShardSnapshot* source) {
   Scan scan(range, snapshot, max_row_count, rows);
   for (size_t step_count = 1, fill_count = 0; !scan.is_done(); ++step_count) {
-    if (step_count % kMaxPageCountPerSlice == 0) co_await loop_.yield_thread();
+    if (step_count > kMaxScanStepCount || scan.round_count == kMaxScanRoundCount) break;
+    if (const std::string* end_key = deleted_ranges_.find_end_key(table, scan.start, snapshot);
+        end_key != nullptr && source == nullptr) {
+      check_snapshot(snapshot, context_.horizon);
+      scan.skip_to(*end_key);
+      continue;
+    }
     const CachePage* page = source == nullptr ? cache_.find_page(table, scan.start) : nullptr;
     if (page == nullptr && source == nullptr && should_fill_cache()) {
       if (fill_count++ < 2 || !cache_.has_free_space()) {
@@ -155,7 +180,8 @@ Task<std::optional<std::string>> RowReader::scan_rows(TableShard table, const Ke
     }
     if (page != nullptr) {
       check_snapshot(snapshot, context_.horizon);
-      if (scan.take_page(*page, snapshot)) {
+      if (scan.take_page(*page, snapshot, context_.horizon)) {
+        if (step_count > 1 || scan.tombstones.count > 0) collect_tombstones(scan, *page);
         scan.round_count = 0;
         continue;
       }
@@ -163,6 +189,16 @@ Task<std::optional<std::string>> RowReader::scan_rows(TableShard table, const Ke
     co_await run_uncached_round(scan, make_table_prefix(table), source);
   }
   co_return scan.take_remainder();
+}
+
+void RowReader::collect_tombstones(const Scan& scan, const CachePage& page) {
+  if (scan.tombstones.count == page.get_row_count() && !page.get_end_key().empty()) {
+    deleted_ranges_.add_range(page.table, page.start_key, page.get_end_key(),
+                              scan.tombstones.newest_timestamp);
+  }
+  if (scan.tombstones.obsolete_count >= std::min(kMinRemovedTombstoneCount, page.get_row_count())) {
+    cache_.remove_tombstones(page.table, page.start_key);
+  }
 }
 
 Task<std::optional<std::string>> RowReader::scan_records(std::string prefix, const KeyRange& range,
@@ -214,11 +250,13 @@ Task<> RowReader::fill_cache(TableShard table, KeyRange range, ScanLimits limits
 void RowReader::invalidate_table(TableShard table) {
   ++invalidation_count_;
   cache_.erase_table(table);
+  deleted_ranges_.erase_table(table);
 }
 
 void RowReader::invalidate_shard(ShardId shard_id) {
   ++invalidation_count_;
   cache_.erase_shard(shard_id);
+  deleted_ranges_.erase_shard(shard_id);
 }
 
 }  // namespace tessera

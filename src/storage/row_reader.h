@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "storage/deleted_ranges.h"
 #include "storage/row_cache.h"
 #include "storage/version_reader.h"
 
@@ -28,6 +29,7 @@ class RowReader {
   void record_write(TableShard table, std::string_view key, Timestamp commit_timestamp,
                     std::optional<std::string_view> value) {
     cache_.write_version(table, key, commit_timestamp, value);
+    deleted_ranges_.record_write(table, key);
   }
   void invalidate_table(TableShard table);
   void invalidate_shard(ShardId shard_id);
@@ -43,6 +45,8 @@ class RowReader {
   Task<> fill_cache_near(TableShard table, std::string_view key);
   // Caches the rows from `range.start` on, up to `limits` and `range.end`.
   Task<> fill_cache(TableShard table, KeyRange range, ScanLimits limits, bool is_short);
+  // Lets later scans avoid the tombstones that `scan` has just passed. Invalidates `page`.
+  void collect_tombstones(const Scan& scan, const CachePage& page);
   // Reads the next rows of `scan` without the cache.
   Task<> run_uncached_round(Scan& scan, std::string_view prefix, ShardSnapshot* source);
 
@@ -50,6 +54,7 @@ class RowReader {
   EventLoop& loop_;
   VersionReader& version_reader_;
   RowCache cache_;
+  DeletedRanges deleted_ranges_;
   // A fill during which this changes is discarded, because an import bypasses the write buffers.
   uint64_t invalidation_count_ = 0;
 };

@@ -13,11 +13,14 @@ constexpr Duration kReleaseTimeout = 2s;
 
 MemoryCharge::~MemoryCharge() {
   if (memory_ == nullptr) return;
+  if (reported_byte_count_ > 0) {
+    memory_->pool_.resize_transaction(transaction_id_, reported_byte_count_, 0);
+  }
   memory_->used_byte_count_ -= byte_count_;
   const size_t kept_byte_count = memory_->used_byte_count_ + kReservationStep;
   if (memory_->reserved_byte_count_ <= kept_byte_count + kReservationStep) return;
-  memory_->pool_.reserved_byte_count -=
-      std::exchange(memory_->reserved_byte_count_, kept_byte_count) - kept_byte_count;
+  memory_->pool_.release_bytes(std::exchange(memory_->reserved_byte_count_, kept_byte_count) -
+                               kept_byte_count);
   memory_->on_change_();
 }
 
@@ -35,20 +38,29 @@ bool MemoryCharge::should_pause(const EventLoop& loop) const {
   return loop.get_time() < *deadline;
 }
 
-void MemoryCharge::set_size(TransactionMemory& memory, size_t byte_count) {
+void MemoryCharge::set_size(TransactionMemory& memory, TransactionId transaction_id,
+                            size_t byte_count) {
   memory_ = &memory;
+  transaction_id_ = transaction_id;
+  SharedMemoryPool& pool = memory.pool_;
+  if (byte_count > reported_byte_count_ + kMaxSmallChargeSize ||
+      byte_count < reported_byte_count_) {
+    transaction_byte_count_ = pool.resize_transaction(
+        transaction_id, std::exchange(reported_byte_count_, byte_count), byte_count);
+  }
   const size_t used_byte_count = memory.used_byte_count_ - byte_count_ + byte_count;
   if (used_byte_count > memory.reserved_byte_count_) {
-    SharedMemoryPool& pool = memory.pool_;
     const size_t step = used_byte_count - memory.reserved_byte_count_ + kReservationStep;
-    const size_t limit =
-        pool.capacity - (byte_count > kMaxSmallChargeSize ? pool.capacity / 16 : 0);
-    if (pool.reserved_byte_count.fetch_add(step) + step > limit) {
-      pool.reserved_byte_count -= step;
+    // The larger a transaction is on this worker, the more it must leave to the others.
+    const size_t headroom =
+        byte_count <= kMaxSmallChargeSize
+            ? 0
+            : std::clamp(transaction_byte_count_ / 4, pool.capacity / 16, pool.capacity / 5);
+    if (!pool.try_reserve(step, headroom)) {
       throw SqlError(SqlState::kOutOfMemory, "out of memory")
           .with_detail(
-              fmt::format("The locks and writes of open transactions exceed {} MiB on one worker.",
-                          limit >> 20))
+              fmt::format("Open transactions and running statements exceed {} MiB on one worker.",
+                          (pool.capacity - headroom) >> 20))
           .with_hint("Use smaller transactions, or raise the workers' --memory-mib.");
     }
     memory.reserved_byte_count_ += step;

@@ -110,8 +110,13 @@ inline constexpr int32_t kNoTypmod = -1;
 // Functions refuse to produce a larger string, with 54000.
 inline constexpr size_t kMaxValueByteCount = size_t{256} << 20;
 [[noreturn]] void throw_value_too_large();
+// Tells this thread's LargeValueScope, if it has one.
+void report_large_value(size_t byte_count);
+// Call it before a value of `byte_count` bytes is built, or repeatedly while it grows.
 inline void check_value_size(Int128 byte_count) {
+  if (byte_count <= (1 << 20)) return;
   if (byte_count > kMaxValueByteCount) throw_value_too_large();
+  report_large_value(static_cast<size_t>(byte_count));
 }
 
 // A type and its modifier, such as the length of varchar(n), in PostgreSQL's encoding.

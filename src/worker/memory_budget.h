@@ -7,6 +7,9 @@
 
 namespace tessera {
 
+// Returns the capacity of the SharedMemoryPool of a node with a budget of `memory_size` bytes.
+size_t compute_shared_memory_size(size_t memory_size);
+
 // Divides the `memory_size` bytes of a worker with `loop_count` event loops among the limits in
 // `store_options` and `worker_options`. The caches and write buffers get at most `cache_size`
 // bytes. docs/memory.md lists the shares.

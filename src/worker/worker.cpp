@@ -37,6 +37,7 @@ struct Worker::Components {
     loops[loop_index].participant.fill_report(report);
     storage->get_store(loop_index)
         .raise_garbage_collection_horizon(cluster_client->get_garbage_collection_horizon());
+    storage->get_store(loop_index).get_transaction_memory().resize_caches();
   }
 };
 
@@ -54,9 +55,9 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     RpcNode& rpc_node = parts.rpc_server->get_node(index);
     ClusterView& cluster_view = parts.cluster_client->get_view(index);
     MvccStore& store = parts.storage->get_store(index);
-    WorkerLoop& loop =
-        parts.loops.emplace_back(rpc_node, cluster_view, store, options.decision_retention,
-                                 create_spill_storage(runtime, index));
+    WorkerLoop& loop = parts.loops.emplace_back(
+        rpc_node, cluster_view, store, options.decision_retention,
+        create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     loop_contexts.push_back(
         {.rpc_node = rpc_node,
          .cluster_view = cluster_view,

@@ -12,7 +12,7 @@ struct WorkerOptions {
   ReplicationOptions replication;
   // How long the outcome of a transaction can be looked up, at least.
   Duration decision_retention = 24h;
-  // Bytes for the locks and writes of open transactions, and for the row and block caches.
+  // Bytes for open transactions, for running statements, and for the row and block caches.
   size_t transaction_memory_size = kUnlimitedMemorySize;
 };
 

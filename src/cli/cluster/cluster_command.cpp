@@ -151,7 +151,7 @@ void add_start_flags(CLI::App& start, ClusterArguments& arguments) {
            "Overrides --threads for coordinators", kMaxThreadCount);
   start
       .add_option("--memory-mib", settings.memory_size_mib,
-                  "Memory budget per worker (default: a share of the memory)")
+                  "Memory budget per worker and coordinator (default: a share of the memory)")
       ->check(CLI::Range(kMinMemorySizeMib, kMaxMemorySizeMib));
   add_flag("--cache-mib", settings.cache_size_mib,
            "Limits a worker's caches to less than their share of --memory-mib", kMaxMemorySizeMib);

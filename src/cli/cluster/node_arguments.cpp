@@ -93,6 +93,7 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
     add_flag("--replacement-delay", layout.replacement_delay_seconds);
     return command;
   }
+  add_flag("--memory-mib", layout.memory_size_mib);
   add_flag("--controllers", join_addresses(layout, kControllerRole, &LocalNode::internal_port));
   size_t loop_count = 0;
   for (const LocalNode& other : layout.nodes) {
@@ -102,7 +103,6 @@ std::vector<std::string> build_node_command(const ClusterLayout& layout, const L
   if (loop_count >= count_available_cores()) add_flag("--busy-poll-microseconds", 0);
   if (node.role == kWorkerRole) {
     add_flag("--threads", layout.worker_thread_count);
-    add_flag("--memory-mib", layout.memory_size_mib);
     add_flag("--cache-mib", layout.cache_size_mib);
     add_flag("--decision-retention", layout.decision_retention_seconds);
   } else {

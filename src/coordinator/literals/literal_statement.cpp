@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "runtime/computation.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/utf8.h"
@@ -97,14 +98,26 @@ bool LiteralStatement::bind_literals(Portal& portal) {
       validate_utf8(literal);
       context.parameters.push_back(parse_text_value(literal, type, context.functions));
     }
-    for (const ExpressionPtr& expression : compiled.foldable_expressions) {
-      evaluate_expression(*expression, {}, context);
-    }
   } catch (const SqlError&) {
     return false;
   }
   portal.parameters = std::move(context.parameters);
   return true;
+}
+
+Task<bool> LiteralStatement::fold_constants(const Portal& portal) {
+  EvaluationContext context{.functions = {session_.transaction.get_format_context()},
+                            .parameters = portal.parameters};
+  try {
+    co_await run_computation(session_.loop.event_loop, [&] {
+      for (const ExpressionPtr& expression : portal.statement->compiled->foldable_expressions) {
+        evaluate_expression(*expression, {}, context);
+      }
+    });
+  } catch (const SqlError&) {
+    co_return false;
+  }
+  co_return true;
 }
 
 Task<> LiteralStatement::offer_template(const CompiledStatement& compiled) {

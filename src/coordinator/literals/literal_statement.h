@@ -22,6 +22,8 @@ class LiteralStatement {
   // Sets the parameters of `portal`, whose statement find_template has returned. Returns false if
   // the text must be compiled instead.
   bool bind_literals(Portal& portal);
+  // Follows bind_literals if the template has foldable expressions. Returns false like it.
+  Task<bool> fold_constants(const Portal& portal);
   // Caches the template if the shape recurs. `compiled` is from the text given to find_template.
   Task<> offer_template(const CompiledStatement& compiled);
 

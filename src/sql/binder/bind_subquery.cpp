@@ -101,6 +101,14 @@ bool is_output_clause(std::string_view name) {
   return name == "SELECT" || name == "UPDATE" || name == "RETURNING" || name == "ORDER BY";
 }
 
+bool is_conjunct(const ast::Expression& node, const ast::Expression& condition) {
+  return &node == &condition ||
+         (condition.kind == Syntax::kAnd &&
+          std::ranges::any_of(condition.arguments, [&](const ast::Expression& operand) {
+            return is_conjunct(node, operand);
+          }));
+}
+
 void validate_column_count(size_t column_count, size_t expected_count) {
   if (column_count == expected_count) return;
   throw SqlError(SqlState::kSyntaxError, "subquery has too {} columns",
@@ -230,7 +238,12 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   }
 
   Correlation& correlation = subquery.get_correlation();
-  const bool is_correlated = correlation.is_correlated;
+  const bool is_joinable = expression.kind == Syntax::kInSubquery && !expression.is_negated &&
+                           !is_deferred && !subquery.is_volatile() && !subquery.takes_locks() &&
+                           rules_.condition != nullptr &&
+                           is_conjunct(expression, *rules_.condition);
+  const bool is_correlated =
+      correlation.is_correlated || (is_joinable && state_.context.joins_in_subqueries);
   if (is_correlated || is_deferred || expression.kind == Syntax::kQuantifiedSubquery ||
       expression.arguments[0].kind == Syntax::kRow) {
     // x > ALL (...) is NOT (NOT x > ANY (...)).
@@ -270,6 +283,7 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                             resolve_equality(operands[0]->type, operands[1]->type).argument_types);
   const uint32_t index =
       subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
+  state_.subqueries[index].is_joinable |= is_joinable;
   return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
                                                           TypeId::kBool, {operands[0]}, index));
 }

@@ -45,6 +45,9 @@ struct BindingContext {
   std::span<const std::string> search_path = get_default_search_path();
   // Optional; see relation_uses.h.
   std::vector<RelationUse>* relation_uses = nullptr;
+  // Binds each subquery that would get BoundSubquery::is_joinable as a correlated one, which the
+  // planner turns into a semi-join.
+  bool joins_in_subqueries = false;
 };
 
 }  // namespace tessera

@@ -155,6 +155,8 @@ struct BoundSubquery {
   bool is_volatile = false;
   // It has `is_correlated` only so that it runs at its first use, and runs at most once.
   bool is_deferred = false;
+  // It is an uncorrelated IN that is a conjunct of WHERE.
+  bool is_joinable = false;
 };
 
 struct BoundCte {

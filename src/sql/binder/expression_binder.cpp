@@ -238,7 +238,8 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
 ExpressionPtr bind_where(StatementState& state, const Scope& scope,
                          const std::optional<ast::Expression>& where) {
   if (!where) return nullptr;
-  return ExpressionBinder(state, scope, {.name = "WHERE"}).bind_condition(*where, "WHERE");
+  return ExpressionBinder(state, scope, {.name = "WHERE", .condition = &*where})
+      .bind_condition(*where, "WHERE");
 }
 
 }  // namespace tessera

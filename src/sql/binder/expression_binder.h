@@ -26,6 +26,8 @@ struct ClauseRules {
   bool allows_subqueries = true;
   // The result of a function such as json_to_record, from the column definition list.
   TypeId record_type = TypeId::kRecord;
+  // The whole condition, if the clause is WHERE.
+  const ast::Expression* condition = nullptr;
 };
 
 inline constexpr std::string_view kFromFunctionClause = "functions in FROM";

@@ -1,5 +1,6 @@
 #include "sql/binder/stored_expressions.h"
 
+#include "runtime/computation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
 #include "sql/binder/type_binder.h"
@@ -110,9 +111,16 @@ std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions
   if (context.stored_expression_cache == nullptr)
     return bind_stored_expressions(context, *relation);
   auto& entries = context.stored_expression_cache->entries_;
-  if (const auto entry = entries.find(relation); entry != entries.end()) return entry->second;
-  if (entries.size() == kMaxCachedRelationCount) entries.clear();
-  return entries.emplace(relation, bind_stored_expressions(context, *relation)).first->second;
+  if (const LoopAccess access; access.is_granted()) {
+    if (const auto entry = entries.find(relation); entry != entries.end()) return entry->second;
+  }
+  std::shared_ptr<const StoredExpressions> expressions =
+      bind_stored_expressions(context, *relation);
+  if (const LoopAccess access; access.is_granted()) {
+    if (entries.size() == kMaxCachedRelationCount) entries.clear();
+    entries.emplace(relation, expressions);
+  }
+  return expressions;
 }
 
 }  // namespace tessera

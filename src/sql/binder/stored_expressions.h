@@ -44,7 +44,7 @@ struct StoredExpressions {
 // always with the same session functions.
 class StoredExpressionCache {
  public:
-  // Uses the cache of `context`, if it has one.
+  // Uses the cache of `context`, if it has one and the caller is no detached Computation.
   static std::shared_ptr<const StoredExpressions> load_expressions(
       const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation);
 

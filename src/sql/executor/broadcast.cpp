@@ -42,14 +42,20 @@ class FallbackExecution final : public StatementExecution {
       if (error.sqlstate != SqlState::kBroadcastTooLarge) throw;
     }
     execution_ = start_fallback_();
+    if (statistics_ != nullptr) execution_->collect_statistics(*statistics_);
     co_return co_await execution_->read_rows(batch, max_row_count);
   }
 
   [[nodiscard]] uint64_t get_affected_row_count() const override {
     return execution_->get_affected_row_count();
   }
+  void collect_statistics(PlanStatistics& statistics) override {
+    statistics_ = &statistics;
+    execution_->collect_statistics(statistics);
+  }
 
  private:
+  PlanStatistics* statistics_ = nullptr;
   std::unique_ptr<StatementExecution> execution_;
   std::function<std::unique_ptr<StatementExecution>()> start_fallback_;
 };

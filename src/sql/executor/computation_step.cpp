@@ -1,6 +1,7 @@
 #include "sql/executor/computation_step.h"
 
 #include "sql/executor/spill/spill_storage.h"
+#include "types/large_value_scope.h"
 
 namespace tessera {
 namespace {
@@ -8,38 +9,92 @@ namespace {
 // Detaching a step stalls the loop briefly, so after a long step the statement uses the pool until
 // this many consecutive steps have been short.
 constexpr uint32_t kPooledStepCount = 16;
+// A step waits for the pool at most this many times as long as its statement's last long step took.
+// Longer steps of others therefore cannot block it, and few steps run beside a saturated pool.
+constexpr int kMaxQueueingFactor = 32;
 constexpr Duration kCancellationCheckInterval = 10ms;
+// Steps that are each too short to be detached add up, so some check the statement's time slice.
+constexpr uint32_t kStepCountPerYield = 16;
+
+void record_long_step(Duration duration, ExecutionContext& context) {
+  context.pooled_step_count = kPooledStepCount;
+  context.last_long_step_duration = duration;
+}
 
 }  // namespace
 
-bool ComputationStep::await_ready() {
-  if (context_.pooled_step_count > 0) return false;
-  EventLoop* loop =
-      context_.spill_storage != nullptr ? context_.spill_storage->get_loop() : nullptr;
-  if (loop != nullptr) return loop->start_computation(computation_);
-  computation_.run_work();
-  return true;
+void ComputationStep::ChargedWork::operator()() const {
+  StatementCharge charge(context);
+  const auto reserve_memory = [&](size_t byte_count) { charge.grow_to(byte_count); };
+  const LargeValueScope scope(reserve_memory);
+  function();
 }
 
-void ComputationStep::submit_to_pool(EventLoop& loop) {
+bool ComputationStep::await_ready() {
+  if (!can_be_long_ || context_.spill_storage == nullptr ||
+      context_.spill_storage->get_loop() == nullptr) {
+    computation_.run_work();
+    return true;
+  }
+  if (++context_.step_count % kStepCountPerYield == 0 || context_.pooled_step_count > 0) {
+    return false;
+  }
+  is_detached_ = !context_.spill_storage->get_loop()->start_computation(computation_);
+  return !is_detached_;
+}
+
+Task<bool> ComputationStep::start_on_pool(EventLoop& loop) {
+  // Only the pool's thread changes kQueued to kStarted, and uses this object only afterwards.
+  enum class State : uint8_t { kQueued, kStarted, kWithdrawn };
+  const auto state = std::make_shared<std::atomic<State>>(State::kQueued);
+  const auto try_dequeue = [state](State new_state) {
+    State expected_state = State::kQueued;
+    return state->compare_exchange_strong(expected_state, new_state);
+  };
+  const TimePoint deadline =
+      loop.get_time() + kMaxQueueingFactor * context_.last_long_step_duration;
   loop.submit_blocking(
       BlockingPool::kComputation,
-      [this, &loop] {
+      [this, &loop, try_dequeue] {
+        if (!try_dequeue(State::kStarted)) return;
         const TimePoint start_time = loop.get_time();
         LoopClaim().run_computation(computation_);
-        const bool is_long = loop.get_time() - start_time >= kLongComputationDuration;
-        context_.pooled_step_count = is_long ? kPooledStepCount : context_.pooled_step_count - 1;
+        const Duration duration = loop.get_time() - start_time;
+        --context_.pooled_step_count;
+        if (duration >= kLongComputationDuration) record_long_step(duration, context_);
       },
-      [this] { computation_.mark_ended(); });
+      [this, state] {
+        if (*state == State::kStarted) computation_.mark_ended();
+      });
+  try {
+    while (*state == State::kQueued && loop.get_time() < deadline) {
+      if (co_await computation_.wait_for_end(loop, loop.get_time() + kCancellationCheckInterval))
+        break;
+      co_await context_.yield_if_needed();
+    }
+  } catch (const SqlError&) {
+    // A started step must end first. Its wait_for_end finds the cancellation again.
+    if (try_dequeue(State::kWithdrawn)) throw;
+  }
+  co_return !try_dequeue(State::kWithdrawn);
 }
 
-Task<> ComputationStep::finish_long_step() {
+Task<> ComputationStep::finish_step() {
   EventLoop& loop = *context_.spill_storage->get_loop();
-  if (context_.pooled_step_count > 0) {
-    submit_to_pool(loop);
-  } else {
-    context_.pooled_step_count = kPooledStepCount;
+  if (!is_detached_) {
+    co_await context_.yield_if_needed();
+    if (context_.pooled_step_count > 0 && co_await start_on_pool(loop)) {
+      co_return co_await wait_for_end(loop);
+    }
+    context_.pooled_step_count = 0;
+    if (loop.start_computation(computation_)) co_return;
   }
+  const TimePoint start_time = loop.get_time() - kLongComputationDuration;
+  co_await wait_for_end(loop);
+  record_long_step(loop.get_time() - start_time, context_);
+}
+
+Task<> ComputationStep::wait_for_end(EventLoop& loop) {
   std::exception_ptr cancellation;
   try {
     while (
@@ -53,6 +108,30 @@ Task<> ComputationStep::finish_long_step() {
   computation_.request_interrupt();
   co_await computation_.wait_for_end(loop);
   std::rethrow_exception(cancellation);
+}
+
+Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
+                                        ExecutionContext& context) {
+  SessionEvaluation evaluation(context, *context.services);
+  std::optional<Value> result;
+  while (true) {
+    co_await ComputationStep(context, [&] { result = evaluation.try_evaluate(expression, row); });
+    if (result) co_return std::move(*result);
+    co_await evaluation.run_pending_call();
+  }
+}
+
+Task<> evaluate_session_expressions(const ExpressionList& expressions, std::span<const Value> row,
+                                    ExecutionContext& context, std::span<Value> results) {
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    const Expression& expression = *expressions[index];
+    if (expression.can_suspend()) {
+      results[index] = co_await evaluate_session_expression(expression, row, context);
+    } else {
+      const auto step = [&] { results[index] = evaluate_expression(expression, row, context); };
+      co_await ComputationStep(context, step, expression.node_count > 1);
+    }
+  }
 }
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include <algorithm>
 #include "runtime/computation.h"
 #include "sql/executor/execution_context.h"
 
@@ -11,30 +12,62 @@ namespace tessera {
 //
 //   co_await ComputationStep(context, [&] { ... });
 //
-// A short step neither suspends nor allocates. A long one continues concurrently with the event
-// loop, so `work` must use nothing that other statements share. Canceling the statement interrupts
-// it.
+// A short step usually neither suspends nor allocates. A long one continues concurrently with the
+// event loop, so `work` must use nothing that other statements share. Canceling the statement
+// interrupts it.
 class [[nodiscard]] ComputationStep {
  public:
-  ComputationStep(ExecutionContext& context, absl::FunctionRef<void()> work)
-      : context_(context), computation_(work) {}
+  // Without `can_be_long`, the step is a plain call.
+  ComputationStep(ExecutionContext& context, absl::FunctionRef<void()> work,
+                  bool can_be_long = true)
+      : context_(context), work_{context, work}, computation_(work_), can_be_long_(can_be_long) {}
 
   bool await_ready();
   std::coroutine_handle<> await_suspend(std::coroutine_handle<> handle) {
-    return long_step_.emplace(finish_long_step()).await_suspend(handle);
+    return suspension_.emplace(finish_step()).await_suspend(handle);
   }
   void await_resume() {
-    if (long_step_) long_step_->await_resume();
+    if (suspension_) suspension_->await_resume();
     computation_.rethrow_error();
   }
 
  private:
-  void submit_to_pool(EventLoop& loop);
-  Task<> finish_long_step();
+  // Charges the largest value that `function` builds to the node's budget, until it returns.
+  struct ChargedWork {
+    void operator()() const;
+
+    const ExecutionContext& context;
+    absl::FunctionRef<void()> function;
+  };
+
+  // Returns false if no thread of the pool has started the step in time, and none will.
+  Task<bool> start_on_pool(EventLoop& loop);
+  // Interrupts the step if the statement is canceled.
+  Task<> wait_for_end(EventLoop& loop);
+  Task<> finish_step();
 
   ExecutionContext& context_;
+  ChargedWork work_;
   Computation computation_;
-  std::optional<Task<>> long_step_;
+  bool can_be_long_;
+  bool is_detached_ = false;
+  std::optional<Task<>> suspension_;
 };
+
+// Whether one of `expressions` is more than a column, a constant or a parameter.
+inline bool has_operations(const ExpressionList& expressions) {
+  return std::ranges::any_of(expressions, [](const auto& root) { return root->node_count > 1; });
+}
+
+inline bool can_any_suspend(const ExpressionList& expressions) {
+  return std::ranges::any_of(expressions, [](const auto& root) { return root->can_suspend(); });
+}
+
+// Evaluates, in ComputationSteps, an expression that can suspend. Coordinators only.
+Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
+                                        ExecutionContext& context);
+// Like evaluate_expressions, if any of them can suspend.
+Task<> evaluate_session_expressions(const ExpressionList& expressions, std::span<const Value> row,
+                                    ExecutionContext& context, std::span<Value> results);
 
 }  // namespace tessera

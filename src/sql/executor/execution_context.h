@@ -5,7 +5,9 @@
 #include <span>
 #include <string_view>
 
+#include <memory>
 #include "sql/executor/shard_dispatcher.h"
+#include "sql/executor/statement_charge.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/plan.h"
 #include "sql/plan/reference_changes.h"
@@ -17,6 +19,7 @@ class CteStore;
 class RowBatch;
 class SpillStorage;
 struct PlanStatistics;
+struct SpillQuota;
 
 // The state that the operators of one statement (on a coordinator) or one request (on a worker)
 // share.
@@ -26,11 +29,18 @@ struct ExecutionContext : EvaluationContext {
   size_t memory_limit = 0;
   size_t work_memory = 0;
   SpillStorage* spill_storage = nullptr;
+  // Null without a temp_file_limit.
+  std::shared_ptr<SpillQuota> spill_quota;
   // Each partitioning of spilled rows needs another hash function.
   uint64_t partitioning_count = 0;
   size_t reserved_byte_count = 0;
+  // Follows `reserved_byte_count`.
+  StatementCharge charge{*this};
+  // The ComputationSteps so far.
+  uint32_t step_count = 0;
   // This many further ComputationSteps start on a thread pool instead of the event loop.
   uint32_t pooled_step_count = 0;
+  Duration last_long_step_duration{};
   // On a worker: since the last batch. On a coordinator: the sum of the batches received.
   uint64_t affected_row_count = 0;
 
@@ -81,7 +91,7 @@ class MemoryReservation {
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { release_bytes(byte_count_); }
 
-  // Throws 53200 beyond the limit.
+  // Throws 53200 beyond the limit or the node's budget.
   void reserve_bytes(size_t byte_count) {
     byte_count_ += byte_count;
     context_.reserved_byte_count += byte_count;
@@ -91,14 +101,19 @@ class MemoryReservation {
                                    context_.memory_limit))
           .with_hint("Sort, group or return fewer rows, or add a LIMIT.");
     }
+    context_.charge.grow_to(context_.reserved_byte_count);
   }
   void release_bytes(size_t byte_count) {
     byte_count_ -= byte_count;
     context_.reserved_byte_count -= byte_count;
+    context_.charge.shrink_to(context_.reserved_byte_count);
   }
   void release_all_bytes() { release_bytes(byte_count_); }
-  // Whether the statement is over its budget, and this structure is large enough to matter.
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  // Whether the statement or its node is over budget, and this structure is large enough to matter.
   [[nodiscard]] bool should_spill() const {
+    constexpr size_t kMinSpilledByteCount = size_t{1} << 20;
+    if (byte_count_ > kMinSpilledByteCount && context_.charge.is_memory_low()) return true;
     return context_.reserved_byte_count > context_.work_memory &&
            byte_count_ > context_.work_memory / 16 && context_.spill_storage != nullptr;
   }

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <boost/endian/conversion.hpp>
 
+#include "sql/executor/spill/spill_storage.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
 
@@ -41,6 +42,7 @@ SubqueryResult decode_subquery_result(std::string_view& input) {
   }
   const int64_t value_count = decode_integer(input);
   result.is_unrestricted = value_count < 0;
+  result.values.reserve(std::clamp<int64_t>(value_count, 0, std::ssize(input)));
   for (int64_t index = 0; index < value_count; ++index) {
     result.values.push_back(decode_value(input));
   }
@@ -56,6 +58,7 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
   encode_integer(context.shard_count, output);
   encode_integer(context.memory_limit, output);
   encode_integer(context.work_memory / 4, output);
+  encode_integer(context.spill_quota ? context.spill_quota->max_byte_count : UINT64_MAX, output);
   encode_value(functions.time_zone == absl::UTCTimeZone()
                    ? Value()
                    : Value::from_string(functions.time_zone.name()),
@@ -87,6 +90,7 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   context.shard_count = decode_integer(arguments);
   context.memory_limit = decode_integer(arguments);
   context.work_memory = decode_integer(arguments);
+  context.spill_quota = create_spill_quota(decode_integer(arguments));
   if (const Value name = decode_value(arguments); !name.is_null()) {
     functions.time_zone = load_time_zone(name.get_string());
   }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/fragment_messages.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
@@ -24,21 +25,25 @@ constexpr size_t kGenerationByteCount = size_t{512} << 10;
 // current one is full it replaces the previous one, whose entries survive only if used again.
 class ProgramCache {
  public:
-  std::shared_ptr<const FragmentProgram> find_or_decode_program(std::string_view bytes) {
+  // Returns null on a miss.
+  std::shared_ptr<const FragmentProgram> find_program(std::string_view bytes) {
     const absl::string_view key(bytes.data(), bytes.size());
     if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
     const auto previous_entry = previous_.find(key);
-    auto program = previous_entry != previous_.end()
-                       ? previous_entry->second
-                       : std::make_shared<const FragmentProgram>(decode_fragment(bytes));
-    if (bytes.size() > kGenerationByteCount) return program;
+    if (previous_entry == previous_.end()) return nullptr;
+    std::shared_ptr<const FragmentProgram> program = previous_entry->second;
+    insert_program(bytes, program);
+    return program;
+  }
+
+  void insert_program(std::string_view bytes, std::shared_ptr<const FragmentProgram> program) {
+    if (bytes.size() > kGenerationByteCount) return;
     if (current_byte_count_ + bytes.size() > kGenerationByteCount) {
       previous_ = std::exchange(current_, {});
       current_byte_count_ = 0;
     }
     current_byte_count_ += bytes.size();
-    current_.emplace(bytes, program);
-    return program;
+    current_.emplace(bytes, std::move(program));
   }
 
  private:
@@ -63,8 +68,12 @@ class FragmentExecution final : public ProgramExecution {
   Task<bool> produce_batch(std::string& batch) override {
     if (arguments_.empty()) co_return false;
     if (!root_) {
-      program_ = cache_.find_or_decode_program(program_bytes_);
-      decode_arguments(arguments_, *program_, context_);
+      program_ = cache_.find_program(program_bytes_);
+      const bool is_cached = program_ != nullptr;
+      co_await ComputationStep(
+          context_, [&] { decode_request(); },
+          !is_cached || arguments_.size() > kMaxShortArgumentSize);
+      if (!is_cached) cache_.insert_program(program_bytes_, program_);
       if (const auto& update = program_->provisional_update) {
         context_.access->accept_provisional_versions(*update);
       }
@@ -88,12 +97,26 @@ class FragmentExecution final : public ProgramExecution {
     finish_result_batch(context_, batch);
     if (changes_global_indexes(program_->root->operation))
       append_global_entry_changes(context_, batch);
+    // The rows exist as stored, as decoded and as encoded.
+    buffer_charge_.set_size(argument_byte_count_ + (has_more_rows() ? 3 * batch.size() : 0));
     co_return has_more_rows();
   }
 
  private:
   // Keeps a batch's count within its 32-bit field.
   static constexpr uint64_t kMaxAffectedRowCount = uint64_t{1} << 31;
+  static constexpr size_t kMaxShortArgumentSize = 4096;
+
+  void decode_request() {
+    if (!program_)
+      program_ = std::make_shared<const FragmentProgram>(decode_fragment(program_bytes_));
+    decode_arguments(arguments_, *program_, context_);
+    argument_byte_count_ = arguments_.size();
+    for (const SubqueryResult& result : context_.subqueries) {
+      argument_byte_count_ += get_row_memory_size(result.values);
+    }
+    buffer_charge_.set_size(argument_byte_count_);
+  }
 
   [[nodiscard]] bool has_more_rows() const {
     return has_more_input_ || next_index_ < rows_.get_row_count();
@@ -104,6 +127,9 @@ class FragmentExecution final : public ProgramExecution {
   std::string_view arguments_;
   std::shared_ptr<const FragmentProgram> program_;
   ExecutionContext context_;
+  size_t argument_byte_count_ = 0;
+  // For the arguments, and for the rows that wait for the coordinator.
+  StatementCharge buffer_charge_{context_};
   OperatorPtr root_;
   RowBatch rows_;
   size_t next_index_ = 0;

@@ -21,6 +21,8 @@ struct NodeStatistics {
 
 // What the coordinator's operators have done in one execution, for EXPLAIN ANALYZE.
 struct PlanStatistics {
+  // The plan that has run, which can be a fallback.
+  std::shared_ptr<const StatementPlan> plan;
   absl::node_hash_map<const PlanNode*, NodeStatistics> nodes;
 };
 

@@ -56,9 +56,12 @@ bool is_key_set(const ColumnRestriction& restriction) {
 }
 
 bool has_values(const ColumnRestriction* restriction, const ExecutionContext& context) {
-  return is_equality(restriction) &&
-         !(is_key_set(*restriction) &&
-           context.subqueries[restriction->subquery_index.value_or(0)].is_unrestricted);
+  // A key range takes four times the memory of its value.
+  constexpr size_t kMaxKeySetSize = size_t{1} << 20;
+  if (!is_equality(restriction)) return false;
+  if (!is_key_set(*restriction)) return true;
+  const SubqueryResult& key_set = context.subqueries[restriction->subquery_index.value_or(0)];
+  return !key_set.is_unrestricted && key_set.values.size() <= kMaxKeySetSize;
 }
 
 bool is_never_true(const ExpressionPtr& condition, ExecutionContext& context) {

@@ -20,7 +20,7 @@ bool is_equality(const ColumnRestriction* restriction);
 
 // Whether its values are those of a subquery or of a join's key set.
 bool is_key_set(const ColumnRestriction& restriction);
-// Like is_equality, but false for a key set that is unrestricted in this execution.
+// Like is_equality, but false for a key set that is unrestricted or very large in this execution.
 bool has_values(const ColumnRestriction* restriction, const ExecutionContext& context);
 
 using ValueList = absl::InlinedVector<Value, 2>;

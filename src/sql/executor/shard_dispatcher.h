@@ -66,6 +66,8 @@ class ShardStream {
   // Moves the next non-empty batch to `batch`, or returns false at the end. The batches of one
   // worker loop keep their order. Throws SqlError.
   virtual Task<bool> read_batch(std::string& batch) = 0;
+  // Returns the number of worker event loops that have further batches.
+  [[nodiscard]] virtual size_t count_open_calls() const { return 0; }
 };
 
 // A coordinator's access to the shards for one statement of one transaction.

@@ -4,11 +4,13 @@
 #include <utility>
 
 #include "sql/executor/broadcast.h"
+#include "sql/executor/computation_step.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/executor/spill/cte_store.h"
+#include "sql/executor/spill/spill_storage.h"
 #include "sql/executor/subquery_runner.h"
 
 namespace tessera {
@@ -27,6 +29,7 @@ class PlanExecution final : public StatementExecution {
     context_.memory_limit = options.memory_limit;
     context_.work_memory = std::min(options.work_memory, options.memory_limit / 2);
     context_.spill_storage = options.spill_storage;
+    context_.spill_quota = create_spill_quota(options.temp_file_limit);
     context_.plan = plan_.get();
     context_.dispatcher = &dispatcher;
     context_.services = &services;
@@ -92,6 +95,7 @@ class PlanExecution final : public StatementExecution {
                                                   : context_.affected_row_count;
   }
   void collect_statistics(PlanStatistics& statistics) override {
+    statistics.plan = plan_;
     statistics.nodes.clear();
     context_.statistics = &statistics;
   }
@@ -107,10 +111,12 @@ class PlanExecution final : public StatementExecution {
     std::vector<bool> is_selected(context_.shard_count);
     for (const ScanNode* scan : plan_->scans) {
       try {
-        for (const ShardId shard_id :
-             select_shards(*scan, context_, /*has_subquery_results=*/false)) {
-          is_selected[shard_id] = true;
-        }
+        co_await ComputationStep(context_, [&] {
+          for (const ShardId shard_id :
+               select_shards(*scan, context_, /*has_subquery_results=*/false)) {
+            is_selected[shard_id] = true;
+          }
+        });
       } catch (const SqlError&) {
         // The scan's Gather raises the same error if it runs, and then reads no shard.
         is_selected[get_first_shard(*scan->relation)] = true;

@@ -29,6 +29,8 @@ struct ExecutionOptions {
   // on a worker event loop has a quarter of it.
   size_t work_memory = kDefaultWorkMemory;
   SpillStorage* spill_storage = nullptr;
+  // The bytes of temporary files before 53400, counted like `memory_limit`. Negative: no limit.
+  int64_t temp_file_limit = -1;
 };
 
 // One execution of a StatementPlan on a coordinator. Destroying it early cancels its requests; if

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/broadcast.h"
+#include "sql/executor/computation_step.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -26,6 +27,14 @@ bool can_take_locks(const PlanNode& node, const StatementPlan& plan) {
          std::holds_alternative<RoutedLockNode>(node.operation) ||
          std::ranges::any_of(
              node.inputs, [&](const PlanNodePtr& input) { return can_take_locks(*input, plan); });
+}
+
+// Whether the uncorrelated subqueries have no effect that the plan's fallback would repeat.
+bool can_run_fallback(const StatementPlan& plan) {
+  return plan.fallback && !plan.has_session_calls &&
+         std::ranges::none_of(plan.subqueries, [&](const Subquery& subquery) {
+           return subquery.root && can_take_locks(*subquery.root, plan);
+         });
 }
 
 std::string encode_cache_key(uint32_t index, std::span<const Value> arguments) {
@@ -126,18 +135,27 @@ Task<Value> SubqueryRunner::read_disjunction(const PlanNode& node) {
 
 Task<Row> SubqueryRunner::read_distinct_values(const PlanNode& node) {
   const DistinctNode distinct{{make_column(0, TypeId::kUnknown)}};
-  const SortKey sort_keys[] = {{.expression = distinct.keys[0]}};
-  const OperatorPtr root = create_sort_operator(
-      sort_keys, create_distinct_operator(distinct, create_operator(node, context_), context_),
-      context_);
+  const OperatorPtr root =
+      create_distinct_operator(distinct, create_operator(node, context_), context_);
   RowBatch batch;
   Row values;
+  MemoryReservation memory(context_);
   for (bool has_more = true; has_more;) {
     has_more = co_await root->read_batch(batch, kBatchRowCount);
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      values.push_back(std::move(batch.get_row(index)[0]));
+    co_await ComputationStep(context_, [&] {
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        memory.reserve_bytes(
+            values.emplace_back(std::move(batch.get_row(index)[0])).get_memory_size());
+      }
+    });
+    // Every worker event loop of the statement can receive a copy of the values.
+    if ((memory.get_byte_count() > context_.work_memory / 32 || memory.should_spill()) &&
+        can_run_fallback(*context_.plan)) {
+      throw SqlError(SqlState::kBroadcastTooLarge, "the values of a subquery have {} bytes",
+                     memory.get_byte_count());
     }
   }
+  co_await ComputationStep(context_, [&] { std::ranges::sort(values, is_value_less); });
   co_return values;
 }
 

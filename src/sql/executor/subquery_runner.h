@@ -23,7 +23,7 @@ class SubqueryRunner final : public SubplanRunner {
  private:
   Task<Value> read_single_value(const Subquery& subquery);
   Task<Value> read_disjunction(const PlanNode& node);
-  // Returns the values in ascending order.
+  // Returns the values in ascending order. Throws kBroadcastTooLarge if the fallback should run.
   Task<Row> read_distinct_values(const PlanNode& node);
 
   ExecutionContext& context_;

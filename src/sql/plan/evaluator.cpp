@@ -14,9 +14,7 @@ namespace {
 
 using Arguments = absl::InlinedVector<Value, 3>;
 
-// The evaluator is synchronous. At a session call or a subplan it unwinds with a PendingCall; the
-// caller awaits the call, records its result and evaluates again. Volatile results are recorded
-// too, so that each repetition takes the same branches and no function runs twice.
+// Unwinds the evaluator; see SessionEvaluation.
 struct PendingCall {
   const Expression* node;
   Arguments arguments;
@@ -24,7 +22,7 @@ struct PendingCall {
 
 struct CallLog {
   SessionServices& services;
-  Row results;
+  Row& results;
   size_t next_index = 0;
 };
 
@@ -214,7 +212,9 @@ class Evaluator {
     if (call_log_->next_index == call_log_->results.size()) {
       std::optional<Value> result;
       if (!is_subplan) {
-        result = call_log_->services.try_call_function(*node.session_function, arguments);
+        if (const LoopAccess access; access.is_granted()) {
+          result = call_log_->services.try_call_function(*node.session_function, arguments);
+        }
       } else if (const Value* known = context_.subplan_runner->find_result(node.index, arguments)) {
         result = *known;
       }
@@ -320,22 +320,24 @@ Value evaluate_expression(const Expression& expression, std::span<const Value> r
   return Evaluator(row, context, nullptr).evaluate_node(expression);
 }
 
-Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
-                                        EvaluationContext& context, SessionServices& services) {
-  CallLog call_log{services, {}};
-  while (true) {
-    PendingCall call{};
-    try {
-      call_log.next_index = 0;
-      co_return Evaluator(row, context, &call_log).evaluate_node(expression);
-    } catch (PendingCall& pending_call) {
-      call = std::move(pending_call);
-    }
-    Task<Value> result = call.node->kind == ExpressionKind::kSubplan
-                             ? context.subplan_runner->run_subplan(call.node->index, call.arguments)
-                             : services.call_function(*call.node->session_function, call.arguments);
-    call_log.results.push_back(co_await result);
+std::optional<Value> SessionEvaluation::try_evaluate(const Expression& expression,
+                                                     std::span<const Value> row) {
+  CallLog call_log{services_, call_results_};
+  try {
+    return Evaluator(row, context_, &call_log).evaluate_node(expression);
+  } catch (const PendingCall& call) {
+    pending_node_ = call.node;
+    pending_arguments_.assign(call.arguments.begin(), call.arguments.end());
+    return std::nullopt;
   }
+}
+
+Task<> SessionEvaluation::run_pending_call() {
+  Task<Value> result =
+      pending_node_->kind == ExpressionKind::kSubplan
+          ? context_.subplan_runner->run_subplan(pending_node_->index, pending_arguments_)
+          : services_.call_function(*pending_node_->session_function, pending_arguments_);
+  call_results_.push_back(co_await result);
 }
 
 Value evaluate_constant_expression(const Expression& expression, FunctionContext& context) {

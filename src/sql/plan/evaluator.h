@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include <optional>
 #include "common/sql_error.h"
 #include "runtime/task.h"
 #include "sql/plan/array_comparison.h"
@@ -75,7 +76,26 @@ inline bool evaluate_condition(const ExpressionPtr& condition, std::span<const V
 }
 
 // Evaluates an expression that can suspend, as lazily as evaluate_expression.
-Task<Value> evaluate_session_expression(const Expression& expression, std::span<const Value> row,
-                                        EvaluationContext& context, SessionServices& services);
+//
+// The evaluator is synchronous. It stops at a session call or a subplan; the caller awaits that and
+// evaluates again. The results of those and of volatile functions are recorded, so that each
+// repetition takes the same branches and no function runs twice.
+class SessionEvaluation {
+ public:
+  SessionEvaluation(EvaluationContext& context, SessionServices& services)
+      : context_(context), services_(services) {}
+
+  // Returns nullopt if it must be repeated, with the same arguments, after run_pending_call. It can
+  // run as a Computation.
+  std::optional<Value> try_evaluate(const Expression& expression, std::span<const Value> row);
+  Task<> run_pending_call();
+
+ private:
+  EvaluationContext& context_;
+  SessionServices& services_;
+  Row call_results_;
+  const Expression* pending_node_ = nullptr;
+  Row pending_arguments_;
+};
 
 }  // namespace tessera

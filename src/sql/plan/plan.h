@@ -447,7 +447,7 @@ struct StatementDefinition {
   std::vector<DataType> parameter_types;
   std::vector<CtePlan> ctes;
   uint32_t variable_count = 0;
-  // With broadcasts: the plan without any, for when one is too large.
+  // The plan for when a broadcast or the value set of an IN is too large.
   std::shared_ptr<const StatementPlan> fallback = nullptr;
 };
 

@@ -158,20 +158,35 @@ void plan_nested_queries(StatementDefinition& definition, PlanningContext& conte
   }
 }
 
-// `bind_again` repeats the binding of `statement`. Without it, the plan has no broadcasts.
+using StatementBinder = std::function<BoundStatement(const BindingContext&)>;
+
+std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind_again,
+                                                     BindingContext binding_context,
+                                                     const std::vector<DataType>& parameter_types);
+
+// `bind_again` repeats the binding of `statement`. Without it, the plan has no fallback. The first
+// fallback has no broadcasts, and the last has semi-joins instead of the value sets of IN.
 std::shared_ptr<const StatementPlan> plan_bound_statement(
     BoundStatement statement, const BindingContext& binding_context,
-    const std::function<BoundStatement()>& bind_again = nullptr) {
+    const StatementBinder& bind_again = nullptr, bool allows_broadcasts = false) {
+  // Within a correlated query, a semi-join would read its subquery for each outer row.
+  const bool can_use_semi_joins =
+      bind_again && statement.variable_count == 0 &&
+      std::ranges::any_of(statement.subqueries, &BoundSubquery::is_joinable);
   PlanningContext context{.subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count};
-  context.allows_broadcasts = bind_again != nullptr;
+  context.allows_broadcasts = allows_broadcasts;
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   StatementDefinition definition = plan_command(statement.node, context);
   plan_nested_queries(definition, context);
-  if (!context.broadcasts.empty())
-    definition.fallback = plan_bound_statement(bind_again(), binding_context);
+  if (!context.broadcasts.empty()) {
+    definition.fallback =
+        plan_bound_statement(bind_again(binding_context), binding_context, bind_again);
+  } else if (can_use_semi_joins) {
+    definition.fallback = plan_semi_joins(bind_again, binding_context, statement.parameter_types);
+  }
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
@@ -179,18 +194,34 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   return create_statement_plan(std::move(definition));
 }
 
+// Returns null if the statement has no such plan, as with some locking clauses.
+std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind_again,
+                                                     BindingContext binding_context,
+                                                     const std::vector<DataType>& parameter_types) {
+  binding_context.joins_in_subqueries = true;
+  binding_context.relation_uses = nullptr;
+  try {
+    auto plan = plan_bound_statement(bind_again(binding_context), binding_context);
+    const bool has_subplan = std::ranges::any_of(plan->subqueries, &Subquery::is_correlated);
+    return has_subplan || plan->parameter_types != parameter_types ? nullptr : plan;
+  } catch (const SqlError&) {
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy) {
-  const auto bind_syntax = [&] {
-    return bind_statement(statement, context, declared_parameter_types,
+  const auto bind_syntax = [&](const BindingContext& binding_context) {
+    return bind_statement(statement, binding_context, declared_parameter_types,
                           parameter_policy == ParameterPolicy::kInferUndeclared);
   };
-  BoundStatement bound = bind_syntax();
+  BoundStatement bound = bind_syntax(context);
   const bool is_cacheable = !bound.depends_on_session;
-  return {plan_bound_statement(std::move(bound), context, bind_syntax), is_cacheable};
+  return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true),
+          is_cacheable};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {

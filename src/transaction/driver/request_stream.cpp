@@ -350,6 +350,16 @@ bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
   });
 }
 
+bool RequestStream::record_lost_read(const Call& call) {
+  const ClusterMap& map = session_.context.cluster_view.get_map();
+  for (const auto& shard : call.request.shards()) {
+    if (map.shards[shard.shard_id()].epoch == shard.epoch()) continue;
+    if (std::ranges::count(failed_shard_ids_, shard.shard_id()) > 0) return true;
+    failed_shard_ids_.push_back(shard.shard_id());
+  }
+  return false;
+}
+
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
   const ShardId first_shard_id = call.request.shards(0).shard_id();
   if (call.request.run_program().commits() && !call.has_received_batch &&
@@ -372,7 +382,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
   if (!can_resend(call, status) || !co_await retry_pacer_.wait_for_shard(first_shard_id) ||
-      !can_resend(call, status)) {
+      !can_resend(call, status) ||
+      (status == RpcStatus::kOutcomeUnknown && record_lost_read(call))) {
     throw make_unreachable_error(first_shard_id, error);
   }
   std::vector<ShardInput> shards;

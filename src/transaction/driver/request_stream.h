@@ -25,6 +25,7 @@ class RequestStream final : public ShardStream {
   ~RequestStream() override;
 
   Task<bool> read_batch(std::string& batch) override;
+  [[nodiscard]] size_t count_open_calls() const override { return calls_.size(); }
   [[nodiscard]] bool takes_locks() const { return request_.takes_locks; }
   // Sends `probe` to the workers where this request can be waiting for a lock.
   void forward_probe(const proto::DeadlockProbe& probe) const;
@@ -63,6 +64,9 @@ class RequestStream final : public ShardStream {
   // Sends the call's shards again, or throws.
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
   [[nodiscard]] bool can_resend(const Call& call, RpcStatus status) const;
+  // For a read without a response. Returns true if it is the second one of this request during
+  // which the primary of one shard was replaced: the read itself can be the cause.
+  bool record_lost_read(const Call& call);
 
   DriverSession& session_;
   ShardRequest request_;
@@ -87,6 +91,8 @@ class RequestStream final : public ShardStream {
   // The transaction's snapshot must be taken or checked before the request is sent.
   bool needs_snapshot_ = false;
   absl::InlinedVector<CallPointer, 1> calls_;
+  // Those whose primary was replaced while it had this read.
+  std::vector<ShardId> failed_shard_ids_;
   RetryPacer retry_pacer_;
 };
 

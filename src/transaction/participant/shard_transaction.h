@@ -57,7 +57,7 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   void charge_memory(TransactionMemory& memory) {
     constexpr size_t kRowOverhead = 400;
     constexpr size_t kCopyCount = 5;
-    memory_charge.set_size(memory,
+    memory_charge.set_size(memory, id,
                            locks.rows.size() * kRowOverhead + writes.get_byte_count() * kCopyCount);
   }
 

@@ -11,7 +11,9 @@ namespace tessera {
 // Spill files that never suspend.
 class InMemorySpillStorage final : public SpillStorage {
  public:
-  std::shared_ptr<SpillFile> create_file() override { return std::make_shared<StringFile>(*this); }
+  std::shared_ptr<SpillFile> create_file(std::shared_ptr<SpillQuota> /*quota*/) override {
+    return std::make_shared<StringFile>(*this);
+  }
 
   size_t written_byte_count = 0;
   size_t open_file_count = 0;

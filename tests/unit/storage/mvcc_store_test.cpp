@@ -269,13 +269,17 @@ TEST(TransactionMemory, RefusesLargeChargeBeforeSmallOne) {
   SharedMemoryPool pool{size_t{64} << 20};
   TransactionMemory memory(pool, [] {});
   {
+    const auto throws_out_of_memory =
+        testing::Throws<SqlError>(testing::Field(&SqlError::sqlstate, SqlState::kOutOfMemory));
+    // The parts of transaction 1 can have four fifths of the pool together.
+    std::array<MemoryCharge, 2> parts;
+    for (MemoryCharge& part : parts) part.set_size(memory, 1, size_t{25} << 20);
+    EXPECT_THAT([&] { parts[1].set_size(memory, 1, size_t{27} << 20); }, throws_out_of_memory);
     MemoryCharge large_charge;
-    large_charge.set_size(memory, size_t{59} << 20);
-    EXPECT_THAT(
-        [&] { large_charge.set_size(memory, size_t{61} << 20); },
-        testing::Throws<SqlError>(testing::Field(&SqlError::sqlstate, SqlState::kOutOfMemory)));
+    large_charge.set_size(memory, 2, size_t{9} << 20);
+    EXPECT_THAT([&] { large_charge.set_size(memory, 2, size_t{11} << 20); }, throws_out_of_memory);
     std::array<MemoryCharge, 512> small_charges;
-    for (MemoryCharge& charge : small_charges) charge.set_size(memory, 8192);
+    for (MemoryCharge& charge : small_charges) charge.set_size(memory, 3, 8192);
     EXPECT_LE(pool.get_unreserved_size(), size_t{1} << 20);
   }
   EXPECT_GT(pool.get_unreserved_size(), size_t{63} << 20);

@@ -115,8 +115,10 @@ class InsertOperator final : public Operator {
     co_await ComputationStep(context_, test_step);
     if (!is_matching) co_return false;
     RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
-    index_writer_.record_old_row(conflict->key, row);
-    const auto update_step = [&] { updater.compute_row(row); };
+    const auto update_step = [&] {
+      index_writer_.record_old_row(conflict->key, row);
+      updater.compute_row(row);
+    };
     co_await ComputationStep(context_, update_step);
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
@@ -168,8 +170,10 @@ class UpdateOperator final : public Operator {
       const std::span<Value> row = batch.get_row(index);
       const ShardId shard_id = get_scanned_shard(row);
       const std::string_view key = get_scanned_key(row);
-      if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
-      const auto step = [&] { updater_.compute_row(row); };
+      const auto step = [&] {
+        if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
+        updater_.compute_row(row);
+      };
       co_await ComputationStep(context_, step);
       if (!updater_.update_row(shard_id, key, row))
         co_await updater_.change_key(shard_id, key, row);
@@ -206,7 +210,8 @@ class DeleteOperator final : public Operator {
                                  std::nullopt);
       encode_reference_changes(relation_, row, {}, context_.encoded_reference_changes);
       if (!index_writer_.has_indexes()) continue;
-      index_writer_.record_old_row(get_scanned_key(row), row);
+      co_await ComputationStep(context_,
+                               [&] { index_writer_.record_old_row(get_scanned_key(row), row); });
       co_await index_writer_.delete_entries(get_scanned_shard(row));
     }
     context_.affected_row_count += batch.get_row_count();

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
@@ -47,7 +48,8 @@ class GlobalLookupOperator final : public Operator {
  private:
   // Returns false if the fragment has no result.
   Task<bool> start_request() {
-    auto lookups = list_shard_lookups(scan_, context_);
+    std::optional<std::vector<GlobalEntryOperation>> lookups;
+    co_await ComputationStep(context_, [&] { lookups = list_shard_lookups(scan_, context_); });
     const bool has_snapshot = context_.plan->has_several_cursors;
     if (!has_snapshot && lookups && lookups->size() == 1 &&
         scan_.shard_lookup->index.descriptor.has_unique_entries() && is_row_driven(node_)) {
@@ -56,7 +58,8 @@ class GlobalLookupOperator final : public Operator {
       send_request(std::move(shards));
       if (co_await read_results()) co_return true;
     }
-    const ShardList all_shard_ids = select_shards(scan_, context_);
+    ShardList all_shard_ids;
+    co_await ComputationStep(context_, [&] { all_shard_ids = select_shards(scan_, context_); });
     if (!has_snapshot) co_await acquire_statement_snapshot(all_shard_ids, context_);
     std::vector<ShardInput> shards;
     if (lookups) {

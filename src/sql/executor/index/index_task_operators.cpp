@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
 
@@ -114,7 +115,10 @@ class CheckOperator final : public Operator {
     co_await context_.access->fix_snapshot(context_.access->get_shards().front(), table_id_);
     for (bool has_more = true; has_more;) {
       has_more = co_await input_->read_batch(batch, kBatchRowCount);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) add_row(batch.get_row(index));
+      co_await ComputationStep(context_, [&] {
+        for (size_t index = 0; index < batch.get_row_count(); ++index)
+          add_row(batch.get_row(index));
+      });
     }
     batch.reset_rows(4);
     for (size_t number = 0; number < indexes_.size(); ++number) {

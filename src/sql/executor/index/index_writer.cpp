@@ -1,5 +1,6 @@
 #include "sql/executor/index/index_writer.h"
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/restrictions.h"
 
@@ -10,7 +11,8 @@ using Kind = GlobalEntryOperation::Kind;
 Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
                                    std::span<const Value> row, int64_t ordinal) {
   for (const BoundIndex& index : indexes_) {
-    new_entry_.assign_row(index, row, key, context_);
+    const auto step = [&] { new_entry_.assign_row(index, row, key, context_); };
+    co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
     if (new_entry_.is_present() && co_await insert_local_entry(index, shard_id, key)) {
       add_global_change(Kind::kInsert, index, shard_id, new_entry_, ordinal);
     }
@@ -38,7 +40,8 @@ Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row)
   for (size_t position = 0; position < indexes_.size(); ++position) {
     const BoundIndex& index = indexes_[position];
     const IndexEntry& old_entry = old_entries_[position];
-    new_entry_.assign_row(index, row, new_key_, context_);
+    const auto step = [&] { new_entry_.assign_row(index, row, new_key_, context_); };
+    co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
     const bool has_same_key = new_entry_.get_local_key() == old_entry.get_local_key();
     if (has_same_key && new_key_ == old_key_) continue;
     const bool is_deleted =

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 
 namespace tessera {
@@ -11,7 +12,7 @@ namespace tessera {
 class BufferedInput {
  public:
   BufferedInput(OperatorPtr source, ExecutionContext& context)
-      : source_(std::move(source)), memory_(context) {}
+      : source_(std::move(source)), context_(context), memory_(context) {}
 
   [[nodiscard]] const RowBatch& get_rows() const { return rows_; }
   [[nodiscard]] size_t get_row_count() const { return rows_.get_row_count(); }
@@ -47,16 +48,21 @@ class BufferedInput {
       const size_t missing_count = std::min(row_count - rows_.get_row_count(), kBatchRowCount);
       if (!co_await source_->read_batch(batch_, missing_count)) source_.reset();
       if (rows_.get_row_count() == 0) rows_.reset_rows(batch_.get_column_count());
-      for (size_t index = 0; index < batch_.get_row_count(); ++index) {
-        const std::span<Value> row = batch_.get_row(index);
-        memory_.reserve_bytes(get_row_memory_size(row));
-        std::ranges::move(row, rows_.append_row().begin());
-      }
+      // Growing a large buffer moves all of its rows.
+      const auto step = [&] {
+        for (size_t index = 0; index < batch_.get_row_count(); ++index) {
+          const std::span<Value> row = batch_.get_row(index);
+          memory_.reserve_bytes(get_row_memory_size(row));
+          std::ranges::move(row, rows_.append_row().begin());
+        }
+      };
+      co_await ComputationStep(context_, step, rows_.get_row_count() > kBatchRowCount);
     }
   }
 
  private:
   OperatorPtr source_;
+  ExecutionContext& context_;
   MemoryReservation memory_;
   RowBatch rows_;
   RowBatch batch_;

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/shard_requests.h"
@@ -18,7 +19,10 @@ namespace {
 class GatherOperator final : public Operator {
  public:
   GatherOperator(const PlanNode& node, ExecutionContext& context)
-      : node_(node), context_(context), column_count_(count_output_columns(node)) {}
+      : node_(node),
+        context_(context),
+        column_count_(count_output_columns(node)),
+        queue_charge_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
@@ -26,7 +30,9 @@ class GatherOperator final : public Operator {
       // A request that takes locks can have committed, and a cancellation would hide that.
       if (decoder_.has_rows() && !fragment.takes_locks) co_await context_.yield_if_needed();
     } else {
-      const ShardList shard_ids = select_shards(*find_scan(node_), context_);
+      ShardList shard_ids;
+      co_await ComputationStep(context_,
+                               [&] { shard_ids = select_shards(*find_scan(node_), context_); });
       // With several cursors, the statement has acquired its snapshot before this operator.
       if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
         co_await acquire_statement_snapshot(shard_ids, context_);
@@ -41,6 +47,11 @@ class GatherOperator final : public Operator {
     batch.reset_rows(column_count_);
     while (!decoder_.has_rows()) {
       if (!co_await stream_->read_batch(decoder_.get_buffer())) co_return false;
+      // Each open call sends its next batch ahead.
+      if (!fragment.takes_locks) {
+        queue_charge_.grow_to(stream_->count_open_calls() *
+                              std::min(decoder_.get_buffer().size(), kBatchByteCount));
+      }
       decoder_.start_batch(context_);
     }
     decoder_.decode_rows(batch, max_row_count);
@@ -51,6 +62,7 @@ class GatherOperator final : public Operator {
   const PlanNode& node_;
   ExecutionContext& context_;
   size_t column_count_;
+  StatementCharge queue_charge_;
   std::unique_ptr<ShardStream> stream_;
   ResultDecoder decoder_;
 };

@@ -25,7 +25,7 @@ Task<> JoinHashTable::index_rows(const RowBatch& rows, const ExpressionList& key
     const auto step = [&] {
       evaluate_expressions(key_expressions, rows.get_row(index), context_, key);
     };
-    co_await ComputationStep(context_, step);
+    co_await ComputationStep(context_, step, has_operations(key_expressions));
     memory_.reserve_bytes(get_row_memory_size(key));
   }
   entries_.assign(row_count, {});

@@ -22,8 +22,6 @@ constexpr size_t kMaxChunkRowCount = 8192;
 constexpr size_t kScannedRowsPerLookup = 8;
 // The rows and pairs that a join examines between two yields.
 constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
-// A condition that is too short to be detached can still take a millisecond.
-constexpr size_t kTestCountPerYield = 8;
 
 bool contains_join(const PlanNode& node) {
   return std::holds_alternative<JoinNode>(node.operation) ||
@@ -52,11 +50,9 @@ class RowPairing {
   // Requires has_condition.
   Task<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
     std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
-    if (++test_count_ % kTestCountPerYield == 0) co_await context_.yield_if_needed();
     Value result;
     if (join_.condition->can_suspend()) {
-      result = co_await evaluate_session_expression(*join_.condition, pair_, context_,
-                                                    *context_.services);
+      result = co_await evaluate_session_expression(*join_.condition, pair_, context_);
     } else {
       const auto step = [&] { result = evaluate_expression(*join_.condition, pair_, context_); };
       co_await ComputationStep(context_, step);
@@ -86,7 +82,6 @@ class RowPairing {
   ExecutionContext& context_;
   size_t left_column_count_;
   Row pair_;
-  size_t test_count_ = 0;
   size_t batch_byte_count_ = 0;
 };
 
@@ -202,7 +197,7 @@ class JoinOperator final : public Operator {
         const auto step = [&] {
           evaluate_expressions(keys, input.get_next_row(), context_, probe_key_);
         };
-        co_await ComputationStep(context_, step);
+        co_await ComputationStep(context_, step, has_operations(keys));
         // A key with a NULL matches nothing, so its row can be in any partition.
         const bool has_null = std::ranges::any_of(probe_key_, &Value::is_null);
         partitions.append_row(has_null ? row_count : hash_row(probe_key_), input.get_next_row());
@@ -276,11 +271,9 @@ class JoinOperator final : public Operator {
          ++step_count) {
       const std::span<const Value> row = probe_->get_next_row();
       if (!has_started_row_) {
-        const auto step = [&] {
-          evaluate_expressions(is_left_probed ? left_keys_ : right_keys_, row, context_,
-                               probe_key_);
-        };
-        co_await ComputationStep(context_, step);
+        const ExpressionList& keys = is_left_probed ? left_keys_ : right_keys_;
+        const auto step = [&] { evaluate_expressions(keys, row, context_, probe_key_); };
+        co_await ComputationStep(context_, step, has_operations(keys));
         candidate_ = table_.find_first_row(probe_key_);
         has_started_row_ = true;
         has_match_ = false;
@@ -382,9 +375,11 @@ class LateralJoinOperator final : public Operator {
     if (!left_.has_next_row()) co_return !left_.has_ended();
     const std::span<const Value> left = left_.get_next_row();
     if (!right_) {
-      for (const auto& [variable_index, value] : join_.bindings) {
-        context_.variables[variable_index] = evaluate_expression(*value, left, context_);
-      }
+      co_await ComputationStep(context_, [&] {
+        for (const auto& [variable_index, value] : join_.bindings) {
+          context_.variables[variable_index] = evaluate_expression(*value, left, context_);
+        }
+      });
       right_ = create_operator(*node_.inputs[1], context_);
       has_match_ = false;
     }

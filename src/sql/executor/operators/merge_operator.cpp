@@ -71,7 +71,7 @@ Task<OperatorPtr> merge_sorted_runs(std::span<const SortKey> keys, std::vector<R
                                     ExecutionContext& context) {
   while (runs.size() > kMaxMergedRunCount) {
     const std::vector<RowSpoolPtr> short_runs = std::exchange(runs, {});
-    const std::shared_ptr<SpillFile> file = context.spill_storage->create_file();
+    const std::shared_ptr<SpillFile> file = context.spill_storage->create_file(context.spill_quota);
     for (size_t start = 0; start < short_runs.size(); start += kMaxMergedRunCount) {
       const size_t count = std::min(short_runs.size() - start, kMaxMergedRunCount);
       MergeOperator merge(keys, std::span(short_runs).subspan(start, count), 0, context);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operators/backward_cursor.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
@@ -15,6 +16,10 @@ constexpr size_t kScannedRowsPerRange = 4;
 constexpr size_t kMinRangeCountForTableScan = 8;
 constexpr size_t kMaxSmallShardSize = size_t{4} << 20;
 constexpr uint64_t kMaxTrackedKeyCount = 16384;
+// An index scan first tries to read the table instead after this many batches without an entry. One
+// of those costs at least as much as scanning kScannedRowsPerEmptyBatch rows.
+constexpr size_t kMinEmptyBatchCount = 8;
+constexpr size_t kScannedRowsPerEmptyBatch = 512;
 
 // Without the key set of a join, reading the table is faster than reading all of an index.
 bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
@@ -35,6 +40,22 @@ uint64_t evaluate_shard_row_limit(const ScanNode& scan, ExecutionContext& contex
   return static_cast<uint64_t>(count.get_integer()) + skip_count;
 }
 
+// Replaces `rows` with all rows of a table on one shard. Returns false if that is too much work.
+Task<bool> read_small_shard(ShardAccess& access, ShardId shard_id, RelationId table_id,
+                            size_t max_row_count, RowBuffer& rows) {
+  const auto cursor = access.open_cursor(shard_id, table_id, {KeyRange{}});
+  bool has_more = co_await cursor->read_rows(max_row_count, rows);
+  for (RowBuffer next_rows; has_more && rows.get_row_count() < max_row_count &&
+                            rows.get_byte_count() < kMaxSmallShardSize;) {
+    has_more = co_await cursor->read_rows(max_row_count - rows.get_row_count(), next_rows);
+    if (next_rows.get_row_count() == 0) break;
+    for (size_t index = 0; index < next_rows.get_row_count(); ++index) {
+      rows.append_row(next_rows.get_key(index), next_rows.get_value(index));
+    }
+  }
+  co_return !has_more;
+}
+
 // Reads the rows of index entries, in the order of the entries.
 class IndexCursor final : public RowCursor {
  public:
@@ -51,7 +72,11 @@ class IndexCursor final : public RowCursor {
     if (!std::exchange(has_snapshot_, true)) co_await access_.fix_snapshot(shard_id_, table_id_);
     if (!row_cursor_) {
       if (!co_await entry_cursor_->read_rows(max_row_count, rows)) entry_cursor_.reset();
-      if (rows.get_row_count() == 0) co_return entry_cursor_ != nullptr;
+      if (rows.get_row_count() == 0) {
+        if (!entry_cursor_) co_return false;
+        co_return !co_await try_read_table(rows);
+      }
+      has_found_entry_ = true;
       if (access_.has_reused_keys(shard_id_)) {
         rows = co_await read_verified_rows(rows);
         co_return entry_cursor_ != nullptr;
@@ -67,6 +92,40 @@ class IndexCursor final : public RowCursor {
   }
 
  private:
+  // Each update of an indexed column adds an entry, so a small table can have any number of entries
+  // that the snapshot does not see. Returns true if `rows` has all rows of the index, in its order;
+  // the scan's filter rejects those outside the ranges. Otherwise leaves `rows` empty.
+  Task<bool> try_read_table(RowBuffer& rows) {
+    if (has_found_entry_ || ++empty_batch_count_ < next_attempt_count_ ||
+        scan_.input_use != ScanNode::InputUse::kNone) {
+      co_return false;
+    }
+    next_attempt_count_ *= 4;
+    RowBuffer table_rows;
+    if (!co_await read_small_shard(access_, shard_id_, table_id_,
+                                   empty_batch_count_ * kScannedRowsPerEmptyBatch, table_rows)) {
+      co_return false;
+    }
+    co_await ComputationStep(context_, [&] { sort_by_entry(table_rows, rows); });
+    co_return true;
+  }
+
+  void sort_by_entry(const RowBuffer& table_rows, RowBuffer& sorted_rows) {
+    std::vector<std::pair<std::string, size_t>> order;
+    IndexEntry entry;
+    for (size_t index = 0; index < table_rows.get_row_count(); ++index) {
+      entry.assign_row(scan_.index->index,
+                       decode_stored_row(*scan_.relation, table_rows.get_value(index)),
+                       table_rows.get_key(index), context_);
+      if (entry.is_present()) order.emplace_back(entry.get_local_key(), index);
+    }
+    std::ranges::sort(order);
+    if (scan_.is_backward) std::ranges::reverse(order);
+    for (const auto& [key, index] : order) {
+      sorted_rows.append_row(table_rows.get_key(index), table_rows.get_value(index));
+    }
+  }
+
   // A reused row key leads to two rows, and a reused entry can occur twice.
   Task<RowBuffer> read_verified_rows(const RowBuffer& entries) {
     RowBuffer rows;
@@ -100,6 +159,10 @@ class IndexCursor final : public RowCursor {
   std::unique_ptr<RowCursor> row_cursor_;
   ShardAccess& access_;
   bool has_snapshot_ = false;
+  bool has_found_entry_ = false;
+  size_t empty_batch_count_ = 0;
+  // The value of `empty_batch_count_` at which try_read_table reads next.
+  size_t next_attempt_count_ = kMinEmptyBatchCount;
 };
 
 }  // namespace
@@ -113,7 +176,12 @@ class ScanCursors::SmallShardCursor final : public RowCursor {
 
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override {
     if (!index_cursor_) {
-      if (co_await read_whole_shard(rows)) co_return false;
+      ShardAccess& access = *owner_.context_.access;
+      const size_t row_count = owner_.key_ranges_.get_ranges().size() * kScannedRowsPerRange;
+      if (co_await read_small_shard(access, access.get_shards()[shard_index_],
+                                    owner_.scan_.relation->id, row_count, rows)) {
+        co_return false;
+      }
       owner_.has_small_shards_ = false;
       rows.clear_rows();
       index_cursor_ = owner_.open_range_cursor(shard_index_);
@@ -122,23 +190,6 @@ class ScanCursors::SmallShardCursor final : public RowCursor {
   }
 
  private:
-  // Returns false if the shard is too large.
-  Task<bool> read_whole_shard(RowBuffer& rows) {
-    ShardAccess& access = *owner_.context_.access;
-    const size_t max_row_count = owner_.key_ranges_.get_ranges().size() * kScannedRowsPerRange;
-    const auto cursor = access.open_cursor(access.get_shards()[shard_index_],
-                                           owner_.scan_.relation->id, {KeyRange{}});
-    bool has_more = co_await cursor->read_rows(max_row_count, rows);
-    for (RowBuffer next_rows; has_more && rows.get_row_count() < max_row_count &&
-                              rows.get_byte_count() < kMaxSmallShardSize;) {
-      has_more = co_await cursor->read_rows(max_row_count - rows.get_row_count(), next_rows);
-      for (size_t index = 0; index < next_rows.get_row_count(); ++index) {
-        rows.append_row(next_rows.get_key(index), next_rows.get_value(index));
-      }
-    }
-    co_return !has_more;
-  }
-
   ScanCursors& owner_;
   size_t shard_index_;
   std::unique_ptr<RowCursor> index_cursor_;

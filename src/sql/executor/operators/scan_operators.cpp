@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <boost/optional/optional.hpp>
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
@@ -30,12 +31,10 @@ bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
 class ScanOperator final : public Operator {
  public:
   ScanOperator(const ScanNode& node, ExecutionContext& context)
-      : node_(node),
-        context_(context),
-        shards_(context.access->get_shards()),
-        cursors_(node, context) {}
+      : node_(node), context_(context), shards_(context.access->get_shards()) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (!cursors_) co_await ComputationStep(context_, [&] { cursors_.emplace(node_, context_); });
     if (next_shard_index_ > 0) {
       batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
       co_await context_.yield_if_needed();
@@ -85,11 +84,11 @@ class ScanOperator final : public Operator {
       if (node_.reads_input_keys) {
         input_keys_ = context_.inputs[next_shard_index_];
       } else {
-        cursor_ = cursors_.open_shard_cursor(next_shard_index_);
+        cursor_ = cursors_->open_shard_cursor(next_shard_index_);
       }
       ++next_shard_index_;
     }
-    remaining_row_count_ = cursors_.get_shard_row_limit();
+    remaining_row_count_ = cursors_->get_shard_row_limit();
     if (node_.shard_row_limit) fetch_row_count_ = 0;
     return true;
   }
@@ -107,8 +106,8 @@ class ScanOperator final : public Operator {
         continue;
       }
       if (node_.shard_row_limit)
-        cursors_.record_output_row(stored_rows_.get_key(next_index_),
-                                   stored_rows_.get_value(next_index_));
+        cursors_->record_output_row(stored_rows_.get_key(next_index_),
+                                    stored_rows_.get_value(next_index_));
       if (node_.outputs_row_identity) {
         row[row.size() - 2] = Value::from_integer(shard_id_);
         row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
@@ -119,7 +118,8 @@ class ScanOperator final : public Operator {
   const ScanNode& node_;
   ExecutionContext& context_;
   std::span<const ShardId> shards_;
-  ScanCursors cursors_;
+  // Set by the first read_batch, because it evaluates the key ranges.
+  boost::optional<ScanCursors> cursors_;
   // The rows that the current cursor may still output.
   uint64_t remaining_row_count_ = 0;
   size_t next_shard_index_ = 0;

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <deque>
-#include <optional>
+#include <memory>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/buffered_input.h"
@@ -112,9 +113,12 @@ class FunctionScanOperator final : public Operator {
     if (results_) {
       batch_sizer_.finish_batch(context_.get_time(), batch_row_count_);
       co_await context_.yield_if_needed();
+    } else {
+      co_await ComputationStep(context_, [&] {
+        results_ = std::make_unique<ResultSequence>(node_, std::span<const Value>(), context_);
+      });
     }
-    ResultSequence& results =
-        results_ ? *results_ : results_.emplace(node_, std::span<const Value>(), context_);
+    ResultSequence& results = *results_;
     batch_sizer_.start_batch(context_.get_time());
     batch_row_count_ = std::min(max_row_count, batch_sizer_.get_row_limit());
     while (batch.get_row_count() < batch_row_count_ && results.has_next_value()) {
@@ -126,7 +130,7 @@ class FunctionScanOperator final : public Operator {
  private:
   const FunctionScanNode& node_;
   ExecutionContext& context_;
-  std::optional<ResultSequence> results_;
+  std::unique_ptr<ResultSequence> results_;
   BatchSizer batch_sizer_;
   size_t batch_row_count_ = 0;
 };
@@ -140,6 +144,12 @@ class ProjectSetOperator final : public Operator {
     co_await context_.yield_if_needed();
     if (!input_.has_next_row()) co_await input_.replace_rows(max_row_count);
     batch.reset_rows(input_.get_rows().get_column_count() + node_.calls.size());
+    co_await ComputationStep(context_, [&] { expand_rows(batch, max_row_count); });
+    co_return !input_.is_exhausted();
+  }
+
+ private:
+  void expand_rows(RowBatch& batch, size_t max_row_count) {
     while (input_.has_next_row() && batch.get_row_count() < max_row_count) {
       const std::span<const Value> input_row = input_.get_next_row();
       if (sequences_.empty()) {
@@ -156,10 +166,8 @@ class ProjectSetOperator final : public Operator {
         *output++ = sequence.has_next_value() ? sequence.take_next_value() : Value();
       }
     }
-    co_return !input_.is_exhausted();
   }
 
- private:
   const ProjectSetNode& node_;
   BufferedInput input_;
   ExecutionContext& context_;

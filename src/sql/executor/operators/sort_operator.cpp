@@ -42,9 +42,7 @@ class SortOperator final : public Operator {
     if (input_) {
       for (bool has_more = true; has_more;) {
         has_more = co_await input_->read_batch(batch, kBatchRowCount);
-        size_t row_index = 0;
-        const auto step = [&] { store_rows(batch, row_index); };
-        co_await ComputationStep(context_, step);
+        co_await ComputationStep(context_, [&] { store_rows(batch); });
         if (has_more ? memory_.should_spill() : !spilled_runs_.empty()) co_await spill_rows();
       }
       column_count_ = batch.get_column_count();
@@ -108,12 +106,12 @@ class SortOperator final : public Operator {
     }
   }
 
-  void store_rows(RowBatch& batch, size_t& row_index) {
+  void store_rows(RowBatch& batch) {
     if (rows_.get_row_count() == 0) {
       rows_.reset_rows(keys_.size() + batch.get_column_count());
       rows_.reserve_rows(batch.get_row_count());
     }
-    for (; row_index < batch.get_row_count(); ++row_index) {
+    for (size_t row_index = 0; row_index < batch.get_row_count(); ++row_index) {
       const std::span<Value> input_row = batch.get_row(row_index);
       const std::span<Value> row = rows_.append_row();
       for (size_t index = 0; index < keys_.size(); ++index) {
@@ -180,7 +178,7 @@ class SortOperator final : public Operator {
   Task<> spill_rows() {
     if (rows_.get_row_count() == 0) co_return;
     while (sort_next_run()) co_await context_.yield_if_needed();
-    if (!file_) file_ = context_.spill_storage->create_file();
+    if (!file_) file_ = context_.spill_storage->create_file(context_.spill_quota);
     RowSpool& spool =
         *spilled_runs_.emplace_back(std::make_shared<RowSpool>(file_, context_.work_memory));
     while (!runs_.empty()) {

@@ -21,17 +21,15 @@ class ValuesOperator final : public Operator {
     size_t byte_count = 0;
     while (next_index_ < rows_.size() && batch.get_row_count() < max_row_count &&
            byte_count < kBatchByteCount) {
-      Value* output = batch.append_row().data();
-      for (const ExpressionPtr& expression : rows_[next_index_++]) {
-        if (expression->can_suspend()) {
-          *output =
-              co_await evaluate_session_expression(*expression, {}, context_, *context_.services);
-        } else {
-          const auto step = [&] { *output = evaluate_expression(*expression, {}, context_); };
-          co_await ComputationStep(context_, step);
-        }
-        byte_count += output++->get_memory_size();
+      const ExpressionList& expressions = rows_[next_index_++];
+      const std::span<Value> output = batch.append_row();
+      if (can_any_suspend(expressions)) {
+        co_await evaluate_session_expressions(expressions, {}, context_, output);
+      } else {
+        const auto step = [&] { evaluate_expressions(expressions, {}, context_, output); };
+        co_await ComputationStep(context_, step, has_operations(expressions));
       }
+      byte_count += get_row_memory_size(output);
     }
     co_return next_index_ < rows_.size();
   }

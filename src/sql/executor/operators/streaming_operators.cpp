@@ -22,17 +22,20 @@ class FilterOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
     size_t kept_count = 0;
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const std::span<const Value> row = batch.get_row(index);
-      Value result;
-      if (condition_->can_suspend()) {
-        result =
-            co_await evaluate_session_expression(*condition_, row, context_, *context_.services);
-      } else {
-        const auto step = [&] { result = evaluate_expression(*condition_, row, context_); };
-        co_await ComputationStep(context_, step);
+    if (condition_->can_suspend()) {
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        const Value result =
+            co_await evaluate_session_expression(*condition_, batch.get_row(index), context_);
+        if (result.is_true()) batch.move_row(index, kept_count++);
       }
-      if (result.is_true()) batch.move_row(index, kept_count++);
+    } else {
+      co_await ComputationStep(context_, [&] {
+        for (size_t index = 0; index < batch.get_row_count(); ++index) {
+          if (evaluate_condition(condition_, batch.get_row(index), context_)) {
+            batch.move_row(index, kept_count++);
+          }
+        }
+      });
     }
     batch.truncate_rows(kept_count);
     co_return has_more;
@@ -47,7 +50,10 @@ class FilterOperator final : public Operator {
 class ProjectOperator final : public Operator {
  public:
   ProjectOperator(const ExpressionList& expressions, OperatorPtr input, ExecutionContext& context)
-      : expressions_(expressions), input_(std::move(input)), context_(context) {}
+      : expressions_(expressions),
+        input_(std::move(input)),
+        context_(context),
+        batch_charge_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_index_ == input_rows_.get_row_count()) {
@@ -59,21 +65,28 @@ class ProjectOperator final : public Operator {
     batch.reset_rows(expressions_.size());
     batch.reserve_rows(input_rows_.get_row_count());
     size_t byte_count = 0;
-    while (next_index_ < input_rows_.get_row_count() && batch.get_row_count() < max_row_count &&
-           byte_count < kBatchByteCount) {
-      const std::span<const Value> row = input_rows_.get_row(next_index_++);
-      Value* output = batch.append_row().data();
-      for (const ExpressionPtr& expression : expressions_) {
-        if (expression->can_suspend()) {
-          *output =
-              co_await evaluate_session_expression(*expression, row, context_, *context_.services);
-        } else {
-          const auto step = [&] { *output = evaluate_expression(*expression, row, context_); };
-          co_await ComputationStep(context_, step);
-        }
-        byte_count += output++->get_memory_size();
+    const auto has_next_row = [&] {
+      return next_index_ < input_rows_.get_row_count() && batch.get_row_count() < max_row_count &&
+             byte_count < kBatchByteCount;
+    };
+    if (can_any_suspend(expressions_)) {
+      while (has_next_row()) {
+        const std::span<Value> output = batch.append_row();
+        co_await evaluate_session_expressions(expressions_, input_rows_.get_row(next_index_++),
+                                              context_, output);
+        byte_count += get_row_memory_size(output);
       }
+    } else {
+      const auto step = [&] {
+        while (has_next_row()) {
+          const std::span<Value> output = batch.append_row();
+          evaluate_expressions(expressions_, input_rows_.get_row(next_index_++), context_, output);
+          byte_count += get_row_memory_size(output);
+        }
+      };
+      co_await ComputationStep(context_, step, has_operations(expressions_));
     }
+    batch_charge_.set_size(byte_count);
     co_return has_more_input_ || next_index_ < input_rows_.get_row_count();
   }
 
@@ -83,6 +96,8 @@ class ProjectOperator final : public Operator {
   const ExpressionList& expressions_;
   OperatorPtr input_;
   ExecutionContext& context_;
+  // One row can be much larger than kBatchByteCount.
+  StatementCharge batch_charge_;
   RowBatch input_rows_;
   size_t next_index_ = 0;
   bool has_more_input_ = true;
@@ -94,21 +109,12 @@ class LimitOperator final : public Operator {
       : node_(node),
         tie_keys_(std::get<LimitNode>(node.operation).tie_keys),
         input_(std::move(input)),
-        context_(context) {
-    const auto& limit = std::get<LimitNode>(node.operation);
-    skip_count_ =
-        evaluate_row_count(limit.offset, SqlState::kInvalidRowCountInResultOffsetClause, "OFFSET")
-            .value_or(0);
-    if (const std::optional<uint64_t> count =
-            evaluate_row_count(limit.count, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
-      // Both terms are below 2^63.
-      remaining_count_ = *count == 0 ? 0 : *count + skip_count_;
-      if (tie_keys_.empty()) input_->set_row_limit(remaining_count_);
-    }
-    if (limit.is_partial) skip_count_ = 0;
-  }
+        context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (!std::exchange(has_row_counts_, true)) {
+      co_await ComputationStep(context_, [&] { evaluate_row_counts(); });
+    }
     if (!last_key_.empty()) {
       const bool has_more = co_await input_->read_batch(batch, max_row_count);
       co_return keep_ties(batch) && has_more;
@@ -136,6 +142,20 @@ class LimitOperator final : public Operator {
   }
 
  private:
+  void evaluate_row_counts() {
+    const auto& limit = std::get<LimitNode>(node_.operation);
+    skip_count_ =
+        evaluate_row_count(limit.offset, SqlState::kInvalidRowCountInResultOffsetClause, "OFFSET")
+            .value_or(0);
+    if (const std::optional<uint64_t> count =
+            evaluate_row_count(limit.count, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
+      // Both terms are below 2^63.
+      remaining_count_ = *count == 0 ? 0 : *count + skip_count_;
+      if (tie_keys_.empty()) input_->set_row_limit(remaining_count_);
+    }
+    if (limit.is_partial) skip_count_ = 0;
+  }
+
   // Returns whether all rows are kept.
   bool keep_ties(RowBatch& batch) {
     Row key(tie_keys_.size());
@@ -162,6 +182,7 @@ class LimitOperator final : public Operator {
   Row last_key_;
   OperatorPtr input_;
   ExecutionContext& context_;
+  bool has_row_counts_ = false;
   uint64_t skip_count_ = 0;
   // The input rows still to read, including those to skip.
   uint64_t remaining_count_ = std::numeric_limits<uint64_t>::max();

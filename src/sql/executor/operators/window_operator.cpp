@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/operators/window_partition.h"
@@ -121,12 +122,22 @@ class WindowOperator final : public Operator {
     const size_t input_column_count = input_.get_rows().get_column_count();
     batch.reset_rows(input_column_count + node_.calls.size());
     step_count_ = 0;
-    while (next_index_ < partition_.get_row_count() && batch.get_row_count() < max_row_count &&
-           ++step_count_ < kMaxStepCount) {
-      auto output =
-          std::ranges::copy(partition_.get_row(next_index_), batch.append_row().begin()).out;
-      for (size_t index = 0; index < node_.calls.size(); ++index) *output++ = evaluate_call(index);
-      if (++next_index_ == partition_.get_row_count()) co_await read_partition();
+    size_t byte_count = 0;
+    const auto has_next_row = [&] {
+      return next_index_ < partition_.get_row_count() && batch.get_row_count() < max_row_count &&
+             step_count_ < kMaxStepCount && byte_count < kBatchByteCount;
+    };
+    while (has_next_row()) {
+      co_await ComputationStep(context_, [&] {
+        for (; has_next_row(); ++next_index_, ++step_count_) {
+          const std::span<Value> row = batch.append_row();
+          auto output = std::ranges::copy(partition_.get_row(next_index_), row.begin()).out;
+          for (size_t index = 0; index < node_.calls.size(); ++index)
+            *output++ = evaluate_call(index);
+          byte_count += get_row_memory_size(row);
+        }
+      });
+      if (next_index_ == partition_.get_row_count()) co_await read_partition();
     }
     co_return next_index_ < partition_.get_row_count();
   }
@@ -143,14 +154,16 @@ class WindowOperator final : public Operator {
       if (aggregate) aggregate->restart_at(0);
     }
     while (!input_.is_exhausted()) {
-      if (!input_.has_next_row()) {
-        co_await input_.replace_rows(kBatchRowCount);
-      } else if (partition_.accepts_row(input_.get_next_row())) {
-        partition_.append_row(input_.get_next_row());
-        input_.skip_row();
-      } else {
-        break;
-      }
+      if (!input_.has_next_row()) co_await input_.replace_rows(kBatchRowCount);
+      // Growing a large partition moves all of its rows.
+      const auto step = [&] {
+        for (; input_.has_next_row() && partition_.accepts_row(input_.get_next_row());
+             input_.skip_row()) {
+          partition_.append_row(input_.get_next_row());
+        }
+      };
+      co_await ComputationStep(context_, step, partition_.get_row_count() > kBatchRowCount);
+      if (input_.has_next_row()) break;
     }
   }
 

@@ -106,9 +106,10 @@ Task<> SpoolReader::load_row(size_t index) {
 }
 
 RowSpoolPtr BudgetedSpool::create_spool(const ExecutionContext& context) {
-  return std::make_shared<RowSpool>(
-      context.spill_storage == nullptr ? nullptr : context.spill_storage->create_file(),
-      context.work_memory);
+  return std::make_shared<RowSpool>(context.spill_storage == nullptr
+                                        ? nullptr
+                                        : context.spill_storage->create_file(context.spill_quota),
+                                    context.work_memory);
 }
 
 Task<> BudgetedSpool::enforce_budget() {
@@ -150,7 +151,7 @@ RowPartitions::RowPartitions(ExecutionContext& context)
 
 RowPartitions::RowPartitions(ExecutionContext& context, uint64_t seed)
     : context_(context), seed_(seed) {
-  const std::shared_ptr<SpillFile> file = context.spill_storage->create_file();
+  const std::shared_ptr<SpillFile> file = context.spill_storage->create_file(context.spill_quota);
   while (spools_.size() < kCount) {
     spools_.push_back(std::make_shared<RowSpool>(file, context.work_memory));
   }

@@ -15,17 +15,20 @@ constexpr uint64_t kMinFreeByteCount = uint64_t{1} << 30;
 
 class DiskSpillFile final : public SpillFile {
  public:
-  DiskSpillFile(EventLoop& loop, FileSystem& file_system, std::string path)
-      : loop_(loop), file_system_(file_system), path_(std::move(path)) {}
+  DiskSpillFile(EventLoop& loop, FileSystem& file_system, std::string path,
+                std::shared_ptr<SpillQuota> quota)
+      : loop_(loop), file_system_(file_system), path_(std::move(path)), quota_(std::move(quota)) {}
   DiskSpillFile(const DiskSpillFile&) = delete;
   DiskSpillFile& operator=(const DiskSpillFile&) = delete;
   // Closing the file frees its blocks, which can take seconds.
   ~DiskSpillFile() override {
+    if (quota_) quota_->used_byte_count -= byte_count_;
     if (file_) loop_.spawn_task(close_file(loop_, std::move(file_)));
   }
 
   Task<uint64_t> append_data(std::string data) override {
     const uint64_t offset = std::exchange(byte_count_, byte_count_ + data.size());
+    if (quota_) charge_quota(data.size());
     co_await access_disk([&] {
       const uint64_t free_byte_count = file_system_.get_free_byte_count();
       if (free_byte_count != 0 && free_byte_count < kMinFreeByteCount) {
@@ -55,6 +58,14 @@ class DiskSpillFile final : public SpillFile {
     co_await loop.run_blocking(BlockingPool::kRead, [&] { file.reset(); });
   }
 
+  void charge_quota(size_t byte_count) {
+    quota_->used_byte_count += byte_count;
+    if (quota_->used_byte_count <= quota_->max_byte_count) return;
+    throw SqlError(SqlState::kConfigurationLimitExceeded,
+                   "temporary file size exceeds temp_file_limit ({}kB)",
+                   quota_->max_byte_count >> 10);
+  }
+
   Task<> access_disk(Callback work) {
     try {
       co_await loop_.run_blocking(BlockingPool::kRead, std::move(work));
@@ -68,15 +79,17 @@ class DiskSpillFile final : public SpillFile {
   EventLoop& loop_;
   FileSystem& file_system_;
   const std::string path_;
+  const std::shared_ptr<SpillQuota> quota_;
   std::unique_ptr<File> file_;
   uint64_t byte_count_ = 0;
 };
 
 class DiskSpillStorage final : public SpillStorage {
  public:
-  DiskSpillStorage(Runtime& runtime, size_t loop_index)
+  DiskSpillStorage(Runtime& runtime, size_t loop_index, SharedMemoryPool& memory_pool)
       : loop_(runtime.get_loop(loop_index)),
         file_system_(runtime.get_file_system()),
+        memory_pool_(memory_pool),
         name_prefix_(fmt::format("{}-", loop_index)) {
     file_system_.create_directory(kDirectory);
     // A file has a name only between its creation and its first write.
@@ -85,24 +98,32 @@ class DiskSpillStorage final : public SpillStorage {
     }
   }
 
-  std::shared_ptr<SpillFile> create_file() override {
+  std::shared_ptr<SpillFile> create_file(std::shared_ptr<SpillQuota> quota) override {
     return std::make_shared<DiskSpillFile>(
-        loop_, file_system_, fmt::format("{}/{}{}", kDirectory, name_prefix_, ++file_count_));
+        loop_, file_system_, fmt::format("{}/{}{}", kDirectory, name_prefix_, ++file_count_),
+        std::move(quota));
   }
 
   [[nodiscard]] EventLoop* get_loop() const override { return &loop_; }
+  [[nodiscard]] SharedMemoryPool* get_memory_pool() const override { return &memory_pool_; }
 
  private:
   EventLoop& loop_;
   FileSystem& file_system_;
+  SharedMemoryPool& memory_pool_;
   const std::string name_prefix_;
   uint64_t file_count_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<SpillStorage> create_spill_storage(Runtime& runtime, size_t loop_index) {
-  return std::make_unique<DiskSpillStorage>(runtime, loop_index);
+std::unique_ptr<SpillStorage> create_spill_storage(Runtime& runtime, size_t loop_index,
+                                                   SharedMemoryPool& memory_pool) {
+  return std::make_unique<DiskSpillStorage>(runtime, loop_index, memory_pool);
+}
+
+std::shared_ptr<SpillQuota> create_spill_quota(int64_t temp_file_limit) {
+  return temp_file_limit < 0 ? nullptr : std::make_shared<SpillQuota>(temp_file_limit);
 }
 
 }  // namespace tessera

@@ -1,0 +1,50 @@
+-- Checks IN with subqueries that are large beside work_mem, most of which become semi-joins.
+CREATE TABLE items (id int PRIMARY KEY, amount bigint, label text);
+SELECT create_distributed_table('items', 'id') \g /dev/null
+CREATE TABLE events (id bigint PRIMARY KEY, item_id bigint, label varchar(20));
+SELECT create_distributed_table('events', 'id') \g /dev/null
+CREATE TABLE kinds (id int PRIMARY KEY);
+SELECT create_reference_table('kinds') \g /dev/null
+CREATE TABLE copies (id int, amount numeric);
+CREATE SEQUENCE numbers;
+INSERT INTO items SELECT n, nullif(n % 700, 6), 'label ' || n FROM generate_series(1, 2000) n;
+INSERT INTO events SELECT n, nullif(n % 900 * 2, 8), 'label ' || n * 3 FROM generate_series(1, 3000) n;
+INSERT INTO kinds SELECT generate_series(1, 300);
+SET work_mem = '64kB';
+SELECT count(*), sum(id) FROM items WHERE id IN (SELECT item_id FROM events);
+SELECT count(*), sum(id) FROM items WHERE id IN (SELECT id FROM events WHERE item_id > 100);
+SELECT count(*), sum(id) FROM items WHERE amount IN (SELECT item_id FROM events) AND id > 50;
+SELECT count(*), sum(id) FROM items WHERE label IN (SELECT label FROM events) AND id IN (SELECT id FROM kinds);
+SELECT count(*), sum(id) FROM items WHERE id + 0.0 IN (SELECT n / 2.0 FROM generate_series(1, 900) n);
+SELECT count(*) FROM items WHERE id IN (SELECT item_id FROM events GROUP BY 1 HAVING count(*) > 3);
+SELECT count(*) FROM items WHERE id IN (SELECT item_id FROM events ORDER BY id LIMIT 400);
+SELECT count(*) FROM items WHERE id IN (SELECT item_id FROM events UNION SELECT id FROM kinds);
+SELECT count(*) FROM items WHERE id IN (SELECT item_id FROM events WHERE id IN (SELECT amount FROM items));
+SELECT count(*) FROM items WHERE 4 IN (SELECT item_id FROM events);
+SELECT count(*) FROM items WHERE 5 IN (SELECT item_id FROM events);
+SELECT 1 WHERE 4 IN (SELECT item_id FROM events);
+SELECT count(*) FROM items WHERE id NOT IN (SELECT item_id FROM events);
+SELECT count(*) FROM items WHERE NOT (amount IN (SELECT id * 2 FROM events));
+SELECT count(*) FROM items WHERE id < 10 OR id IN (SELECT item_id FROM events);
+SELECT count(amount IN (SELECT item_id FROM events)) FROM items WHERE id IN (SELECT item_id FROM events);
+SELECT count(*) FROM items JOIN kinds ON kinds.id = amount WHERE label IN (SELECT label FROM events);
+SELECT count(*) FROM items LEFT JOIN kinds ON kinds.id = amount WHERE coalesce(kinds.id, 2) IN (SELECT item_id FROM events);
+WITH ids AS MATERIALIZED (SELECT item_id FROM events) SELECT count(*) FROM items WHERE id IN (TABLE ids);
+SELECT id FROM items WHERE amount IN (SELECT item_id FROM events) ORDER BY id LIMIT 3 FOR UPDATE;
+SELECT count(*) FROM items WHERE id IN (SELECT nextval('numbers') FROM generate_series(1, 500));
+SELECT currval('numbers');
+INSERT INTO copies SELECT id, amount FROM items WHERE id IN (SELECT item_id FROM events);
+WITH added AS (INSERT INTO copies SELECT id, 0 FROM kinds RETURNING id) SELECT count(*) FROM items WHERE id IN (TABLE added);
+UPDATE copies SET amount = amount + 1 WHERE amount IN (SELECT item_id FROM events);
+UPDATE items SET amount = amount + 1 WHERE id IN (SELECT item_id FROM events);
+DELETE FROM items WHERE id IN (SELECT amount FROM items);
+SELECT count(*), sum(amount) FROM items;
+SELECT count(*), sum(amount) FROM copies;
+BEGIN;
+DECLARE matches CURSOR FOR SELECT id FROM items WHERE id IN (SELECT generate_series(1000, 1500)) ORDER BY id;
+FETCH 2 FROM matches;
+DELETE FROM items;
+FETCH 2 FROM matches;
+COMMIT;
+DROP TABLE items, events, kinds, copies;
+DROP SEQUENCE numbers;
