@@ -234,8 +234,18 @@ class HeartbeatClient final : public ClusterClient {
     rpc_node_.get_peer(map_->nodes.at(worker_id).rpc_address, 0)
         .start_call<proto::ClusterMapDelta>(
             request, kHeartbeatTimeout, [this](const RpcResult<proto::ClusterMapDelta>& result) {
-              if (result.status == RpcStatus::kOk) receive_delta(result.response);
+              if (result.status == RpcStatus::kOk && !has_successor(result.response))
+                receive_delta(result.response);
             });
+  }
+
+  // The controller recognizes a replaced process by a map version below its successor's
+  // incarnation, so this process must not install such a map.
+  [[nodiscard]] bool has_successor(const proto::ClusterMapDelta& map) const {
+    return std::ranges::any_of(map.nodes(), [this](const proto::ClusterNodeRecord& node) {
+      return node.id() == node_.id() && node.process_token() != node_.process_token() &&
+             node.incarnation() > node_.incarnation();
+    });
   }
 
   void receive_suspicions(const PeerProber::Suspicions& suspicions) {

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "storage/import_id.h"
 #include "storage/key_format.h"
 #include "storage/shard_snapshot.h"
 #include "storage/version_filter.h"
@@ -18,12 +19,21 @@ constexpr size_t kImportBatchSize = size_t{128} << 20;
 // Writing this many entries to the buffer occupies the loop for about 100 microseconds.
 constexpr int kEntriesPerYield = 1024;
 
+std::string make_import_id_key(ShardId shard_id) {
+  std::string key;
+  assign_version_key(key, {.relation_id = kImportIdRelationId, .shard_id = shard_id},
+                     kImportIdRowKey, /*timestamp=*/1);
+  return key;
+}
+
 // The position of an export. It is shared with the thread that reads a chunk.
 class ChunkReader {
  public:
   ChunkReader(EngineContext& context, ShardId shard_id,
               const std::shared_ptr<WriteBuffer>& oldest_buffer)
-      : store_(context.key_value_store), snapshot_(context, shard_id, oldest_buffer) {}
+      : store_(context.key_value_store),
+        import_id_key_(make_import_id_key(shard_id)),
+        snapshot_(context, shard_id, oldest_buffer) {}
 
   // Blocks.
   std::optional<std::string> read_chunk() {
@@ -72,8 +82,8 @@ class ChunkReader {
                           static_cast<double>(total_size_));
   }
 
-  [[nodiscard]] bool is_in_shard(const KeyValueCursor& cursor) const {
-    return cursor.is_valid() && cursor.get_key().starts_with(prefix_);
+  [[nodiscard]] bool is_at_exported_entry(const KeyValueCursor& cursor) const {
+    return cursor.is_valid() && cursor.get_key() < import_id_key_;
   }
 
   [[nodiscard]] bool is_in_last_row(std::string_view key) const {
@@ -83,7 +93,8 @@ class ChunkReader {
   // Returns the cursor that is at the next entry, or null at the end.
   KeyValueCursor* select_cursor() {
     const bool has_buffered_entry = buffer_cursor_.is_valid();
-    for (; store_cursor_ != nullptr && is_in_shard(*store_cursor_); store_cursor_->move_next()) {
+    for (; store_cursor_ != nullptr && is_at_exported_entry(*store_cursor_);
+         store_cursor_->move_next()) {
       const std::string_view key = store_cursor_->get_key();
       const int order = has_buffered_entry ? key.compare(buffer_cursor_.get_key()) : -1;
       if (order > 0) break;
@@ -106,6 +117,7 @@ class ChunkReader {
   }
 
   KeyValueStore& store_;
+  const std::string import_id_key_;
   ShardSnapshot snapshot_;
   const std::string& prefix_ = snapshot_.prefix;
   KeyValueCursor* const store_cursor_ = snapshot_.store_cursor.get();
@@ -178,10 +190,12 @@ Task<bool> ShardImporter::write_chunk(std::string_view chunk) {
       !pipeline_.can_be_bypassed(make_shard_prefix(shard_id_))) {
     co_await pipeline_.flush_writes();
   }
-  co_await context_.runtime.get_loop(loop_index_).run_blocking(BlockingPool::kRead, [this, chunk] {
-    const proto::ShardChunk message = parse_chunk(shard_id_, chunk);
-    context_.access_store([&] { write_to_batch(message); });
-  });
+  EventLoop& loop = context_.runtime.get_loop(loop_index_);
+  co_await loop.run_blocking(BlockingPool::kRead,
+                             [this, chunk, import_id = loop.generate_random()] {
+                               const proto::ShardChunk message = parse_chunk(shard_id_, chunk);
+                               context_.access_store([&] { write_to_batch(message, import_id); });
+                             });
   co_return false;
 }
 
@@ -211,7 +225,12 @@ Task<> ShardImporter::write_to_buffer(std::string_view chunk) {
   if (message.continues_row()) co_await pipeline_.flush_writes();
 }
 
-void ShardImporter::write_to_batch(const proto::ShardChunk& chunk) {
+KeyValueBatch& ShardImporter::open_batch() {
+  if (!batch_) batch_ = context_.key_value_store.create_batch(loop_index_);
+  return *batch_;
+}
+
+void ShardImporter::write_to_batch(const proto::ShardChunk& chunk, uint64_t import_id) {
   raise_atomic(context_.horizon, chunk.garbage_collection_horizon());
   is_finished_ = chunk.is_last();
   const std::string prefix = make_shard_prefix(shard_id_);
@@ -220,15 +239,18 @@ void ShardImporter::write_to_batch(const proto::ShardChunk& chunk) {
     key.assign(prefix).append(chunk.keys(index));
     // A chunk can repeat a tombstone of its predecessor.
     if (batch_ && key <= last_key_) continue;
-    if (!batch_) batch_ = context_.key_value_store.create_batch(loop_index_);
     const std::string& value = chunk.values(index);
     const bool is_deleted_record = value.empty() && !is_version_key(key);
-    batch_->write_entry(key,
-                        is_deleted_record ? std::nullopt : std::optional<std::string_view>(value));
+    open_batch().write_entry(
+        key, is_deleted_record ? std::nullopt : std::optional<std::string_view>(value));
     batch_byte_count_ += key.size() + value.size();
     last_key_.swap(key);
   }
-  if (!batch_ || (!is_finished_ && batch_byte_count_ < kImportBatchSize)) return;
+  if (is_finished_) {
+    open_batch().write_entry(make_import_id_key(shard_id_), kValueTag + std::to_string(import_id));
+  } else if (batch_byte_count_ < kImportBatchSize) {
+    return;
+  }
   batch_->commit_batch();
   batch_.reset();
   batch_byte_count_ = 0;

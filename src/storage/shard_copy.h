@@ -32,8 +32,9 @@ class ShardImporter {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  // Blocks.
-  void write_to_batch(const proto::ShardChunk& chunk);
+  KeyValueBatch& open_batch();
+  // Blocks. Stores `import_id` if `chunk` is the last one.
+  void write_to_batch(const proto::ShardChunk& chunk, uint64_t import_id);
 
   EngineContext& context_;
   const size_t loop_index_;

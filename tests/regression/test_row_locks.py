@@ -9,25 +9,27 @@ from servers import locate_keys
 
 
 @contextmanager
-def hold_row_in_doubt(cluster, paused_controllers=()):
-    """Yields a row id and the future of a COMMIT that sets the row's price from 10 to 999. The
-    other participant of the COMMIT is paused. It can hold the catalog. A failover resolves the
-    COMMIT unless `paused_controllers` names all controllers."""
+def hold_row_in_doubt(cluster, reader):
+    """Yields a row id, the future of a COMMIT that sets the row's price from 10 to 999, and a
+    function that resumes the controllers. The other participant of the COMMIT is paused, and cannot
+    fail over until then. It can hold the catalog, so `reader` loads the table first."""
     writer = cluster.open_session()
     writer.run_query("""
         CREATE TABLE products (id int PRIMARY KEY, price int, charge int,
                                total int GENERATED ALWAYS AS (charge * 2) STORED);
         SELECT create_distributed_table('products', 'id');
         INSERT INTO products SELECT n, 10, 0 FROM generate_series(1, 50) n""")
+    reader.run_query("TABLE products")
     placements = locate_keys(writer, "products", range(1, 51))
     row, paused_row, *_ = {placement.primary: placement for placement in placements}.values()
     writer.run_query(
         f"BEGIN; UPDATE products SET price = 999 WHERE id IN ({row.key}, {paused_row.key})"
     )
-    with ExitStack() as stack:
-        for name in (*paused_controllers, paused_row.primary):
-            stack.enter_context(cluster.pause_node(name))
-        yield row.key, writer.start_query("COMMIT", delay_seconds=0.2)
+    with ExitStack() as controller_pauses:
+        for name in ("controller-1", "controller-2"):
+            controller_pauses.enter_context(cluster.pause_node(name))
+        with cluster.pause_node(paused_row.primary):
+            yield row.key, writer.start_query("COMMIT", delay_seconds=0.2), controller_pauses.close
 
 
 def test_returning_generated_column_is_not_dirty_read(cluster):
@@ -35,10 +37,13 @@ def test_returning_generated_column_is_not_dirty_read(cluster):
     returns a generated column that depends on the copy.
     """
     reader = cluster.open_session()
-    with hold_row_in_doubt(cluster) as (row_id, commit):
-        result = reader.try_query(
-            f"BEGIN; UPDATE products SET charge = price WHERE id = {row_id} RETURNING total"
+    with hold_row_in_doubt(cluster, reader) as (row_id, commit, resume_controllers):
+        update = reader.start_query(
+            f"BEGIN; UPDATE products SET charge = price WHERE id = {row_id} RETURNING total",
+            delay_seconds=0.2,
         )
+        resume_controllers()
+        result = update.result()
         reader.run_query("ROLLBACK")
         commit.result()
     committed_price = reader.fetch_value(f"SELECT price FROM products WHERE id = {row_id}")
@@ -51,7 +56,7 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     """
     session = cluster.open_session()
     session.run_query("SET lock_timeout = '100ms'")
-    with hold_row_in_doubt(cluster, ["controller-1", "controller-2"]) as (row_id, _):
+    with hold_row_in_doubt(cluster, session) as (row_id, _, _):
         result = session.try_query(
             f"SELECT price FROM products WHERE id = {row_id} FOR UPDATE NOWAIT"
         )

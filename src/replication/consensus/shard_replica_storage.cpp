@@ -21,6 +21,7 @@
 #include "replication/consensus/shard_replica.h"
 #include "replication/log/log_format.h"
 #include "replication/replication_loop.h"
+#include "storage/import_id.h"
 
 namespace tessera {
 namespace {
@@ -147,6 +148,11 @@ Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
 
 Task<> ShardReplica::replay_replacement(const proto::ReplicaReplacement& replacement) {
   MvccStore& store = loop_.get_store();
+  // The store can be older than the log, or empty, if only one of them was restored or lost.
+  if (!replacement.import_id().empty() &&
+      replacement.import_id() != co_await read_import_id(store, shard_id_)) {
+    throw CorruptionError("the log records a copy whose rows are not in the store");
+  }
   store.raise_garbage_collection_horizon(replacement.garbage_collection_horizon());
   if (replacement.clears_store()) co_await store.clear_shard(shard_id_);
   for (const std::string& chunk : replacement.chunks())

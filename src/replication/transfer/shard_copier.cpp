@@ -9,6 +9,7 @@
 #include "replication/protocol_constants.h"
 #include "replication/replication_loop.h"
 #include "runtime/task_group.h"
+#include "storage/import_id.h"
 
 namespace tessera {
 namespace {
@@ -118,6 +119,8 @@ Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
   source.get_rpc_peer().send_message(request);
   if (!part || !part->is_finished()) co_return std::nullopt;
   copy.base = part->base();
+  if (!copy.replacement.clears_store())
+    copy.replacement.set_import_id(co_await read_import_id(store, shard_id));
   co_return copy;
 }
 
@@ -194,11 +197,11 @@ Task<proto::ShardCopyResponse> ShardCopier::read_part(Export& shard_export) {
   *part.mutable_base() = shard_export.base;
   part.set_state_part(shard_export.state.substr(shard_export.sent_state_size, kStatePartSize));
   shard_export.sent_state_size += part.state_part().size();
-  if (shard_export.sent_state_size < shard_export.state.size()) co_return part;
+  // Until its first chunk is read, an export retains all of the loop's later write buffers.
   if (std::optional<std::string> chunk = co_await shard_export.exporter->read_chunk()) {
     part.set_chunk(std::move(*chunk));
   } else {
-    part.set_is_finished(true);
+    part.set_is_finished(shard_export.sent_state_size == shard_export.state.size());
   }
   co_return part;
 }

@@ -399,9 +399,16 @@ TEST(Cutover, AutocommitInsertIntoTwoMovingShardsIsAtomic) {
     ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account->shard_id, *account->followers[0])),
               "");
   }
+  int refusal_count = 0;
+  cluster.tap.add_listener([&](const TappedFrame& tapped) {
+    if (&tapped.target == &cluster.coordinators[0].process &&
+        tapped.frame.header.type == FrameType::kError) {
+      ++refusal_count;
+    }
+  });
   const auto reply = ScenarioCluster::start_query(client, insert);
   cluster.simulator.run_for(50ms);
-  ASSERT_FALSE(reply->has_value());
+  ASSERT_EQ(refusal_count, 2);
   cluster.simulator.heal_partitions();
   EXPECT_EQ(cluster.wait_for_reply(reply), "");
   EXPECT_EQ(cluster.run_with_retries("SELECT count(*) FROM accounts"), "2");

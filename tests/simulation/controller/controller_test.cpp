@@ -328,6 +328,23 @@ TEST_F(ControllerTest, TerminatesProcessesWithConflictingNames) {
   EXPECT_TRUE(successor.process->is_running());
 }
 
+TEST_F(ControllerTest, TerminatesAReplacedCoordinatorThatCouldReachOnlyWorkers) {
+  SimulatedProcess& replaced = *cluster_.coordinator->process;
+  for (SimulatedProcess* controller : cluster_.controllers) {
+    simulator_.partition_processes(replaced, *controller);
+  }
+  const TestNode& successor =
+      cluster_.add_node(cluster_.coordinator->name, NodeRole::kCoordinator, "host-b");
+  simulator_.run_for(3s);
+  simulator_.heal_partitions();
+  simulator_.run_for(5s);
+  EXPECT_THAT(replaced.get_termination_reason(), HasSubstr("newer process at host-b:1"));
+  EXPECT_TRUE(successor.process->is_running());
+  const uint64_t map_version = cluster_.get_map().version;
+  simulator_.run_for(5s);
+  EXPECT_EQ(cluster_.get_map().version, map_version);
+}
+
 TEST_F(ControllerTest, HoldsTheHorizonBelowLiveSnapshots) {
   EventLoop& worker_loop = worker_.process->get_loop(0);
   const Timestamp snapshot = worker_loop.get_wall_time();

@@ -1,6 +1,7 @@
 // Copies and deletions must survive a power loss without a flush. Each shard has one replica, so no
 // other worker can repair a loss. Shards 0 and 2 start on node 1, and shards 1 and 3 on node 2.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/replication/replication_cluster.h"
@@ -73,6 +74,16 @@ class CopyDurability : public testing::Test {
     batch->write_entry(key, std::string(1, kValueTag));
     batch->commit_batch();
   }
+  // Restarts node 1 with its current log and with `store`.
+  void expect_corruption_with_store(const SimulatedKeyValueStore& store) {
+    cluster_.get_process(1).crash_process();
+    cluster_.get_store(1) = store;
+    cluster_.restart_worker(1);
+    cluster_.get_simulator().run_for(3s);
+    EXPECT_THAT(cluster_.get_process(1).get_termination_reason(),
+                testing::HasSubstr("shard 3 is corrupt"));
+    EXPECT_FALSE(cluster_.is_serving());
+  }
 
   ReplicationCluster cluster_{{.worker_count = 2,
                                .replica_count = 1,
@@ -124,6 +135,20 @@ TEST_F(CopyDurability, LargeCopyIsNotErasedByABufferedDeletion) {
   append_entries(0, kLargeEntryCount);
   move_shard(0, 2, 1);
   verify_after_power_loss();
+}
+
+TEST_F(CopyDurability, LargeCopyIsNotRecoveredFromAnEmptyStore) {
+  import_first_large_shard();
+  expect_corruption_with_store(SimulatedKeyValueStore(0));
+}
+
+TEST_F(CopyDurability, LargeCopyIsNotRecoveredFromAStoreWithAnEarlierCopy) {
+  import_first_large_shard();
+  const SimulatedKeyValueStore old_store = cluster_.save_disk(1).store;
+  move_shard(3, 1, 2);
+  append_entries(3, kSmallEntryCount);
+  move_shard(3, 2, 1);
+  expect_corruption_with_store(old_store);
 }
 
 TEST_F(CopyDurability, ReplicaIsInvalidBeforeItsFilesAreDiscarded) {

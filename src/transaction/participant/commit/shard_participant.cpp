@@ -12,8 +12,6 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 constexpr size_t kChunkRowCount = 2048;
 constexpr size_t kMaxChunksInFlight = 8;
 
-constexpr Duration kLeasePollInterval = 1ms;
-
 // Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {

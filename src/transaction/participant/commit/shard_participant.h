@@ -113,6 +113,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<uint64_t> allocate_id_block(uint64_t max_known_block);
 
  private:
+  static constexpr Duration kLeasePollInterval = 1ms;
+
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
   // Throws 40001 unless the transaction is open here and has no running request.
   ShardTransactionPointer get_idle_transaction(TransactionId id);
