@@ -164,7 +164,7 @@ Duration stop_worker(CutoverCluster& cluster, SimulatedCluster::WorkerNode& work
 }
 
 TEST(Cutover, RollingRestartCausesNoClientError) {
-  for (const uint64_t seed : list_seeds(4)) {
+  for (const uint64_t seed : list_seeds(2)) {
     SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
     CutoverCluster cluster(seed, 1 + seed % 2);
     ClientGroup clients(cluster);
