@@ -109,6 +109,8 @@ void StreamRpcNode::close_connections(const std::string& address) {
 void StreamRpcNode::set_address_blocked(const std::string& address, bool is_blocked) {
   if (is_blocked) {
     blocked_addresses_.insert(address);
+    // An open connection never skips a message: without the abort, a worker would keep the locks.
+    close_connections(address);
   } else {
     blocked_addresses_.erase(address);
   }
