@@ -67,5 +67,8 @@ load average near 100. No worker was suspected.
 - Starting to serve required only recent contact with a majority, on the guess that each response
   checks the lease anyway. The first seed of `replication_simulation_test` found a deposed primary
   that started after its successor. It requires a lease again.
+- A probe on a new connection had 250 ms. When 100 workers started with TLS on a busy machine, 15 were
+  suspected within 2 s, because their handshakes queued. Only an open or lost connection now has a
+  short timeout. Coordinators keep theirs open, so an idle cluster still has observers.
 - A failover 1 ms after a kill chose replicas by lag reports that were up to 200 ms old. The request to
   probe now also triggers a heartbeat.

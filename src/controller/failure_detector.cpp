@@ -66,8 +66,10 @@ std::map<NodeId, FailureDetector::Evidence> FailureDetector::collect_evidence(
       if (entry == state.nodes.end()) continue;
       const proto::ClusterNodeRecord& worker = entry->second;
       if (worker.incarnation() != suspicion.incarnation() || !monitor.is_alive(worker)) continue;
+      if (!suspicion.is_late() && monitor.get_connection(worker) != 0) continue;
       Evidence& evidence = evidence_by_worker[worker.id()];
       evidence.is_unreachable |= suspicion.is_unreachable();
+      if (!suspicion.is_late()) continue;
       accused.push_back(&evidence);
       if (!monitor.is_suspected(worker)) ++unconfirmed_count;
     }

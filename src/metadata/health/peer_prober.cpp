@@ -13,9 +13,11 @@ constexpr size_t kMaxRoutineProbesPerTick = 8;
 constexpr Duration kIdleProbeInterval = 250ms;
 constexpr Duration kActivityDuration = 1s;
 
-// These three are in addition to the target's allowance.
+// These four are in addition to the target's allowance.
 constexpr Duration kProbeTimeout = 100ms;
-constexpr Duration kConnectingProbeTimeout = 250ms;
+constexpr Duration kReconnectTimeout = 250ms;
+// When many nodes connect at once, some TLS handshakes wait for seconds.
+constexpr Duration kFirstResponseTimeout = 10s;
 constexpr Duration kSlowRoundTrip = 40ms;
 constexpr Duration kMaxSlowDuration = 1s;
 
@@ -56,7 +58,7 @@ void PeerProber::watch_target(NodeId node_id) {
     if (entry == targets_.end()) return;
     Target& target = entry->second;
     target.watch_deadline = loop_.get_time() + kActivityDuration;
-    if (!target.probe_age) send_probe(target);
+    if (!target.is_probe_outstanding) send_probe(target);
     activated_.notify_all();
   });
 }
@@ -82,13 +84,14 @@ Task<> PeerProber::run_ticks() {
     if (interval == kTickInterval) {
       co_await loop_.sleep_for(interval);
       update_normal_round_trip();
-      advance_probe_ages();
+      advance_wait_durations();
       continue;
     }
     if (interval == kNoTimeout) {
       // Open connections would exchange keepalives.
       for (auto& [id, target] : targets_) {
-        if (!std::exchange(target.is_connected, false)) continue;
+        if (target.connection_state != ConnectionState::kOpen) continue;
+        target.connection_state = ConnectionState::kUnopened;
         rpc_node_.close_connections(target.node.rpc_address);
       }
     }
@@ -111,13 +114,16 @@ Duration PeerProber::get_allowance(const Target& target) const {
   return 2 * target.min_round_trip.value_or(0ms) + 4 * normal_round_trip_;
 }
 
-void PeerProber::advance_probe_ages() {
+void PeerProber::advance_wait_durations() {
   for (auto& [id, target] : targets_) {
-    if (!target.probe_age || target.condition != Condition::kHealthy) continue;
-    *target.probe_age += kTickInterval;
-    const Duration timeout = target.is_connected ? kProbeTimeout : kConnectingProbeTimeout;
-    if (*target.probe_age >= timeout + get_allowance(target))
-      set_condition(target, Condition::kLate);
+    if (!target.wait_duration || target.is_late) continue;
+    *target.wait_duration += kTickInterval;
+    Duration timeout = kProbeTimeout;
+    if (target.connection_state == ConnectionState::kLost) timeout = kReconnectTimeout;
+    if (target.connection_state == ConnectionState::kUnopened || !target.min_round_trip) {
+      timeout = kFirstResponseTimeout;
+    }
+    set_suspicion_flag(target.is_late, *target.wait_duration >= timeout + get_allowance(target));
   }
 }
 
@@ -140,9 +146,8 @@ Duration PeerProber::send_due_probes() {
     if (entry == targets_.end()) entry = targets_.begin();
     Target& target = entry->second;
     const bool is_watched = now < target.watch_deadline;
-    const bool is_suspected = target.condition != Condition::kHealthy;
-    if (!target.probe_age && now - kProbeInterval >= target.probe_time) {
-      if (is_watched || is_suspected) {
+    if (!target.is_probe_outstanding && now - kProbeInterval >= target.probe_time) {
+      if (is_watched || target.is_late || target.wait_duration) {
         send_probe(target);
       } else if (routine_count > 0) {
         --routine_count;
@@ -150,14 +155,15 @@ Duration PeerProber::send_due_probes() {
         send_probe(target);
       }
     }
-    if (is_watched || (target.probe_age && !is_suspected)) interval = kTickInterval;
-    if (is_suspected) interval = std::min(interval, kIdleProbeInterval);
+    if (is_watched || (target.wait_duration && !target.is_late)) interval = kTickInterval;
+    if (target.is_late) interval = std::min(interval, kIdleProbeInterval);
   }
   return interval;
 }
 
 void PeerProber::send_probe(Target& target) {
-  target.probe_age = Duration::zero();
+  target.is_probe_outstanding = true;
+  if (!target.wait_duration) target.wait_duration = Duration::zero();
   target.probe_time = loop_.get_time();
   rpc_node_.get_peer(target.node.rpc_address, kMonitorLoopIndex)
       .start_call<proto::PeerProbe>(
@@ -167,20 +173,26 @@ void PeerProber::send_probe(Target& target) {
             const auto entry = targets_.find(node_id);
             if (entry == targets_.end() || entry->second.probe_time != probe_time) return;
             Target& probed = entry->second;
-            probed.probe_age.reset();
+            probed.is_probe_outstanding = false;
             if (result.status == RpcStatus::kOk) return record_response(probed);
-            probed.is_connected = false;
+            if (probed.connection_state == ConnectionState::kOpen) {
+              probed.connection_state = ConnectionState::kLost;
+            }
             // A lost connection says little, and the next probe opens another.
             if (result.status != RpcStatus::kOutcomeUnknown) {
-              set_condition(probed, Condition::kUnreachable);
+              set_suspicion_flag(probed.is_unreachable, true);
             }
           });
 }
 
 void PeerProber::record_response(Target& target) {
   const TimePoint now = loop_.get_time();
+  target.wait_duration.reset();
+  set_suspicion_flag(target.is_unreachable, false);
   // The first response of a connection includes the handshakes.
-  if (!std::exchange(target.is_connected, true)) return set_condition(target, Condition::kHealthy);
+  if (std::exchange(target.connection_state, ConnectionState::kOpen) != ConnectionState::kOpen) {
+    return set_suspicion_flag(target.is_late, false);
+  }
   const Duration round_trip = now - target.probe_time;
   target.min_round_trip = std::min(round_trip, target.min_round_trip.value_or(round_trip));
   target.peak_round_trip =
@@ -191,27 +203,28 @@ void PeerProber::record_response(Target& target) {
       target.slow_duration + (is_slow ? std::min(round_trip, kMaxPeakRoundTrip) : -kProbeInterval),
       0ms, kMaxSlowDuration + kMaxPeakRoundTrip);
   if (target.slow_duration >= kMaxSlowDuration) {
-    set_condition(target, Condition::kLate);
+    set_suspicion_flag(target.is_late, true);
   } else if (!is_slow) {
-    set_condition(target, Condition::kHealthy);
+    set_suspicion_flag(target.is_late, false);
   }
 }
 
-void PeerProber::set_condition(Target& target, Condition condition) {
-  if (std::exchange(target.condition, condition) == condition) return;
+void PeerProber::set_suspicion_flag(bool& flag, bool value) {
+  if (std::exchange(flag, value) == value) return;
   // If the fault is here, the other targets soon fail too, and the controller ignores this node.
-  if (condition != Condition::kHealthy) mark_active();
+  if (value) mark_active();
   publish_suspicions();
 }
 
 void PeerProber::publish_suspicions() {
   Suspicions suspicions;
   for (const auto& [id, target] : targets_) {
-    if (target.condition == Condition::kHealthy) continue;
+    if (!target.is_late && !target.is_unreachable) continue;
     proto::PeerSuspicion& suspicion = suspicions.emplace_back();
     suspicion.set_node_id(id);
     suspicion.set_incarnation(target.node.incarnation);
-    suspicion.set_is_unreachable(target.condition == Condition::kUnreachable);
+    suspicion.set_is_unreachable(target.is_unreachable);
+    suspicion.set_is_late(target.is_late);
   }
   listener_(std::move(suspicions));
 }

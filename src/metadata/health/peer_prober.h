@@ -33,17 +33,18 @@ class PeerProber {
   void watch_target(NodeId node_id);
 
  private:
-  enum class Condition : uint8_t { kHealthy, kLate, kUnreachable };
+  enum class ConnectionState : uint8_t { kUnopened, kOpen, kLost };
 
   struct Target {
     NodeInfo node;
-    Condition condition = Condition::kHealthy;
-    // Of the outstanding probe, if there is one.
-    std::optional<Duration> probe_age;
+    bool is_late = false;
+    bool is_unreachable = false;
+    bool is_probe_outstanding = false;
+    // Since the first probe after the last response, if there is one.
+    std::optional<Duration> wait_duration;
     TimePoint probe_time = TimePoint::min();
     TimePoint watch_deadline = TimePoint::min();
-    // The last probe succeeded, so the next one needs no new connection.
-    bool is_connected = false;
+    ConnectionState connection_state = ConnectionState::kUnopened;
     // The longest recent round trip, which decays, and the shortest one ever.
     Duration peak_round_trip{};
     std::optional<Duration> min_round_trip;
@@ -54,14 +55,15 @@ class PeerProber {
   Task<> run_ticks();
   void replace_targets(const std::vector<NodeInfo>& nodes);
   void update_normal_round_trip();
-  void advance_probe_ages();
+  void advance_wait_durations();
   // Returns the time until the next tick.
   Duration send_due_probes();
   void send_probe(Target& target);
   void record_response(Target& target);
   // Returns the part of a round trip to `target` that its distance and the common load explain.
   [[nodiscard]] Duration get_allowance(const Target& target) const;
-  void set_condition(Target& target, Condition condition);
+  // `flag` is `is_late` or `is_unreachable` of a target.
+  void set_suspicion_flag(bool& flag, bool value);
   void publish_suspicions();
 
   RpcNode& rpc_node_;

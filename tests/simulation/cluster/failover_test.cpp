@@ -147,6 +147,18 @@ TEST(Failover, DemotesNoWorkerThatOnlyOneCoordinatorSuspects) {
   EXPECT_EQ(cluster.find_max_epoch(), "1");
 }
 
+TEST(Failover, SuspectsNoWorkerWhoseFirstHandshakesAreSlow) {
+  LoadedCluster cluster;
+  cluster.worker.crash_process();
+  cluster.simulator.run_for(500ms);
+  cluster.worker.set_delays({.network = 400ms});
+  cluster.worker.restart_process();
+  for (int check_count = 0; check_count < 8; ++check_count) {
+    cluster.simulator.run_for(500ms);
+    EXPECT_EQ(cluster.run_with_retries("SELECT name FROM tessera_nodes WHERE is_suspected"), "");
+  }
+}
+
 TEST(Failover, ReturnsThePrimariesOfAFlappingWorkerEverLater) {
   LoadedCluster cluster;
   Duration previous_delay{};
