@@ -58,6 +58,7 @@ class CursorTable {
   void attach_to_savepoint(const std::string& name, uint64_t savepoint_number) {
     entries_.at(name).savepoint_number = savepoint_number;
   }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;

@@ -66,6 +66,9 @@ class SessionTransaction {
   std::unique_ptr<StatementExecution> start_plan(
       std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
       std::optional<IsolationLevel> level = std::nullopt);
+  // Runs `plan` in the current statement, with its requests going through `dispatcher`.
+  std::unique_ptr<StatementExecution> start_execution(std::shared_ptr<const StatementPlan> plan,
+                                                      Row parameters, ShardDispatcher& dispatcher);
   // Runs `plan` to its end and returns its first row, if any.
   Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {},
                                     std::optional<IsolationLevel> level = std::nullopt);

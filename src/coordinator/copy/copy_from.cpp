@@ -6,6 +6,7 @@
 
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_parser.h"
+#include "coordinator/copy/staged_copy.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/planner/planner.h"
 #include "types/utf8.h"
@@ -169,12 +170,13 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   session.copy_source = std::make_unique<ClientRowSource>(session, copy, options, line_numbers);
   const absl::Cleanup destroy_source = [&session] { session.copy_source.reset(); };
   session.statement_uses_tables = true;
-  const auto execution = session.transaction.start_plan(copy.plan, {});
   session.client.send_copy_in_response(get_field_format(options), column_names.size());
-  RowBatch batch;
   try {
-    while (co_await execution->read_rows(batch, kNoRowLimit)) {
-    }
+    if (co_await should_stage_copy(session, tables[0], column_names.size()))
+      co_return co_await run_staged_copy(session, tables[0], statement);
+    const auto execution = session.transaction.start_plan(copy.plan, {});
+    co_await read_first_row(*execution);
+    co_return execution->get_affected_row_count();
   } catch (SqlError& error) {
     if (const std::optional<uint64_t> row_index = take_input_row_index(error)) {
       error.context = fmt::format("COPY {}, line {}", copy.relation->name,
@@ -184,7 +186,6 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     }
     throw;
   }
-  co_return execution->get_affected_row_count();
 }
 
 }  // namespace tessera

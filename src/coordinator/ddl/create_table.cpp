@@ -5,6 +5,7 @@
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_constraints.h"
 #include "coordinator/ddl/table_like.h"
+#include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/sequences/sequence_ddl.h"
@@ -35,18 +36,39 @@ Task<std::optional<RelationDescriptor>> prepare_table(SessionContext& session,
   co_return table;
 }
 
-Task<DescriptorPtr> insert_table(SessionContext& session, RelationDescriptor table,
-                                 CommitAction commit_action) {
+void assign_storage(SessionContext& session, RelationDescriptor& table) {
   assign_relation_id(session, table);
   assign_single_shard(session, table);
+}
+
+Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescriptor table,
+                                       CommitAction commit_action) {
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
   co_await add_sequence_dependencies(session, *stored);
-  co_await create_on_shards(session, *stored);
   if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
     session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] =
         commit_action;
   }
   co_return stored;
+}
+
+// `tables` are those that `query` uses.
+std::shared_ptr<const StatementPlan> plan_query_insertion(const SessionContext& session,
+                                                          const ast::Statement& query,
+                                                          std::span<const DataType> parameter_types,
+                                                          std::vector<DescriptorPtr> tables,
+                                                          const RelationDescriptor& table) {
+  // No identifier is this long, so the new table cannot hide one that the query names.
+  const auto target = std::make_shared<RelationDescriptor>(table);
+  target->schema.assign(64, ' ');
+  tables.push_back(target);
+  auto select = std::make_shared<ast::SelectStatement>(std::get<ast::SelectStatement>(query.node));
+  // A modifying WITH query must be at the top level.
+  const ast::Statement insert{
+      .node = ast::InsertStatement{.with = std::exchange(select->with, {}),
+                                   .table = make_table_name(target->get_qualified_name()),
+                                   .source = select}};
+  return plan_statement(insert, session.create_binding_context(tables), parameter_types).plan;
 }
 
 }  // namespace
@@ -88,8 +110,10 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   bind_table_elements(statement, session.create_binding_context({}), *table);
   co_await name_primary_key(session, statement.constraints, *table);
   for (const LikeSource& source : like_sources) co_await copy_like_details(session, source, *table);
+  assign_storage(session, *table);
   const DescriptorPtr stored =
-      co_await insert_table(session, std::move(*table), statement.commit_action);
+      co_await insert_table_entry(session, std::move(*table), statement.commit_action);
+  co_await create_on_shards(session, *stored);
   // A new table has no rows that could violate a key.
   for (auto& key : statement.constraints.foreign_keys) key.is_not_valid = false;
   co_await add_enforcing_constraints(session, stored, statement.constraints);
@@ -113,29 +137,21 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
   for (const ast::ColumnDefinition& column : statement.definition.columns)
     column_names.push_back(column.name.name);
   add_result_columns(source.plan->result_columns, column_names, *table);
-  const DescriptorPtr stored =
-      co_await insert_table(session, std::move(*table), statement.definition.commit_action);
-  if (!statement.has_data) co_return std::nullopt;
-
-  // No identifier is this long, so the new table cannot hide one that the query names.
-  const auto target = std::make_shared<RelationDescriptor>(*stored);
-  target->schema.assign(64, ' ');
-  tables.push_back(target);
-  auto select = std::make_shared<ast::SelectStatement>(std::get<ast::SelectStatement>(query.node));
-  // A modifying WITH query must be at the top level.
-  const ast::Statement insert{
-      .node = ast::InsertStatement{.with = std::exchange(select->with, {}),
-                                   .table = make_table_name(target->get_qualified_name()),
-                                   .source = select}};
-  session.statement_uses_tables = true;
-  const auto plan =
-      plan_statement(insert, session.create_binding_context(tables), parameter_types).plan;
-  co_await session.access_share_locks.lock_tables(plan->relations);
-  const auto execution = session.transaction.start_plan(plan, parameters);
-  RowBatch batch;
-  while (co_await execution->read_rows(batch, kNoRowLimit)) {
+  assign_storage(session, *table);
+  std::optional<uint64_t> row_count;
+  if (statement.has_data) {
+    // The entry is inserted after the query has run, which is too late to report a duplicate name.
+    if (!statement.definition.if_not_exists)
+      co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
+    session.statement_uses_tables = true;
+    const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
+    co_await session.access_share_locks.lock_tables(source.plan->relations);
+    row_count = co_await load_new_table(session, *table, plan, parameters);
   }
-  co_return execution->get_affected_row_count();
+  const DescriptorPtr stored =
+      co_await insert_table_entry(session, std::move(*table), statement.definition.commit_action);
+  if (!statement.has_data) co_await create_on_shards(session, *stored);
+  co_return row_count;
 }
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
+#include "coordinator/ddl/table_loader.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 
@@ -57,8 +58,10 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
   return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
-Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDescriptor target,
-                 const ColumnValues& new_values) {
+Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
+                                                         RelationDescriptor source,
+                                                         RelationDescriptor target,
+                                                         const ColumnValues& new_values) {
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
@@ -87,8 +90,7 @@ Task<> copy_rows(SessionContext& session, RelationDescriptor source, RelationDes
                   absl::StrJoin(values, ", "), format_name(source.name));
   std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(source)),
                                     std::make_shared<RelationDescriptor>(std::move(target))};
-  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
-  co_await session.transaction.run_plan(plan);
+  return plan_definition_query(session, std::move(text), std::move(tables));
 }
 
 }  // namespace
@@ -201,9 +203,9 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
                                   ColumnValues new_values) {
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
-  co_await create_on_shards(session, changed);
   changed.missing_values.clear();
-  co_await copy_rows(session, *table, changed, new_values);
+  const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
+  co_await load_new_table(session, changed, plan);
   co_await drop_from_shards(session, *table);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }

@@ -2,18 +2,16 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
 
+#include "coordinator/ddl/background_transaction.h"
 #include "coordinator/ddl/drop.h"
 #include "coordinator/ddl/table_storage.h"
-#include "pgwire/null_client.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
 namespace {
 
-constexpr Duration kFirstRetryInterval = 1s;
-constexpr Duration kMaxRetryInterval = 60s;
+constexpr std::string_view kRemovalAction = "remove temporary tables";
 
 Task<> drop_with_dependents(SessionContext& session, CatalogKey key) {
   const DescriptorPtr entry = co_await session.catalog.lock_entry(std::move(key));
@@ -21,41 +19,6 @@ Task<> drop_with_dependents(SessionContext& session, CatalogKey key) {
   DropCascade cascade(/*is_cascading=*/true);
   std::vector<DescriptorPtr> entries{entry};
   co_await drop_entries(session, std::move(entries), cascade);
-}
-
-// Runs `work` as one transaction of an idle session. Returns its error, or null.
-Task<std::unique_ptr<SqlError>> run_transaction(SessionContext& session, Task<> work) {
-  std::unique_ptr<SqlError> failure;
-  try {
-    co_await work;
-    if (session.transaction.has_started()) co_await session.transaction.commit_transaction();
-  } catch (SqlError& error) {
-    failure = std::make_unique<SqlError>(std::move(error));
-    session.transaction.abort_transaction();
-  }
-  session.access_share_locks.release_locks();
-  // After an error, the outcome can be unknown.
-  if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
-  co_return failure;
-}
-
-// Runs `work` in a new session until it succeeds.
-Task<> run_in_background(LoopContext& loop, uint32_t database_oid,
-                         std::function<Task<>(SessionContext&)> work) {
-  // The caller can be a session's destructor, which has yet to release its locks.
-  co_await loop.event_loop.yield_thread();
-  NullClient client;
-  for (Duration interval = kFirstRetryInterval;;
-       interval = std::min(2 * interval, kMaxRetryInterval)) {
-    {
-      SessionContext session(loop, {}, client);
-      session.catalog.select_database(database_oid, "");
-      const std::unique_ptr<SqlError> failure = co_await run_transaction(session, work(session));
-      if (!failure) co_return;
-      spdlog::info("will try again to remove temporary tables: {}", failure->message);
-    }
-    co_await loop.event_loop.sleep_for(interval);
-  }
 }
 
 bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
@@ -140,10 +103,10 @@ Task<CommitActionKeys> run_commit_actions(SessionContext& session) {
 
 void start_schema_removal(LoopContext& loop, CatalogKey schema) {
   const uint32_t database_oid = schema.database_oid;
-  loop.event_loop.spawn_task(
-      run_in_background(loop, database_oid, [key = std::move(schema)](SessionContext& session) {
-        return drop_with_dependents(session, key);
-      }));
+  loop.event_loop.spawn_task(run_in_background(loop, database_oid, kRemovalAction,
+                                               [key = std::move(schema)](SessionContext& session) {
+                                                 return drop_with_dependents(session, key);
+                                               }));
 }
 
 void watch_for_abandoned_schemas(LoopContext& loop) {
@@ -154,7 +117,7 @@ void watch_for_abandoned_schemas(LoopContext& loop) {
         [](const auto& node) { return node.second.role == NodeRole::kCoordinator; }));
     if (count >= std::exchange(known_count, count)) return;
     loop.event_loop.spawn_task(
-        run_in_background(loop, kInitialDatabaseOid, remove_abandoned_schemas));
+        run_in_background(loop, kInitialDatabaseOid, kRemovalAction, remove_abandoned_schemas));
   });
 }
 

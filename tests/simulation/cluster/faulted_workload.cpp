@@ -54,6 +54,7 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorklo
                            kRecoveryTimeout)) {
     return {"a client is still waiting after kRecoveryTimeout" + describe_lock_waits(cluster)};
   }
+  if (auto leaks = workload.wait_for_cleanup(); !leaks.empty()) return leaks;
   SqlClient& client = open_client(cluster);
   return simulator.run_task(client.get_loop(), workload.check_final_state(client),
                             kRecoveryTimeout);

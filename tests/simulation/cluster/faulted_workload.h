@@ -27,6 +27,8 @@ class FaultedWorkload {
   void stop_clients() { is_stopping_ = true; }
   // Returns all violations. The clients must have ended.
   virtual Task<std::vector<std::string>> check_final_state(SqlClient& client) = 0;
+  // Runs the simulator until background cleanup has finished, and returns what it has left behind.
+  virtual std::vector<std::string> wait_for_cleanup() { return {}; }
   // Returns text that helps to diagnose a violation.
   [[nodiscard]] virtual std::string describe_state() const { return ""; }
 

@@ -18,6 +18,9 @@ namespace {
 // Input rows are sent in chunks, each a request to all of its shards. The coordinator builds one
 // chunk while the workers insert the earlier ones.
 constexpr size_t kChunkByteCount = size_t{4} << 20;
+// Rows and index entries. Narrow rows take a worker far more memory for their locks than for their
+// bytes.
+constexpr size_t kChunkEntryCount = 32768;
 constexpr size_t kMaxChunksInFlight = 3;
 // Locking in input order costs up to one round trip for each row.
 constexpr int64_t kMaxOrderedRowCount = 4096;
@@ -39,9 +42,12 @@ class ChunkBuilder {
     // The worker's own check comes too late to bound the size of the request.
     check_row_size(data.size() - row_offset);
     byte_count_ += data.size() - old_size;
+    entry_count_ += 1 + relation_.indexes.size();
   }
 
-  [[nodiscard]] bool is_full() const { return byte_count_ >= kChunkByteCount; }
+  [[nodiscard]] bool is_full() const {
+    return byte_count_ >= kChunkByteCount || entry_count_ >= kChunkEntryCount;
+  }
   // Whether a request with `row` added could acquire its locks out of input order.
   [[nodiscard]] bool would_reorder_locks(std::span<const Value> row) const {
     return !inputs_.empty() && row_count_ < kMaxOrderedRowCount &&
@@ -53,6 +59,7 @@ class ChunkBuilder {
     if (inputs_.empty()) inputs_.push_back({.shard_id = get_first_shard(relation_)});
     input_numbers_.clear();
     byte_count_ = 0;
+    entry_count_ = 0;
     return std::exchange(inputs_, {});
   }
 
@@ -78,6 +85,7 @@ class ChunkBuilder {
   std::vector<uint32_t> input_numbers_;
   int64_t row_count_ = 0;
   size_t byte_count_ = 0;
+  size_t entry_count_ = 0;
 };
 
 class RoutedInsertOperator final : public Operator {

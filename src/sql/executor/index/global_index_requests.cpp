@@ -20,6 +20,9 @@ namespace {
 using Kind = GlobalEntryOperation::Kind;
 
 constexpr size_t kMaxPendingChangeSize = size_t{8} << 20;
+// Inserted entries can go to a batch of a staged table, which must fit in the smallest memory
+// budget.
+constexpr size_t kMaxPendingInsertionSize = size_t{1} << 20;
 // A batch ends with its changes and their size.
 constexpr size_t kTrailerSize = sizeof(uint32_t);
 
@@ -31,7 +34,7 @@ class ChangeCollectingStream final : public ShardStream {
   Task<bool> read_batch(std::string& batch) override {
     while (co_await stream_->read_batch(batch)) {
       take_changes(batch);
-      if (context_.global_entry_changes.size() >= kMaxPendingChangeSize) {
+      if (context_.global_entry_changes.size() >= get_max_pending_size()) {
         co_await write_global_entries(context_);
       }
       if (!batch.empty()) co_return true;
@@ -40,6 +43,13 @@ class ChangeCollectingStream final : public ShardStream {
   }
 
  private:
+  [[nodiscard]] size_t get_max_pending_size() const {
+    const auto* insert = std::get_if<RoutedInsertNode>(&context_.plan->root->operation);
+    const bool only_inserts =
+        insert != nullptr && !insert->on_conflict && context_.plan->ctes.empty();
+    return only_inserts ? kMaxPendingInsertionSize : kMaxPendingChangeSize;
+  }
+
   void take_changes(std::string& batch) {
     const size_t end = batch.size() - std::min(batch.size(), kTrailerSize);
     const size_t size = batch.size() < kTrailerSize
