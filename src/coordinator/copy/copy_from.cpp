@@ -1,7 +1,5 @@
 #include "coordinator/copy/copy_from.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "coordinator/access_control/query_authorization.h"
@@ -167,16 +165,11 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   }
 
   LineNumberIndex line_numbers;
-  session.copy_source = std::make_unique<ClientRowSource>(session, copy, options, line_numbers);
-  const absl::Cleanup destroy_source = [&session] { session.copy_source.reset(); };
+  ClientRowSource input(session, copy, options, line_numbers);
   session.statement_uses_tables = true;
   session.client.send_copy_in_response(get_field_format(options), column_names.size());
   try {
-    if (co_await should_stage_copy(session, tables[0], column_names.size()))
-      co_return co_await run_staged_copy(session, tables[0], statement);
-    const auto execution = session.transaction.start_plan(copy.plan, {});
-    co_await read_first_row(*execution);
-    co_return execution->get_affected_row_count();
+    co_return co_await insert_copy_rows(session, statement, copy, input);
   } catch (SqlError& error) {
     if (const std::optional<uint64_t> row_index = take_input_row_index(error)) {
       error.context = fmt::format("COPY {}, line {}", copy.relation->name,

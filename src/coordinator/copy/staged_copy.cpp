@@ -1,78 +1,115 @@
 #include "coordinator/copy/staged_copy.h"
 
-#include <deque>
+#include <absl/cleanup/cleanup.h>
 
+#include "coordinator/copy/replayable_rows.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
-#include "sql/planner/planner.h"
 
 namespace tessera {
 namespace {
 
-// At most 65,536 rows, or about 16 MiB.
+// An input is large if it exceeds this: 65,536 rows, or about 16 MiB of memory.
 constexpr size_t kMaxPrefetchedBatchCount = 64;
 
-class PrefetchingRowSource final : public RowSource {
+class CopyInsertion {
  public:
-  explicit PrefetchingRowSource(std::unique_ptr<RowSource> input) : input_(std::move(input)) {}
+  CopyInsertion(SessionContext& session, const ast::CopyStatement& statement,
+                const PlannedCopy& copy, RowSource& input)
+      : session_(session),
+        statement_(statement),
+        plan_(copy.plan),
+        table_(copy.relation),
+        rows_(input, copy.column_indexes.size()) {}
 
-  // Returns false at the end of the input.
-  Task<bool> prefetch_batch(size_t column_count) {
-    batches_.emplace_back().reset_rows(column_count);
-    has_more_input_ = co_await input_->read_rows(batches_.back());
-    co_return has_more_input_;
-  }
+  Task<uint64_t> insert_rows() {
+    if (!can_replace_table() || !co_await is_input_large() || !co_await is_table_empty())
+      co_return co_await insert_directly();
+    if (session_.catalog.has_created_relation(table_->id)) co_return co_await replace_table();
 
-  Task<bool> read_rows(RowBatch& batch) override {
-    if (batches_.empty()) co_return co_await input_->read_rows(batch);
-    batch = std::move(batches_.front());
-    batches_.pop_front();
-    co_return has_more_input_ || !batches_.empty();
+    rows_.start_recording(session_.loop.spill_storage->create_file(),
+                          session_.settings.get_values().work_memory);
+    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    std::exception_ptr memory_error;
+    try {
+      co_return co_await insert_directly();
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kOutOfMemory || !rows_.can_replay()) throw;
+      memory_error = std::current_exception();
+    }
+    transaction.start_rollback(savepoint_id);
+    co_await transaction.finish_rollback();
+    if (!co_await lock_unchanged_table() || !co_await is_table_empty())
+      std::rethrow_exception(memory_error);
+    rows_.start_replay();
+    co_return co_await replace_table();
   }
 
  private:
-  std::unique_ptr<RowSource> input_;
-  std::deque<RowBatch> batches_;
-  bool has_more_input_ = true;
-};
+  // Cursors and deferred checks can refer to the old relation.
+  [[nodiscard]] bool can_replace_table() const {
+    return table_->id >= kFirstUserRelationId && can_stage_rows(session_, *table_) &&
+           table_->foreign_keys.empty() && session_.cursors.is_empty() &&
+           !session_.foreign_keys.get_deferred_checks().has_checks();
+  }
 
-Task<bool> is_table_empty(SessionContext& session, DescriptorPtr table) {
-  std::string query =
-      fmt::format("SELECT FROM {} LIMIT 1", format_qualified_name(table->get_qualified_name()));
-  std::vector<DescriptorPtr> tables{table};
-  const auto plan = co_await plan_definition_query(session, std::move(query), std::move(tables));
-  co_return !co_await session.transaction.run_plan(plan);
-}
+  Task<bool> is_input_large() {
+    for (size_t batch_count = 0; batch_count < kMaxPrefetchedBatchCount; ++batch_count) {
+      if (!co_await rows_.prefetch_batch()) co_return false;
+      co_await session_.transaction.yield_thread();
+    }
+    co_return true;
+  }
+
+  Task<bool> is_table_empty() {
+    std::string query =
+        fmt::format("SELECT FROM {} LIMIT 1", format_qualified_name(table_->get_qualified_name()));
+    std::vector<DescriptorPtr> tables{table_};
+    const auto plan = co_await plan_definition_query(session_, std::move(query), std::move(tables));
+    co_return !co_await session_.transaction.run_plan(plan);
+  }
+
+  // Returns false if DDL has changed the table since the COPY was planned.
+  Task<bool> lock_unchanged_table() {
+    const DescriptorPtr locked = co_await session_.catalog.lock_entry(get_catalog_key(*table_));
+    if (!locked || locked->id != table_->id || locked->version != table_->version) co_return false;
+    table_ = locked;
+    co_await lock_on_shards(session_, *table_);
+    co_return true;
+  }
+
+  Task<uint64_t> insert_directly() {
+    session_.copy_source = rows_.open_reader();
+    return count_affected_rows(session_.transaction.start_plan(plan_, {}));
+  }
+
+  Task<uint64_t> replace_table() {
+    RelationDescriptor loaded = *table_;
+    assign_relation_id(session_, loaded);
+    const std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(loaded)};
+    const auto plan = plan_copy_from(statement_, session_.create_binding_context(tables)).plan;
+    session_.copy_source = rows_.open_reader();
+    const uint64_t row_count = co_await load_new_table(session_, loaded, plan);
+    co_await drop_from_shards(session_, *table_);
+    co_await session_.catalog.replace_entry(*table_, std::move(loaded));
+    co_return row_count;
+  }
+
+  SessionContext& session_;
+  const ast::CopyStatement& statement_;
+  const std::shared_ptr<const StatementPlan> plan_;
+  DescriptorPtr table_;
+  ReplayableRows rows_;
+};
 
 }  // namespace
 
-Task<bool> should_stage_copy(SessionContext& session, DescriptorPtr table, size_t column_count) {
-  // Cursors and deferred checks can refer to the relation that would be replaced.
-  if (!session.catalog.has_created_relation(table->id) || !can_stage_rows(session, *table) ||
-      !table->foreign_keys.empty() || !session.cursors.is_empty() ||
-      session.foreign_keys.get_deferred_checks().has_checks()) {
-    co_return false;
-  }
-  auto owner = std::make_unique<PrefetchingRowSource>(std::move(session.copy_source));
-  PrefetchingRowSource& source = *owner;
-  session.copy_source = std::move(owner);
-  for (size_t batch_count = 0; batch_count < kMaxPrefetchedBatchCount; ++batch_count) {
-    if (!co_await source.prefetch_batch(column_count)) co_return false;
-    co_await session.transaction.yield_thread();
-  }
-  co_return co_await is_table_empty(session, table);
-}
-
-Task<uint64_t> run_staged_copy(SessionContext& session, DescriptorPtr table,
-                               const ast::CopyStatement& statement) {
-  RelationDescriptor loaded = *table;
-  assign_relation_id(session, loaded);
-  const std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(loaded)};
-  const auto plan = plan_copy_from(statement, session.create_binding_context(tables)).plan;
-  const uint64_t row_count = co_await load_new_table(session, loaded, plan);
-  co_await drop_from_shards(session, *table);
-  co_await session.catalog.replace_entry(*table, std::move(loaded));
-  co_return row_count;
+Task<uint64_t> insert_copy_rows(SessionContext& session, const ast::CopyStatement& statement,
+                                const PlannedCopy& copy, RowSource& input) {
+  CopyInsertion insertion(session, statement, copy, input);
+  const absl::Cleanup destroy_source = [&session] { session.copy_source.reset(); };
+  co_return co_await insertion.insert_rows();
 }
 
 }  // namespace tessera

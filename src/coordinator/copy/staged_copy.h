@@ -1,16 +1,16 @@
 #pragma once
 
 #include "coordinator/session_context.h"
+#include "sql/planner/planner.h"
 
-// A large COPY into an empty table that the transaction has created, truncated or rewritten. No
-// other transaction can use that relation, so a new one, which load_new_table fills, replaces it.
 namespace tessera {
 
-// Reads ahead in SessionContext::copy_source, whose rows have `column_count` values, to learn
-// whether the input is large.
-Task<bool> should_stage_copy(SessionContext& session, DescriptorPtr table, size_t column_count);
-// Returns the number of rows.
-Task<uint64_t> run_staged_copy(SessionContext& session, DescriptorPtr table,
-                               const ast::CopyStatement& statement);
+// Runs `copy`, the plan of `statement`, on the rows of `input`, and returns their count.
+//
+// A large input for an empty table can go to a new relation, which load_new_table fills and which
+// then replaces the table. That excludes other writers. So unless the transaction has created,
+// truncated or rewritten the table, it happens only after the ordinary insertion has given 53200.
+Task<uint64_t> insert_copy_rows(SessionContext& session, const ast::CopyStatement& statement,
+                                const PlannedCopy& copy, RowSource& input);
 
 }  // namespace tessera

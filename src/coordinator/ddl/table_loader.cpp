@@ -104,12 +104,12 @@ class StagingDispatcher final : public ShardDispatcher {
   std::shared_ptr<BatchWriter> writer_;
 };
 
-Task<uint64_t> run_insertion(std::unique_ptr<StatementExecution> execution) {
+}  // namespace
+
+Task<uint64_t> count_affected_rows(std::unique_ptr<StatementExecution> execution) {
   co_await read_first_row(*execution);
   co_return execution->get_affected_row_count();
 }
-
-}  // namespace
 
 // A transaction-wide snapshot would precede the batches' commits. Deferrable keys are verified by
 // the session's transaction, which locks each of them.
@@ -122,11 +122,12 @@ Task<uint64_t> load_new_table(SessionContext& session, const RelationDescriptor&
                               std::shared_ptr<const StatementPlan> plan, Row parameters) {
   if (!can_stage_rows(session, table)) {
     co_await create_on_shards(session, table);
-    co_return co_await run_insertion(session.transaction.start_plan(plan, std::move(parameters)));
+    co_return co_await count_affected_rows(
+        session.transaction.start_plan(plan, std::move(parameters)));
   }
   StagingDispatcher dispatcher(session, table, plan);
   session.transaction.begin_statement();
-  const uint64_t row_count = co_await run_insertion(
+  const uint64_t row_count = co_await count_affected_rows(
       session.transaction.start_execution(plan, std::move(parameters), dispatcher));
   co_await dispatcher.adopt_staged_rows();
   // Its exclusive lock waits until each shard has applied all batches. So the table's creation

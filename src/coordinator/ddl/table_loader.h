@@ -4,6 +4,9 @@
 
 namespace tessera {
 
+// Runs `execution` to its end.
+Task<uint64_t> count_affected_rows(std::unique_ptr<StatementExecution> execution);
+
 // Whether load_new_table can commit the rows of `table` in batches, so that they need not fit in
 // memory.
 bool can_stage_rows(const SessionContext& session, const RelationDescriptor& table);

@@ -40,6 +40,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   locks.release_relation_locks(transaction, mark.relations.size());
   transaction.locks.relations = mark.relations;
   transaction.writes.restore_mark(mark.writes);
+  transaction.charge_memory(context.environment.store.get_transaction_memory());
 }
 
 }  // namespace
