@@ -4,6 +4,7 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/catalog/cache_prefetch.h"
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/ddl/staging_records.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/locks/lock_announcements.h"
@@ -66,7 +67,10 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
     register_lock_announcement_handler(loop);
-    if (index == 0) watch_for_abandoned_schemas(loop);
+    if (index == 0) {
+      watch_for_abandoned_schemas(loop);
+      watch_for_abandoned_staging(loop);
+    }
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     register_activity_handler(loop);
     cluster_client->add_reporter(

@@ -106,8 +106,13 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
   begin_statement(
       is_last_statement && (!plan->has_session_calls || plan->command == CommandKind::kInsert),
       level);
+  return start_execution(std::move(plan), std::move(parameters), *transaction_);
+}
+
+std::unique_ptr<StatementExecution> SessionTransaction::start_execution(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, ShardDispatcher& dispatcher) {
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
-                         *transaction_, services_,
+                         dispatcher, services_,
                          {.work_memory = settings_.get_values().work_memory,
                           .spill_storage = loop_.spill_storage.get(),
                           .temp_file_limit = settings_.get_values().temp_file_limit});

@@ -44,6 +44,8 @@ class BufferedMvccStore final : public MvccStore {
 
   void drop_table(TableShard table) override {
     row_reader_.invalidate_table(table);
+    // Finding the size would block.
+    pipeline_.record_deletion(/*byte_count=*/0);
     delete_prefix(make_table_prefix(table));
   }
 

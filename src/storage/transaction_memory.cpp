@@ -17,6 +17,10 @@ MemoryCharge::~MemoryCharge() {
     memory_->pool_.resize_transaction(transaction_id_, reported_byte_count_, 0);
   }
   memory_->used_byte_count_ -= byte_count_;
+  release_unused_reservation();
+}
+
+void MemoryCharge::release_unused_reservation() {
   const size_t kept_byte_count = memory_->used_byte_count_ + kReservationStep;
   if (memory_->reserved_byte_count_ <= kept_byte_count + kReservationStep) return;
   memory_->pool_.release_bytes(std::exchange(memory_->reserved_byte_count_, kept_byte_count) -
@@ -67,7 +71,7 @@ void MemoryCharge::set_size(TransactionMemory& memory, TransactionId transaction
     memory.on_change_();
   }
   memory.used_byte_count_ = used_byte_count;
-  byte_count_ = byte_count;
+  if (std::exchange(byte_count_, byte_count) > byte_count) release_unused_reservation();
 }
 
 }  // namespace tessera

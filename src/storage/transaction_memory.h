@@ -51,6 +51,8 @@ class MemoryCharge {
   [[nodiscard]] bool should_pause(const EventLoop& loop) const;
 
  private:
+  void release_unused_reservation();
+
   TransactionMemory* memory_ = nullptr;
   TransactionId transaction_id_ = 0;
   size_t byte_count_ = 0;

@@ -27,8 +27,10 @@ class CopyInsertion {
       co_return co_await insert_directly();
     if (session_.catalog.has_created_relation(table_->id)) co_return co_await replace_table();
 
-    rows_.start_recording(session_.loop.spill_storage->create_file(),
-                          session_.settings.get_values().work_memory);
+    const SettingValues& settings = session_.settings.get_values();
+    rows_.start_recording(
+        session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit)),
+        settings.work_memory);
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     const uint32_t savepoint_id = transaction.get_savepoint_id();
     std::exception_ptr memory_error;

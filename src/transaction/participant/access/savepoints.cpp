@@ -6,6 +6,7 @@ namespace tessera {
 namespace {
 
 constexpr size_t kRowCountPerYield = 1024;
+constexpr size_t kMaxSmallUndoRowCount = 16;
 
 // Writes are removed before the locks that protect them are downgraded or released.
 Task<> undo_changes(RequestContext& context, ReadValidator& validator, const RequestTarget& target,
@@ -26,6 +27,9 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
   }
+  // The charge lags the last lock, so after a small undo it could grow, which can fail.
+  const bool releases_many_rows =
+      transaction.locks.rows.size() > mark.row_count + kMaxSmallUndoRowCount;
   while (transaction.locks.rows.size() > mark.row_count) {
     // The client keeps what it has learned under the lock.
     const auto& [relation_id, key] = transaction.locks.rows.back()->first;
@@ -40,7 +44,8 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   locks.release_relation_locks(transaction, mark.relations.size());
   transaction.locks.relations = mark.relations;
   transaction.writes.restore_mark(mark.writes);
-  transaction.charge_memory(context.environment.store.get_transaction_memory());
+  if (releases_many_rows)
+    transaction.charge_memory(context.environment.store.get_transaction_memory());
 }
 
 }  // namespace
