@@ -17,7 +17,8 @@ connection, so more loops and more machines mean fewer messages per packet.
 | The same with one loop per coordinator | about 428,000 |
 | 32 coordinators, one write per connection and 8 ms | 580,000, 542,000 |
 
-The interval is `--batch-interval-us`. It is off by default, because it adds up to its length to every
+The interval was `--batch-interval-us`, which [shared connections](transport.md) have replaced.
+It was off by default, because it added up to its length to every
 hop, and it took 28,800 clients to fill the cluster. 1 ms and 4 ms were inconclusive.
 
 Scaling from 5 to 40 workers is 64% of linear, against a target of 85%. My explanation is the same

@@ -69,8 +69,8 @@ class StreamRpcNode::Peer : public RpcPeer {
     handshake.set_cluster_name(node_.cluster_name_);
     handshake.set_loop_index(loop_index_);
     handshake.set_cluster_id(node_.cluster_id_);
-    // Failure detection must not depend on a busy loop. On loopback, a packet costs less than
-    // passing its messages between threads (journal/transport.md).
+    // Failure detection must not depend on a busy loop. On loopback, the wakeup of a second
+    // thread would be a large part of the round trip (journal/transport.md).
     const bool is_shared = loop_index_ != kMonitorLoopIndex && !is_loopback_address(address_);
     connection_->start_outgoing(address_, handshake,
                                 std::max(next_attempt_time_ - get_loop().get_time(), 0ns),
