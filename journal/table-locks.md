@@ -31,8 +31,13 @@ With the third, a statement pays one lookup in an empty map and one in a short v
 - **Another coordinator does not respond.** Waiting for it would block `LOCK TABLE` for as long as a
   machine is down. The statement instead increments `lock_revocation_count` in a new version of the
   table. The shards reject the old plan, and the reader finds the higher count and gets 40001.
-- **Not covered.** That reader can still commit writes to other tables. New readers on an unreachable
-  coordinator, or on one that has just started, are not blocked until the announcement arrives.
+- **A coordinator starts while the lock is held.** Its readers ran before the repeated announcement
+  arrived, and lost the holder's update. Each of its loops now fetches the announcements of all other
+  coordinators before any session uses a table.
+- **Not covered.** A reader whose lock is revoked can still commit writes to other tables. New readers on
+  an unreachable coordinator are not blocked until the announcement arrives. A starting coordinator
+  misses a lock if no coordinator that knows it responds within 2 s, or if the holder's coordinator
+  receives no cluster maps and so never learns the new address.
 
 DDL does not use the announcement. Its readers see a consistent old version, or get 40001, and blocking
 them would stall traffic behind each migration.

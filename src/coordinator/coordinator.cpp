@@ -66,7 +66,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
-    register_lock_announcement_handler(loop);
+    serve_lock_announcements(loop);
     if (index == 0) {
       watch_for_abandoned_schemas(loop);
       watch_for_abandoned_staging(loop);

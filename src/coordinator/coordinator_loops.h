@@ -10,6 +10,7 @@ namespace tessera {
 // One event loop of one incarnation of a coordinator.
 struct CoordinatorLoop {
   RpcPeer* peer = nullptr;
+  NodeId node_id = 0;
   uint64_t incarnation = 0;
   // A coordinator that is marked as dead can still serve its clients.
   bool is_alive = false;
@@ -24,8 +25,8 @@ inline std::vector<CoordinatorLoop> list_coordinator_loops(RpcNode& rpc_node,
   for (const auto& [node_id, node] : cluster_view.get_map().nodes) {
     if (node.role != NodeRole::kCoordinator) continue;
     for (uint32_t loop_index = 0; loop_index < node.loop_count; ++loop_index) {
-      loops.push_back(
-          {&rpc_node.get_peer(node.rpc_address, loop_index), node.incarnation, node.is_alive});
+      loops.push_back({&rpc_node.get_peer(node.rpc_address, loop_index), node_id, node.incarnation,
+                       node.is_alive});
     }
   }
   return loops;

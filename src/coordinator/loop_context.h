@@ -57,6 +57,8 @@ struct LoopContext {
   SequenceRanges sequence_ranges{};
   // By table OID, the transactions that have announced ACCESS EXCLUSIVE: see AccessShareLocks.
   std::map<uint32_t, std::set<TransactionId>> lock_announcements{};
+  // False while `lock_announcements` can lack those that precede this process's start.
+  bool has_fetched_lock_announcements = false;
   std::list<SessionActivity*> sessions{};
   std::unique_ptr<SpillStorage> spill_storage{};
 };

@@ -57,10 +57,11 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     session = cluster.open_session()
     session.run_query("SET lock_timeout = '100ms'")
     with hold_row_in_doubt(cluster, session) as (row_id, _, _):
-        result = session.try_query(
-            f"SELECT price FROM products WHERE id = {row_id} FOR UPDATE NOWAIT"
-        )
-    assert result.sqlstate == "55P03"
+        query = f"SELECT price FROM products WHERE id = {row_id} FOR UPDATE NOWAIT"
+        results = [session.try_query(query) for _ in range(3)]
+    assert {result.sqlstate for result in results} == {"55P03"}
+    # The minimum tolerates scheduling delays.
+    assert min(result.elapsed_seconds for result in results) < 0.5
 
 
 def test_waiting_delete_skips_reinserted_row(server):

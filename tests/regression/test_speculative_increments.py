@@ -6,7 +6,7 @@ an added 40001 or 40P01 fails the test.
 
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import psycopg
 
@@ -102,3 +102,59 @@ def test_sell_out_stops_at_zero(cluster):
         assert workload.session.run_query(
             "SELECT counter, (SELECT count(*) FROM sales) FROM items"
         ) == [(0, stock)]
+
+
+def start_speculative_transactions(cluster, increment):
+    """Returns two sessions whose open transactions have run `increment` speculatively."""
+    holder, *contenders = cluster.open_sessions(7)
+    sessions = cluster.open_sessions(2)
+    for session in [*contenders, *sessions]:
+        session.run_query(f"BEGIN; {increment}; COMMIT;" * 16)
+    holder.run_query(f"BEGIN; {increment}")
+    futures = [session.start_query(f"BEGIN; {increment}; COMMIT", 0.05) for session in contenders]
+    futures += [session.start_query(f"BEGIN; {increment}", 0.05) for session in sessions]
+    holder.run_query("COMMIT")
+    assert {future.result(timeout=30).sqlstate for future in futures} == {None}
+    return sessions
+
+
+def test_revalidation_keeps_foreign_key_lock(cluster):
+    """`inserter` references the item's code, and waits for the exclusive lock behind `updater`,
+    which changes that code."""
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, counter int);
+        CREATE TABLE sales (id int PRIMARY KEY, code int REFERENCES items (code));
+        INSERT INTO items VALUES (1, 7, 0)""")
+    updater, inserter = start_speculative_transactions(
+        cluster, "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    )
+    inserter.run_query("INSERT INTO sales VALUES (1, 7)")
+    futures = [
+        updater.start_query("UPDATE items SET code = 8; COMMIT"),
+        inserter.start_query("SELECT counter FROM items; COMMIT"),
+    ]
+    sqlstates = {future.result().sqlstate for future in futures}
+    assert session.run_query("SELECT code FROM sales EXCEPT SELECT code FROM items") == []
+    assert None in sqlstates and sqlstates - {None} in ({"40P01"}, {"23503"})
+
+
+def test_table_option_stops_speculation_of_prepared_statement(cluster):
+    increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE items (id int PRIMARY KEY, counter int);
+        INSERT INTO items VALUES (1, 0)""")
+    clients = cluster.open_sessions(8)
+    for client in clients:
+        client.run_query(f"PREPARE increment AS {increment}")
+        client.run_query("BEGIN; EXECUTE increment; COMMIT;" * 16)
+    session.run_query("ALTER TABLE items SET (speculative_increments = false)")
+    session.run_query(f"BEGIN; {increment}")
+    waiters = {client.start_query("BEGIN; EXECUTE increment", 0.05): client for client in clients}
+    session.run_query("COMMIT")
+    while waiters:
+        wait(waiters, timeout=30, return_when=FIRST_COMPLETED)
+        completed_futures = wait(waiters, timeout=0.1).done
+        assert len(completed_futures) == 1
+        waiters.pop(completed_futures.pop()).run_query("COMMIT")

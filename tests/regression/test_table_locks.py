@@ -1,7 +1,10 @@
 """LOCK TABLE excludes readers, and DDL blocks no more than in PostgreSQL."""
 
+import time
 from concurrent.futures import FIRST_COMPLETED, wait
+from contextlib import suppress
 
+import psycopg
 import pytest
 
 from sql_client import start_thread, wait_until
@@ -11,6 +14,13 @@ CREATE_ACCOUNTS = """
     SELECT create_distributed_table('accounts', 'id');
     INSERT INTO accounts VALUES (1, 100)"""
 LOCKED_DEPOSIT = "BEGIN; LOCK accounts; UPDATE accounts SET balance = balance + 10; COMMIT"
+
+
+def open_session_with_retries(cluster, coordinator_index):
+    while True:
+        with suppress(psycopg.OperationalError):
+            return cluster.open_session(coordinator_index)
+        time.sleep(0.01)
 
 
 def test_lock_table_waits_for_reader_on_another_coordinator(server):
@@ -48,6 +58,21 @@ def test_lock_table_revokes_lock_of_paused_coordinator(cluster):
         locker.run_query(LOCKED_DEPOSIT)
     assert reader.try_query(f"UPDATE accounts SET balance = {balance - 30}").sqlstate == "40001"
     assert reader.fetch_value("ROLLBACK; SELECT balance FROM accounts") == 110
+
+
+def test_lock_table_blocks_reader_on_restarted_coordinator(cluster):
+    """The pause delays the announcement until the reader has started its query."""
+    locker = cluster.open_session(0)
+    locker.run_query(CREATE_ACCOUNTS)
+    locker.run_query("BEGIN; LOCK accounts; UPDATE accounts SET balance = balance + 10")
+    cluster.kill_nodes("coordinator-2")
+    with cluster.pause_node("coordinator-1"):
+        restart = start_thread(cluster.start_nodes)
+        reader = open_session_with_retries(cluster, 1)
+        read = reader.start_query("BEGIN; SELECT balance FROM accounts", delay_seconds=0.1)
+    is_committed = locker.try_query("COMMIT").sqlstate is None
+    restart.result()
+    assert read.result().rows == [(110 if is_committed else 100,)]
 
 
 def test_readers_resume_after_coordinator_of_locker_fails(cluster):

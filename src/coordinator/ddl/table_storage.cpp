@@ -5,6 +5,7 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/ddl/table_loader.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/speculative_update.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -28,10 +29,11 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
   co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
 }
 
-// Returns `table` without the properties that make no difference to the rows that a plan reads and
-// writes.
+// Returns `table` without the properties that make no difference to the rows that a plan reads,
+// locks and writes.
 RelationDescriptor strip_annotations(RelationDescriptor table) {
-  table.options.clear();
+  std::erase_if(table.options,
+                [](const auto& option) { return option.first != kSpeculationOptionName; });
   table.primary_key_name.clear();
   for (IndexDescriptor& index : table.indexes) index.name.clear();
   for (CheckConstraint& check : table.check_constraints) check.is_validated = false;

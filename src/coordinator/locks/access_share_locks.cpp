@@ -5,6 +5,8 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kStartupPollInterval = 1ms;
+
 // No database has the OID 0, so clients cannot name this key.
 AdvisoryLocks::LockId make_lock_id(uint32_t table_oid, bool is_shared) {
   const Value number = Value::from_integer(table_oid);
@@ -27,6 +29,8 @@ Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
 }
 
 Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPolicy wait_policy) {
+  while (!loop_.has_fetched_lock_announcements)
+    co_await transaction_.sleep_for(kStartupPollInterval);
   if (try_lock_table(table)) co_return;
   transaction_.begin_statement();
   Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
@@ -62,7 +66,8 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
   TableLock* lock = find_lock(table.oid);
   if (lock == nullptr) {
-    if (loop_.lock_announcements.contains(table.oid)) return false;
+    if (!loop_.has_fetched_lock_announcements || loop_.lock_announcements.contains(table.oid))
+      return false;
     add_lock(table, nullptr);
   } else if (lock->revocation_count < table.lock_revocation_count) {
     // The statement that took the lock can have started with a stale plan.

@@ -15,6 +15,10 @@ constexpr Duration kRetransmissionInterval = 20ms;
 constexpr Duration kFirstPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 1s;
 
+Duration get_call_timeout(const CoordinatorLoop& recipient) {
+  return recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout;
+}
+
 bool is_announced(const LoopContext& loop, const proto::AnnounceLockRequest& request) {
   const auto table = loop.lock_announcements.find(request.table_oid());
   return table != loop.lock_announcements.end() && table->second.contains(request.transaction_id());
@@ -65,7 +69,7 @@ Task<> transfer_locks(LoopContext& loop, uint32_t table_oid, RpcCaller caller) {
 Task<> send_announcement(CoordinatorLoop recipient, const proto::AnnounceLockRequest& request,
                          std::vector<CoordinatorLoop>& acknowledged_loops) {
   const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
-      request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
+      request, get_call_timeout(recipient));
   if (result.status == RpcStatus::kOk) acknowledged_loops.push_back(recipient);
 }
 
@@ -92,9 +96,55 @@ Task<> repeat_announcement(LoopContext& loop, proto::AnnounceLockRequest request
   }
 }
 
+Task<> list_announcements(LoopContext& loop, uint64_t map_version, RpcCaller caller) {
+  ClusterView& view = loop.cluster_view;
+  // A loop that receives no maps must still respond before the caller's timeout.
+  const TimePoint deadline = loop.event_loop.get_time() + kAnnouncementTimeout / 2;
+  while ((!view.has_map() || view.get_map().version < map_version) &&
+         loop.event_loop.get_time() < deadline) {
+    co_await view.wait_for_change(deadline);
+  }
+  proto::ListLockAnnouncementsResponse response;
+  for (const auto& [table_oid, transaction_ids] : loop.lock_announcements) {
+    for (const TransactionId id : transaction_ids) {
+      proto::AnnounceLockRequest& announcement = *response.add_announcements();
+      announcement.set_table_oid(table_oid);
+      announcement.set_transaction_id(id);
+    }
+  }
+  loop.rpc_node.send_response(caller, response);
+}
+
+Task<> fetch_announcements(LoopContext& loop, CoordinatorLoop source) {
+  proto::ListLockAnnouncementsRequest request;
+  request.set_map_version(loop.cluster_view.get_map().version);
+  const auto result = co_await source.peer->call_method<proto::ListLockAnnouncementsResponse>(
+      request, get_call_timeout(source));
+  for (const proto::AnnounceLockRequest& announcement : result.response.announcements())
+    record_announcement(loop, announcement.table_oid(), announcement.transaction_id());
+}
+
+// A repeated announcement could arrive after this loop's sessions have read the table.
+Task<> fetch_all_announcements(LoopContext& loop) {
+  ClusterView& view = loop.cluster_view;
+  while (!view.has_map()) co_await view.wait_for_change();
+  TaskGroup calls(loop.event_loop);
+  for (const CoordinatorLoop& source : list_coordinator_loops(loop.rpc_node, view)) {
+    if (source.node_id != view.get_local_node_id())
+      calls.start_task(fetch_announcements(loop, source));
+  }
+  co_await calls.wait_for_tasks();
+  loop.has_fetched_lock_announcements = true;
+}
+
 }  // namespace
 
-void register_lock_announcement_handler(LoopContext& loop) {
+void serve_lock_announcements(LoopContext& loop) {
+  loop.event_loop.spawn_task(fetch_all_announcements(loop));
+  loop.rpc_node.register_handler<proto::ListLockAnnouncementsRequest>(
+      [&loop](const proto::ListLockAnnouncementsRequest& request, RpcCaller caller) {
+        loop.event_loop.spawn_task(list_announcements(loop, request.map_version(), caller));
+      });
   loop.rpc_node.register_handler<proto::AnnounceLockRequest>(
       [&loop](const proto::AnnounceLockRequest& request, RpcCaller caller) {
         record_announcement(loop, request.table_oid(), request.transaction_id());

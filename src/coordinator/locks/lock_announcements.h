@@ -6,7 +6,8 @@
 // loop, until a transaction has ended.
 namespace tessera {
 
-void register_lock_announcement_handler(LoopContext& loop);
+// Registers the handlers, and starts to fetch the current announcements of the other coordinators.
+void serve_lock_announcements(LoopContext& loop);
 
 // Returns false if a loop has not acknowledged the announcement. It is then repeated in the
 // background, as it is for coordinators that start later.

@@ -171,6 +171,7 @@ TEST(Scenario, OutdatedEntryOfADroppedIndexIsNoUniqueViolation) {
   cluster.run_query(*blockers[1], "COMMIT");
   EXPECT_EQ(cluster.wait_for_reply(insertions[1]), "");
   EXPECT_EQ(cluster.wait_for_reply(removal), "");
+  EXPECT_EQ(cluster.run_with_retries("SELECT sum(id) FROM cards WHERE code = 7"), "11");
 }
 
 TEST(Scenario, DecisionOutlivesAParticipantsUnreplicatedCommitEntry) {

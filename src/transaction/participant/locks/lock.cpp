@@ -23,6 +23,12 @@ namespace {
 constexpr uint8_t kHotLockWaitCount = 16;
 constexpr uint8_t kMaxOvertakenCount = 8;
 
+// Revalidation does not repeat foreign key checks, so a suspended holder keeps its key share lock.
+bool conflicts_with_holder(LockMode mode, const Lock::Holder& holder) {
+  const LockModes suspended_modes = holder.is_suspended ? get_mode_bit(kEscrowLock) : 0;
+  return (holder.modes & ~suspended_modes & get_conflicting_modes(mode)) != 0;
+}
+
 }  // namespace
 
 LockModes Lock::get_modes(const ShardTransaction& transaction) const {
@@ -39,8 +45,7 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
 
 bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return (holder.modes & get_conflicting_modes(mode)) != 0 && !holder.is_suspended &&
-           !is_same_owner(transaction, *holder.transaction);
+    return conflicts_with_holder(mode, holder) && !is_same_owner(transaction, *holder.transaction);
   });
 }
 
@@ -176,10 +181,10 @@ void Lock::grant_waiters() {
 
 TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
   TransactionList blockers;
-  for (const auto& [holder, modes, is_suspended] : holders_) {
-    if ((modes & get_conflicting_modes(waiter.mode)) != 0 && !is_suspended &&
-        !is_same_owner(waiter.transaction, *holder)) {
-      blockers.push_back(holder);
+  for (const Holder& holder : holders_) {
+    if (conflicts_with_holder(waiter.mode, holder) &&
+        !is_same_owner(waiter.transaction, *holder.transaction)) {
+      blockers.push_back(holder.transaction);
     }
   }
   if (!blockers.empty()) return blockers;

@@ -73,7 +73,7 @@ class Lock {
   void release_lock(const ShardTransaction& transaction);
   // Returns a holder to the modes that it had before an upgrade.
   void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
-  // Makes a holder whose upgrade is queued conflict with nothing until that is granted, so that
+  // Makes a holder's escrow lock conflict with nothing until its queued upgrade is granted, so that
   // several holders can upgrade in turn. Its request keeps transactions that are no holders out.
   void suspend_holder(const ShardTransaction& transaction);
 
