@@ -98,3 +98,14 @@ violation.
 Of eight mutations, the one that ignores the limits of claims survived 20 seeds: a reader has to run
 between two commits that overtake each other near the guard's threshold. Transactions with a high guard
 now pause before they commit, and seed 5 detects it.
+
+## Lock probes revealed the windows
+
+The first version counted `SKIP LOCKED` and `NOWAIT` as observations of timing. That was wrong. Two
+transactions increment the mutex row and then update jobs 1 and 2. A third one skips both jobs, reads that
+both are unchanged, and commits. In PostgreSQL, only one of the jobs can be locked. No write is lost, but the
+history breaks the rule, under which speculation could not be on by default.
+
+Aborting the window's owner would let any probe fail checkouts, and failing the probe at once would add an
+error for a lock that lasts a millisecond. A probe now waits for such a row, for at most 1 s. The cost is
+one flag in the requests of a window.

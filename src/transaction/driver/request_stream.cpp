@@ -182,6 +182,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   locking.set_victim_rank(get_victim_rank());
   locking.set_holds_other_locks(holds_other_locks);
   locking.set_savepoint_id(savepoint_id_);
+  locking.set_has_speculative_increments(!session_.transaction.speculative_shard_ids.empty());
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
     locking.set_relation_lock_mode(static_cast<uint32_t>(mode));
   }

@@ -130,6 +130,22 @@ TEST_F(Speculation, RequiresHotRowReadCommittedAndTheTableOption) {
   expect_exclusion("BEGIN");
 }
 
+TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
+  for (const char* row : {"accounts WHERE id = 1", "stock"}) {
+    for (const char* wait_policy : {"SKIP LOCKED", "NOWAIT"}) {
+      const std::string probe = fmt::format("SELECT id FROM {} FOR UPDATE {}", row, wait_policy);
+      SCOPED_TRACE(probe);
+      create_hot_stock();
+      SqlClient& seller = begin_sale();
+      EXPECT_EQ(run_query(seller, kCredit), "");
+      EXPECT_EQ(cluster_.run_query(open_session(), probe), "error 40001");
+      const Reply reply = start_blocked_query(open_session(), probe);
+      commit_transaction(seller);
+      EXPECT_EQ(poll_reply(reply), "1");
+    }
+  }
+}
+
 TEST_F(Speculation, LaterIncrementCannotFalsifyAPendingGuard) {
   create_hot_stock();
   SqlClient& guarded = begin_sale(1, /*min_available=*/8);

@@ -14,6 +14,17 @@ namespace {
 // doubling intervals, cover lost messages and transactions that wait on several shards at once.
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
+constexpr Duration kMaxWindowWait = 1s;
+
+bool is_locked_in_window(const RowEntry& row) {
+  return std::ranges::any_of(row.lock.get_holders(),
+                             [](const Lock::Holder& holder) {
+                               return holder.transaction->requests.has_window_locks;
+                             }) ||
+         std::ranges::any_of(row.provisional_versions, [](const auto& version) {
+           return version.writer->requests.has_window_locks;
+         });
+}
 
 }  // namespace
 
@@ -98,7 +109,8 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
     context_.check_draining(target);
-    co_await context_.wait_on_queue(waiter.wakeup, std::min(probe_time, timeout_time));
+    co_await context_.wait_on_queue(waiter.wakeup,
+                                    std::min({probe_time, timeout_time, window_wait_deadline_}));
     context_.check_target(target);
     if (waiter.is_granted) {
       // The time in a hot row's queue says nothing about how long a drain would have to wait.
@@ -114,6 +126,11 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
     const TimePoint now = loop.get_time();
     if (now >= timeout_time) {
       throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    if (now >= window_wait_deadline_) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access: a transaction with speculative increments has "
+                     "locked the row");
     }
     if (now >= probe_time) {
       deadlock_detector_.start_probe(waiter);
@@ -167,6 +184,15 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
   if (policy.mode != kKeyShareLock) record_contention(target, row);
   if (accepts_provisional_version) release_row_early(row->second);
+  // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
+  // locked would reveal the speculation, and waiting only delays the result.
+  const absl::Cleanup clear_deadline = [this] { window_wait_deadline_ = TimePoint::max(); };
+  if (policy.wait_policy != LockWaitPolicy::kWait && is_locked_in_window(row->second)) {
+    policy.wait_policy = LockWaitPolicy::kWait;
+    window_wait_deadline_ = context_.environment.loop.get_time() + kMaxWindowWait;
+  }
+  target.transaction->requests.has_window_locks |=
+      context_.request.locking().has_speculative_increments();
   // The writer of a provisional version counts as a holder.
   if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&
       !row->second.provisional_versions.empty() && !row->second.is_writer(*target.transaction)) {

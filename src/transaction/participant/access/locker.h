@@ -34,6 +34,8 @@ class Locker {
   DeadlockDetector& deadlock_detector_;
   ProvisionalReader& provisional_;
   uint64_t lock_wait_count_ = 0;
+  // Set while NOWAIT or SKIP LOCKED waits for a speculation window.
+  TimePoint window_wait_deadline_ = TimePoint::max();
 };
 
 }  // namespace tessera
