@@ -7,6 +7,12 @@ namespace {
 
 thread_local const Computation* current_computation = nullptr;
 thread_local const LoopClaim* current_claim = nullptr;
+std::atomic<int> shutdown_interrupt_count = 0;
+
+bool is_detached() {
+  return current_claim != nullptr &&
+         (current_claim->running_id == nullptr || *current_claim->running_id != current_claim->id);
+}
 
 }  // namespace
 
@@ -27,7 +33,8 @@ Task<bool> Computation::wait_for_end(EventLoop& loop, TimePoint deadline) {
 
 void Computation::throw_if_interrupted() {
   if (current_computation != nullptr &&
-      current_computation->is_interrupted_.load(std::memory_order_relaxed)) {
+      (current_computation->is_interrupted_.load(std::memory_order_relaxed) ||
+       (shutdown_interrupt_count > 0 && is_detached()))) {
     throw SqlError(SqlState::kQueryCanceled, "canceling statement");
   }
 }
@@ -37,6 +44,10 @@ Task<> run_computation(EventLoop& loop, absl::FunctionRef<void()> work) {
   if (!loop.start_computation(computation)) co_await computation.wait_for_end(loop);
   computation.rethrow_error();
 }
+
+ShutdownInterrupt::ShutdownInterrupt() { ++shutdown_interrupt_count; }
+
+ShutdownInterrupt::~ShutdownInterrupt() { --shutdown_interrupt_count; }
 
 LoopAccess::LoopAccess() : is_granted_(current_claim == nullptr || current_claim->try_acquire()) {}
 

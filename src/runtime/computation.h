@@ -32,7 +32,7 @@ class Computation {
 
   // Makes throw_if_interrupted throw inside `work`. Thread-safe.
   void request_interrupt() { is_interrupted_.store(true, std::memory_order_relaxed); }
-  // Throws 57014 if this thread runs a computation that has been interrupted. It costs two loads,
+  // Throws 57014 if this thread runs a computation that has been interrupted. It costs three loads,
   // and belongs in each loop whose time is more than linear in the size of its input.
   static void throw_if_interrupted();
 
@@ -44,8 +44,18 @@ class Computation {
   WaitQueue ended_;
 };
 
-// Runs `work` as a Computation that is never interrupted, and rethrows its exception.
+// Runs `work` as a Computation that no cancellation interrupts, and rethrows its exception.
 Task<> run_computation(EventLoop& loop, absl::FunctionRef<void()> work);
+
+// Interrupts every detached computation of the process while this object exists. A loop that has
+// stopped no longer cancels its statements.
+class ShutdownInterrupt {
+ public:
+  ShutdownInterrupt();
+  ShutdownInterrupt(const ShutdownInterrupt&) = delete;
+  ShutdownInterrupt& operator=(const ShutdownInterrupt&) = delete;
+  ~ShutdownInterrupt();
+};
 
 // Keeps the calling thread's computation from being detached while this object exists.
 class LoopAccess {

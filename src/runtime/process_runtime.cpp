@@ -95,6 +95,7 @@ class AsioRuntime : public ProcessRuntime {
     main_context_.run();
 
     for (auto& loop : loops_) loop->request_stop();
+    const ShutdownInterrupt interrupt;
     for (std::thread& thread : threads) thread.join();
     for (BlockingThreadPool& pool : pools_) pool.stop_threads();
     handshake_pool_.stop_threads();

@@ -1,5 +1,7 @@
 """One session's statements, transactions and dead rows do not stall or fail other sessions."""
 
+import signal
+
 import pytest
 
 from sql_client import start_thread, wait_until
@@ -42,6 +44,20 @@ def test_expensive_expression_leaves_event_loops_responsive(server):
         assert not statement.done(), (sql, statement.result())
         assert wait_until(lambda: session.connection.cancel() or statement.done(), 60), sql
         assert statement.result().sqlstate == "57014", sql
+
+
+def test_sigterm_interrupts_an_expensive_expression(cluster):
+    cluster.open_session().start_query(SLOW_STATEMENTS[0])
+    cluster.send_signal("coordinator-1", signal.SIGTERM)
+    assert wait_until(lambda: "coordinator-1" in cluster.get_stopped_nodes(), 60)
+
+
+def test_aggregate_with_a_large_state_is_complete(server):
+    session = server.open_session()
+    session.run_query(SCHEMA)
+    assert session.run_query("""
+        SELECT count(*), length(string_agg(repeat('x', 100000 + id), ',')),
+               length(max(repeat('x', 300000 + id))) FROM items""") == [(100, 10005149, 300100)]
 
 
 @pytest.mark.cluster_options(memory_mib=256)
@@ -105,3 +121,22 @@ def test_index_scans_pass_many_invisible_entries(server):
     for _ in range(100):
         writer.run_query("UPDATE counters SET rising = rising + 2000, falling = falling - 2000")
     assert [reader.run_query(sql) for sql in queries] == expected_results
+
+
+def test_scans_skip_a_deleted_range_only_while_it_is_empty(server):
+    session, old_reader = server.open_sessions(2)
+    session.run_query("""
+        CREATE TABLE jobs (id int PRIMARY KEY);
+        INSERT INTO jobs SELECT generate_series(1, 50000)""")
+    sql = "SELECT min(id), count(*) FROM jobs"
+    old_reader.run_query(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {sql}")
+    for change, expected_row in [
+        ("DELETE FROM jobs WHERE id < 50000", (50000, 1)),
+        ("INSERT INTO jobs VALUES (25000)", (25000, 2)),
+        ("INSERT INTO jobs VALUES (40000), (1)", (1, 4)),
+        ("DELETE FROM jobs WHERE id < 30000", (40000, 2)),
+    ]:
+        session.run_query(change)
+        for _ in range(2):
+            assert session.run_query(sql) == [expected_row], change
+            assert old_reader.run_query(sql) == [(1, 50000)], change

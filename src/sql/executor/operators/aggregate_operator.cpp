@@ -71,6 +71,7 @@ class AggregateOperator final : public Operator {
     co_await ComputationStep(context_, [&] { output_groups(batch, max_row_count); });
     if (next_group_ < groups_.get_row_count()) co_return true;
     groups_.clear_rows();
+    if (keys_.empty() && input_) groups_.insert_row({});
     next_group_ = 0;
     consumed_row_count_ = 0;
     if (partitions_) {
@@ -134,11 +135,13 @@ class AggregateOperator final : public Operator {
   }
 
   bool should_output_early() {
+    // A state such as that of string_agg is one row, and a large message delays its connection.
+    if (keys_.empty()) return groups_.get_memory().get_byte_count() > kBatchByteCount;
     const size_t group_count = groups_.get_row_count();
     has_few_duplicates_ |=
         group_count >= kSampledGroupCount && consumed_row_count_ < group_count + group_count / 8;
-    return !keys_.empty() && (groups_.get_memory().should_spill() ||
-                              (has_few_duplicates_ && group_count >= kCachedGroupCount));
+    return groups_.get_memory().should_spill() ||
+           (has_few_duplicates_ && group_count >= kCachedGroupCount);
   }
 
   void apply_set(size_t set_index, std::span<Value> key) const {
@@ -238,11 +241,13 @@ class AggregateOperator final : public Operator {
     RowBatch batch;
     for (bool has_more = true; has_more;) {
       has_more = co_await inputs->read_batch(batch, kBatchRowCount);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        const std::span<const Value> row = batch.get_row(index);
-        update_state(accumulator, groups_.get_payload(row[0].get_integer()),
-                     call.function->accumulate, row.subspan(1, argument_count));
-      }
+      co_await ComputationStep(context_, [&] {
+        for (size_t index = 0; index < batch.get_row_count(); ++index) {
+          const std::span<const Value> row = batch.get_row(index);
+          update_state(accumulator, groups_.get_payload(row[0].get_integer()),
+                       call.function->accumulate, row.subspan(1, argument_count));
+        }
+      });
     }
     accumulator.distinct_inputs.reset();
   }
