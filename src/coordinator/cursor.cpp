@@ -5,6 +5,9 @@
 namespace tessera {
 namespace {
 
+// Cursors outlive their statements, so their rows are not part of the node's memory budget.
+constexpr size_t kMaxCursorMemorySize = size_t{1} << 20;
+
 // Consecutive rows of a cursor, in either direction.
 class FetchedRows final : public StatementExecution {
  public:
@@ -100,7 +103,8 @@ Task<> CursorTable::enforce_budget(const Cursor& cursor, size_t work_memory) con
   for (const auto& [name, entry] : entries_) {
     if (entry.cursor.get() != &cursor) byte_count += entry.cursor->get_rows().get_memory_size();
   }
-  if (byte_count > work_memory) co_await cursor.get_rows().write_blocks();
+  if (byte_count > std::min(work_memory, kMaxCursorMemorySize))
+    co_await cursor.get_rows().write_blocks();
 }
 
 void CursorTable::remove_cursors_since(uint64_t savepoint_number) {

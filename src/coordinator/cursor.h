@@ -62,7 +62,8 @@ class CursorTable {
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;
-  // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory`.
+  // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory` or
+  // 1 MiB.
   Task<> enforce_budget(const Cursor& cursor, size_t work_memory) const;
 
   void remove_cursor(std::string_view name) { entries_.erase(std::string(name)); }

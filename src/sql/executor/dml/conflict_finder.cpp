@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -39,8 +40,10 @@ Task<std::optional<ConflictFinder::Conflict>> ConflictFinder::find_conflict(
       continue;
     }
     IndexEntry owned_entry;
-    owned_entry.assign_row(*index, decode_stored_row(*node_.relation, found->value), *owner,
-                           context_);
+    co_await ComputationStep(context_, [&] {
+      owned_entry.assign_row(*index, decode_stored_row(*node_.relation, found->value), *owner,
+                             context_);
+    });
     if (owned_entry.get_local_key() == entry_.get_local_key()) {
       co_return Conflict{std::move(*owner), std::move(*found)};
     }
@@ -56,7 +59,7 @@ Task<std::optional<std::string>> ConflictFinder::find_entry_owner(ShardId shard_
                                                                   const BoundIndex*& index) {
   for (const BoundIndex& arbiter : node_.indexes) {
     if (arbiter.is_primary_key() || !is_arbiter(action_, arbiter)) continue;
-    entry_.assign_row(arbiter, row, key, context_);
+    co_await ComputationStep(context_, [&] { entry_.assign_row(arbiter, row, key, context_); });
     if (!entry_.is_unique()) continue;
     if (auto found = co_await context_.access->find_conflicting_row(shard_id, arbiter.descriptor.id,
                                                                     entry_.get_local_key(),

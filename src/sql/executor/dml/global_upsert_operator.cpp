@@ -7,6 +7,7 @@
 #include <limits>
 #include <utility>
 
+#include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/index/global_index_requests.h"
@@ -39,7 +40,7 @@ class GlobalUpsertOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (results_.empty()) {
       if (!input_.has_next_row()) co_await input_.replace_rows(kBatchRowCount);
-      take_group();
+      co_await ComputationStep(context_, [&] { take_group(); });
       // A statement without rows sends one request too, which checks the relation's version.
       if (!group_.empty() || (first_ordinal_ == 0 && input_.is_exhausted())) co_await write_group();
     }
