@@ -7,7 +7,7 @@ from sql_client import retry_query, start_thread, wait_until
 
 pytestmark = pytest.mark.cluster_options(memory_mib=256)
 
-# In one transaction, this many rows exceed the memory of the worker that has an undistributed table.
+# In one transaction, this many rows exceed the memory of an undistributed table's worker.
 ROW_COUNT = 300_000
 ID_SUM = ROW_COUNT * (ROW_COUNT + 1) // 2
 SUMMARY_QUERY = "SELECT count(*), sum(user_id) FROM orders"
@@ -33,7 +33,8 @@ def test_rewrites_keep_rows_and_indexes(server):
     duplicate_last_code = f"""
         ALTER TABLE orders ALTER code TYPE text USING md5((id % {ROW_COUNT - 1})::text)"""
     assert session.try_query(duplicate_last_code).sqlstate == "23505"
-    assert session.fetch_value(f"SELECT id FROM orders WHERE code = md5('{ROW_COUNT}')") == ROW_COUNT
+    last_id = session.fetch_value(f"SELECT id FROM orders WHERE code = md5('{ROW_COUNT}')")
+    assert last_id == ROW_COUNT
 
 
 def test_rewrite_is_part_of_its_transaction(server):
