@@ -56,8 +56,9 @@ void CachePage::encode_record(const CachedRow& row, size_t offset) {
                       row.is_value_omitted ? kOmittedValue : kTombstone};
   if (row.value) header.value_size = row.value->size();
   std::memcpy(records_.data() + offset, &header, sizeof(header));
-  char* value = std::ranges::copy(row.key, records_.data() + offset + sizeof(header)).out;
-  if (row.value) std::ranges::copy(*row.value, value);
+  char* value =
+      std::copy_n(row.key.data(), row.key.size(), records_.data() + offset + sizeof(header));
+  if (row.value) row.value->copy(value, row.value->size());
 }
 
 CachePage::Slot CachePage::append_record(const CachedRow& row) {

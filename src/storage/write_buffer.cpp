@@ -90,14 +90,14 @@ char* WriteBuffer::append_write(std::string_view key, uint32_t value_size) {
   ++partition.unindexed_count;
   partition.byte_count += size + kEntryOverhead;
   byte_count_ += size + kEntryOverhead;
-  return std::ranges::copy(key, reinterpret_cast<char*>(write + 1)).out;
+  return std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(write + 1));
 }
 
 void WriteBuffer::write_entry(std::string_view key, std::optional<std::string_view> payload) {
   char* value = append_write(key, payload ? 1 + payload->size() : 0);
   if (!payload) return;
   *value = kValueTag;
-  std::ranges::copy(*payload, value + 1);
+  payload->copy(value + 1, payload->size());
 }
 
 void WriteBuffer::delete_prefix(const std::string& prefix) {
