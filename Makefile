@@ -13,11 +13,14 @@ TEST_PACKAGES := default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer
 # Debian has only some of these packages, and its npm conflicts with other builds of Node.js.
 NODE_MODULES := tests/clients/node/node_modules
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
+PROFILE_PACKAGES := $(SANITIZER_PACKAGES) postgresql-15 python3-psycopg
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
 
 JOBS ?= $(shell nproc)
 # Each pytest process runs clusters of about ten nodes.
 CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) / 5)))
+# OFF omits ThinLTO and the execution profile, for a quicker edit-build cycle.
+OPTIMIZE ?= ON
 FUZZ_SECONDS ?= 15
 # A simulation seed takes about 15 times as long under the sanitizers.
 SANITIZER_SEED_COUNT ?= 10
@@ -32,15 +35,16 @@ TIDY_FILES ?= $(CXX_FILES)
 SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging tests/cluster)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
+PROFILE_DIRECTORY := build/instrumented/profiles
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
-  test-mutations lint format clean
+  test-mutations lint format clean execution-profile
 .NOTPARALLEL:
 
 build:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES)
-	cmake --preset release --log-level=WARNING
+	cmake --preset release -DTESSERA_OPTIMIZE=$(OPTIMIZE) --log-level=WARNING
 	cmake --build build/release --parallel $(JOBS) --target tessera
 
 build-tests: build
@@ -59,6 +63,18 @@ build-tsan:
 deb: build
 	@scripts/install-packages dpkg-dev file
 	cd build/release && cpack
+
+# Records the profile that guides the optimization of `make build`.
+execution-profile: export TESSERA_BINARY = $(CURDIR)/build/instrumented/tessera
+execution-profile: export LLVM_PROFILE_FILE = $(CURDIR)/$(PROFILE_DIRECTORY)/%m.profraw
+execution-profile:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(PROFILE_PACKAGES)
+	cmake --preset instrumented --log-level=WARNING
+	cmake --build build/instrumented --parallel $(JOBS) --target tessera
+	cmake -E rm -rf $(PROFILE_DIRECTORY)
+	bench/cluster/record_profile.py
+	cd $(PROFILE_DIRECTORY) && llvm-profdata-19 merge --sparse --output=tessera.profdata *.profraw
+	tar --create --xz --file=cmake/execution_profile.tar.xz -C $(PROFILE_DIRECTORY) tessera.profdata
 
 demo: build
 	@scripts/demo
@@ -105,4 +121,4 @@ format:
 	@clang-format-19 -i $(CXX_FILES)
 
 clean:
-	cmake -E rm -rf build/release build/asan build/tsan
+	cmake -E rm -rf build/release build/instrumented build/asan build/tsan

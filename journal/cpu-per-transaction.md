@@ -106,6 +106,19 @@ busy that only the packet counts are usable: 321,000, 343,000 and 352,000 at a 4
 travel with later entries. Protobuf arenas and pooled coroutine frames were not built: the allocator
 and the protobuf library together have 6% of the samples.
 
+## Second profile
+
+At the peak, the six coordinator loops are saturated and the workers' batches adapt, so throughput is six
+cores divided by the coordinators' 46 µs. More than half of that is in the kernel, mostly in `sendto`.
+build-optimization.md has the change that was kept. These were not; figures are µs per transaction in
+alternating runs of 1.6 s, on clusters that ran side by side.
+
+| Change | With it | Without it | Why not |
+|---|---|---|---|
+| Reno instead of the machine's BBR | 130, 144, 160, 134 | 126, 138, 153, 141 | No gain |
+| And Unix-domain sockets between local nodes | 130, 143, 159, 143 | The same | 10% at 10,000 transactions/s, but nothing at the peak or between machines |
+| Prefetching sessions, participants and the replicas of a batch | 144, 158, 130, 119 | 120, 136, 163, 134 | Noise; the workers' user share of a profile fell from 35% to 34% |
+
 ## Scans
 
 `count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row

@@ -19,7 +19,8 @@ PGBENCH = ["pgbench", "--no-vacuum", "--client=16", "--jobs=2", "--time=5"]
 
 
 def build_sql_benchmark(name: str, *flags: str) -> list[str]:
-    return [sys.executable, str(REPOSITORY_ROOT / f"bench/sql/{name}.py"), "", "--repeats=1", *flags]
+    script_path = REPOSITORY_ROOT / f"bench/sql/{name}.py"
+    return [sys.executable, str(script_path), "", "--repeats=1", *flags]
 
 
 # Each list runs in a database of its own, beside the others.

@@ -85,7 +85,8 @@ def check_mutations(mutations: list[Mutation], tree_directory: Path, job_count: 
     """Returns the number of mutations whose tests still pass."""
     copy_tree(tree_directory)
     mutated_sources = [mutation.mutate_sources(tree_directory) for mutation in mutations]
-    run_build_command(["cmake", "--preset", "release"], tree_directory)
+    # The option is that of `make build`, whose objects are in the compiler cache.
+    run_build_command(["cmake", "--preset", "release", "-DTESSERA_OPTIMIZE=ON"], tree_directory)
     for program in sorted({mutation.program for mutation in mutations}):
         test_filter = ":".join(each.filter for each in mutations if each.program == program)
         result = run_tests(program, test_filter, tree_directory, job_count)
