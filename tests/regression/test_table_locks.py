@@ -60,6 +60,19 @@ def test_lock_table_revokes_lock_of_paused_coordinator(cluster):
     assert reader.fetch_value("ROLLBACK; SELECT balance FROM accounts") == 110
 
 
+def test_reader_cannot_commit_after_losing_transferred_lock(cluster):
+    """The reader's coordinator is paused after it has acknowledged the announcement."""
+    locker, reader = cluster.open_session(0), cluster.open_session(1)
+    locker.run_query(CREATE_ACCOUNTS)
+    balance = reader.fetch_value("BEGIN; SELECT balance FROM accounts")
+    deposit = locker.start_query(LOCKED_DEPOSIT)
+    with cluster.pause_node("coordinator-2"):
+        assert deposit.result().sqlstate is None
+    result = reader.try_query(f"UPDATE accounts SET balance = {balance - 30}; COMMIT")
+    assert result.sqlstate == "40001"
+    assert locker.fetch_value("SELECT balance FROM accounts") == 110
+
+
 def test_lock_table_blocks_reader_on_restarted_coordinator(cluster):
     """The pause delays the announcement until the reader has started its query."""
     locker = cluster.open_session(0)
