@@ -34,7 +34,7 @@ call a type's input function by name (42883), which `pg_proc` lists, or use unsu
 removes `TABLESAMPLE`, which three quarters of the statements have.
 
 The interleavings found two differences in which Tessera waits and PostgreSQL fails at once. Both are
-listed in [sql.md](../docs/sql.md), and the generator avoids them: an `UPDATE` whose new row violates a
+listed in [sql.md](../docs/reference/sql.md), and the generator avoids them: an `UPDATE` whose new row violates a
 constraint, and an `INSERT` of an existing key, when another transaction has locked that row.
 
 ## Combined features

@@ -41,9 +41,9 @@ wrong or late verdict, or a node that exited by itself. The short version takes 
    session, which says `aborted`. The `COMMIT` then gives 40001. An id that was never assigned also
    gives `aborted`, where PostgreSQL raises an error.
 4. **`tessera_resolve_xact` releases locks only on the home shard.** After a half-open connection, a
-   retry waits for the abandoned session's other locks. The recipe in docs/retries.md therefore sets
+   retry waits for the abandoned session's other locks. The recipe in docs/guide/retries.md therefore sets
    `idle_in_transaction_session_timeout`.
-5. **`tessera_next_xact_id` skips read-only transactions**, as docs/sessions.md says. The first workload
+5. **`tessera_next_xact_id` skips read-only transactions**, as docs/reference/sessions.md says. The first workload
    assumed that it names the very next transaction, and saw reused ids and `aborted` for committed
    reads. It now reserves ids only before writes.
 
@@ -90,7 +90,7 @@ and 64 closed-loop clients, which ran at 5,000 to 28,000 tps before the faults. 
 
 ## An independent check, after moves, escrow columns, savepoints and sequences
 
-By a reviewer who wrote none of the code or tests, on d83b865 and a38aa54, at load averages up to 75.
+A separate model run that had written none of the code or tests, on d83b865 and a38aa54, at load averages up to 75.
 No run had a wrong answer, a wrong verdict or lost data.
 
 ### Tests that had been changed after a failure
@@ -152,14 +152,14 @@ id. The 509,553 sequence values had no duplicate within a run.
   to 1,626 MiB. They had 409 MiB 10 s after it ended, and 312 MiB at the
   end of the run. The log stayed at about 640 MiB. Another snapshot stayed equal through a move of every
   shard, and gave 72000 after its coordinator had been paused for 40 s.
-- **docs/guarantees.md** omitted lost connections, the limits that the retention period sets, 72000,
+- **docs/reference/guarantees.md** omitted lost connections, the limits that the retention period sets, 72000,
   and that a write just after the loss of both followers gives 08007 (after 4.9 s), not 40001.
 
 Not covered: power loss and failed syncs on real processes, and these features under partitions.
 
 ## An independent check, after parallel commits, constraints and the row cache
 
-By a reviewer who wrote none of the system, at load averages of 40 to 90. No run had a violation. One
+A separate model run that had written none of the system, at load averages of 40 to 90. No run had a violation. One
 wrong answer was reproduced in a unit test and fixed: RocksDB could drop the checksum error of a corrupt
 block ([storage-engine.md](storage-engine.md)).
 

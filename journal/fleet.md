@@ -1,6 +1,6 @@
 # The fleet, and 1,000 machines
 
-docs/scale.md has the current figures. This entry lists what limited them, in the order found. Most
+docs/performance.md has the current figures. This entry lists what limited them, in the order found. Most
 figures are single runs, because the machines are expensive.
 
 ## The packet rate

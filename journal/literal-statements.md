@@ -35,4 +35,4 @@ sixteenth statement four times with other constants.
 
 ## Measurements
 
-See [benchmarks.md](../docs/benchmarks.md#the-marketplace-mix).
+See [benchmarks.md](../docs/performance.md#the-marketplace-mix).

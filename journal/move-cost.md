@@ -52,3 +52,15 @@ each: p99 was 50 to 79 ms without an event, and 59 to 62 ms with four moves per 
 3.2 s after SIGTERM, and the slowest transaction through its stop and return took 219 ms. A fifth worker
 took 24 s for 1,218 moves, during which the 200 connections of one of two generators fell behind, to a
 p99 of 412 ms; the other had 51 ms. No transaction was retried or failed.
+
+## First figures on a quiet machine
+
+One short run of `latency_events.py` on 16 cores at b14a182, without an earlier build beside it.
+
+| Event | Offered transactions/s | p99, ms | Slowest, ms |
+|---|---|---|---|
+| None | 61,186 | 12.7 | 40 |
+| Five moves per second | 61,186 | 13.7 | 42 |
+| SIGTERM | 61,186 | 696 | 740 |
+| A worker rejoins | 61,186 | 61 | 110 |
+| A fifth worker, rebalanced in 16 s | 40,000 | 37 | 127 |

@@ -169,7 +169,7 @@ varies with the time, by up to 8,192 blocks and 2^30 epochs. That makes a repeti
 impossible.
 
 `CommitSteps` then failed with a sum of 0 and the verdict `committed`: after a power loss of all
-workers, the statement was still retrying its snapshot when the sum was read. A second reviewer found
+workers, the statement was still retrying its snapshot when the sum was read. A separate model run found
 my first replacement of that check, and of the leak check, weaker than needed. A sum of 0 is now
 accepted only if the statement had reached no shard, and only removed workers are skipped.
 

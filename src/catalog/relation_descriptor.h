@@ -25,7 +25,7 @@ struct ColumnDescriptor {
   bool is_not_null = false;
   // The DEFAULT expression as SQL text, or empty.
   std::string default_expression;
-  // Concurrent increments share the row's lock (docs/escrow.md). Ignored for a key column.
+  // Concurrent increments share the row's lock (docs/guide/escrow.md). Ignored for a key column.
   bool is_escrow = false;
   // The default of an identity column calls nextval.
   ColumnIdentity identity = ColumnIdentity::kNone;
@@ -169,7 +169,7 @@ struct RelationPlacement {
   ShardId shard_id = 0;
   // An index in RelationDescriptor::columns.
   uint32_t distribution_column = 0;
-  // With kSingleShard: joins can send the rows to the workers (docs/reference-tables.md).
+  // With kSingleShard: joins can send the rows to the workers (docs/reference/reference-tables.md).
   bool is_reference = false;
 
   bool operator==(const RelationPlacement&) const = default;

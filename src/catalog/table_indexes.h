@@ -8,7 +8,7 @@
 
 #include "catalog/relation_descriptor.h"
 
-// What a table's descriptor implies about its indexes (docs/indexes.md).
+// What a table's descriptor implies about its indexes (docs/reference/indexes.md).
 namespace tessera {
 
 // The version of an index's relation on the table's shards, from when the index is valid.

@@ -12,7 +12,7 @@
 namespace tessera {
 
 // The part of a node's memory budget that its running statements share, on a worker also with the
-// open transactions and the caches (docs/memory.md). Thread-safe.
+// open transactions and the caches (docs/operations/memory.md). Thread-safe.
 class SharedMemoryPool {
  public:
   explicit SharedMemoryPool(size_t byte_count) : capacity(byte_count) {}

@@ -11,8 +11,8 @@ namespace tessera {
 class NodeMonitor;
 
 // Decides from the reports of other nodes which workers have failed, long before their heartbeats
-// time out, and also if those continue. docs/replication.md lists the rules. A wrong decision costs
-// a failover, and never safety.
+// time out, and also if those continue. docs/internals/replication.md lists the rules. A wrong
+// decision costs a failover, and never safety.
 class FailureDetector {
  public:
   struct Evaluation {

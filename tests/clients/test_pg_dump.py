@@ -58,7 +58,7 @@ def test_restored_database_equals_source(
 
 
 def test_restores_own_dump_with_distribution(database: ClientDatabase, tmp_path: Path) -> None:
-    """Follows the recipe in docs/clients.md."""
+    """Follows the recipe in docs/guide/clients.md."""
     load_shop_schema(database)
     distribution_query = "SELECT command FROM tessera_tables WHERE command IS NOT NULL ORDER BY 1"
     commands = database.fetch_rows(distribution_query)

@@ -1,4 +1,4 @@
-"""Runs the code block of docs/retries.md while connections and coordinators fail."""
+"""Runs the code block of docs/guide/retries.md while connections and coordinators fail."""
 
 import re
 import signal
@@ -21,7 +21,7 @@ Connection = psycopg.Connection[Any]
 
 
 def load_recipe() -> Any:
-    text = (REPOSITORY_ROOT / "docs/retries.md").read_text()
+    text = (REPOSITORY_ROOT / "docs/guide/retries.md").read_text()
     (code,) = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
     namespace: dict[str, Any] = {}
     exec(code, namespace)

@@ -129,7 +129,7 @@ class Workload:
     async def run_block(self, client: Client, steps: list[tuple[Any, ...]]) -> None:
         """Runs `steps` in a block, which can also fetch its id at any position."""
         id_operations = ["get_current_id", "get_current_txid", ""]
-        # tessera_next_xact_id names the next transaction that writes (docs/sessions.md).
+        # tessera_next_xact_id names the next transaction that writes (docs/reference/sessions.md).
         if any(step[0] in (*APPEND_OPERATIONS, "insert_transfer") for step in steps):
             id_operations.append("get_next_id")
         id_operation = self.random.choice(id_operations)

@@ -16,7 +16,7 @@ inline std::chrono::nanoseconds to_duration(double seconds) {
   return std::chrono::round<std::chrono::nanoseconds>(Seconds(seconds));
 }
 
-// The options of `bench run`; docs/bench.md describes them. Times are in seconds.
+// The options of `bench run`; docs/reference/bench.md describes them. Times are in seconds.
 struct RunOptions {
   // libpq connection strings. An empty one stands for the PG* variables.
   std::vector<std::string> endpoints{""};

@@ -10,7 +10,7 @@ namespace tessera {
 
 struct SessionContext;
 
-// Enforces the foreign keys for the statements of one session (docs/foreign-keys.md).
+// Enforces the foreign keys for the statements of one session (docs/reference/foreign-keys.md).
 class ForeignKeyEnforcer {
  public:
   explicit ForeignKeyEnforcer(SessionContext& session) : session_(session) {}

@@ -9,8 +9,8 @@
 
 namespace tessera {
 
-// The advisory locks of one session (docs/locks.md). A transaction-level lock is a row lock of the
-// session's transaction. A session-level lock belongs to a transaction of its own.
+// The advisory locks of one session (docs/reference/locks.md). A transaction-level lock is a row
+// lock of the session's transaction. A session-level lock belongs to a transaction of its own.
 class AdvisoryLocks {
  public:
   // A key, and whether the lock is shared.

@@ -6,7 +6,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/statement_execution.h"
 
-// Sends the rows of a reference table to the workers (docs/reference-tables.md).
+// Sends the rows of a reference table to the workers (docs/reference/reference-tables.md).
 namespace tessera {
 
 // Returns the values of all rows of `root`. Throws kBroadcastTooLarge beyond the limit.

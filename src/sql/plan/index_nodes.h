@@ -7,7 +7,7 @@
 #include "catalog/relation_descriptor.h"
 #include "sql/plan/expression.h"
 
-// The parts of plans that concern indexes (see plan.h and docs/indexes.md).
+// The parts of plans that concern indexes (see plan.h and docs/reference/indexes.md).
 namespace tessera {
 
 // An index with its expressions, which are over the table's columns.

@@ -451,7 +451,7 @@ struct StatementDefinition {
   std::shared_ptr<const StatementPlan> fallback = nullptr;
 };
 
-// What a statement means for a transaction with speculative increments (docs/hot-rows.md).
+// What a statement means for a transaction with speculative increments (docs/guide/hot-rows.md).
 enum class SpeculationRole : uint8_t {
   // Its result can depend on the exclusive locks of the incremented rows.
   kOrderDependent,

@@ -3,7 +3,7 @@
 #include "sql/planner/pipeline.h"
 #include "sql/planner/planning_context.h"
 
-// Joins with reference tables on the workers (docs/reference-tables.md).
+// Joins with reference tables on the workers (docs/reference/reference-tables.md).
 namespace tessera {
 
 bool is_reference_table(const BoundFromItem& item);

@@ -245,7 +245,7 @@ def generate_case(signatures_by_name, is_mutating):
 
 
 def is_documented_difference(kind, name, arguments):
-    """See "Differences from PostgreSQL" in docs/types-and-functions.md."""
+    """See "Differences from PostgreSQL" in docs/reference/types-and-functions.md."""
     types = [type_name for type_name, _ in arguments]
     if name in ("btrim", "ltrim", "rtrim", "overlay", "like_escape"):
         return "bytea" in types

@@ -7,7 +7,7 @@
 
 namespace tessera {
 
-// Increments escrow columns (docs/escrow.md).
+// Increments escrow columns (docs/guide/escrow.md).
 class IncrementWriter {
  public:
   IncrementWriter(RequestContext& context, Locker& locker, ReadValidator& validator,

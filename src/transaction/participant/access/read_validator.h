@@ -4,7 +4,7 @@
 
 namespace tessera {
 
-// Records and validates the reads of a SERIALIZABLE transaction (docs/serializable.md).
+// Records and validates the reads of a SERIALIZABLE transaction (docs/reference/serializable.md).
 //
 // Invariant: between its validation on a shard and its end there, no other validated transaction
 // has a write in its read ranges. A later writer therefore commits at a higher timestamp.

@@ -1,0 +1,76 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed.
+Entries describe the code as it was when they were written. The [manual](../docs) describes it today.
+
+## Transactions
+
+| Entry | Decision |
+|---|---|
+| [commit-protocol](commit-protocol.md) | The decision lives on a home shard, and votes are logged in one parallel round. |
+| [statement-atomicity](statement-atomicity.md) | A statement runs again only after every shard has undone it. |
+| [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
+| [row-identity](row-identity.md) | A reinserted row is a new row, under one visibility rule. |
+| [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
+| [savepoints](savepoints.md) | Savepoints cost no message until a rollback. |
+| [table-locks](table-locks.md) | Readers record table locks on their coordinator until LOCK TABLE announces itself. |
+| [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
+| [escrow](escrow.md) | Increments of declared columns share the row's lock. |
+| [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
+| [staged-rewrites](staged-rewrites.md) | Large rewrites commit batches under an unpublished relation id. |
+
+## Replication and the cluster
+
+| Entry | Decision |
+|---|---|
+| [replication](replication.md) | Each shard has a log, and a worker's shards share its files. |
+| [clocks](clocks.md) | Peers grant leases together with timestamp ceilings. |
+| [controller](controller.md) | One elected controller appoints the primaries. |
+| [failure-detection](failure-detection.md) | Peers report failures, and the lease is short. |
+| [system-assumptions](system-assumptions.md) | A shard's log allocates ids, and EIO counts as corruption. |
+| [shard-moves](shard-moves.md) | A move copies, catches up and drains before its cutover. |
+| [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
+| [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
+| [transport](transport.md) | Two machines share one paced connection. |
+| [fleet](fleet.md) | What limited 40 and 1,000 machines. |
+| [tls](tls.md) | Nodes authenticate each other, and encrypt between machines. |
+
+## CPU, memory and storage
+
+| Entry | Decision |
+|---|---|
+| [runtime](runtime.md) | Our own coroutine type runs on Asio's loops. |
+| [scheduler](scheduler.md) | Long work runs in the background, or keeps its thread while the loop moves. |
+| [cores-follow-load](cores-follow-load.md) | Coordinators share a port, and loops poll only when busy. |
+| [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |
+| [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
+| [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |
+| [memory-budget](memory-budget.md) | One budget is divided among caches, logs and transactions. |
+| [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |
+| [bulk-operations](bulk-operations.md) | What limited COPY and reports. |
+| [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
+
+## SQL
+
+| Entry | Decision |
+|---|---|
+| [planner](planner.md), [executor](executor.md) | Three representations of a statement, and one executor for both roles. |
+| [values](values.md), [arrays-and-json](arrays-and-json.md) | How values are represented and encoded. |
+| [literal-statements](literal-statements.md) | Statements that differ in literals share a plan. |
+| [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |
+| [indexes](indexes.md), [on-conflict](on-conflict.md) | Index entries are rows, local or global. |
+| [foreign-keys](foreign-keys.md) | Foreign keys use PostgreSQL's row lock modes. |
+| [row-relocation](row-relocation.md) | An update of the distribution column moves the row. |
+| [sequences](sequences.md) | Coordinators reserve ranges of values. |
+| [catalog](catalog.md), [pg-catalog](pg-catalog.md) | Shards check descriptor versions, and system catalogs are computed. |
+| [stored-expressions](stored-expressions.md) | Views and defaults stay text, which DDL rewrites. |
+| [access-control](access-control.md) | Roles and privileges are catalog data. |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md), [model-test](model-test.md) | What the deterministic simulation found, and what it missed. |
+| [fault-suite](fault-suite.md), [real-machines](real-machines.md) | Client histories under faults. |
+| [differential-tests](differential-tests.md), [postgresql-conformance](postgresql-conformance.md) | Comparisons with PostgreSQL. |
+| [acceptance_tests](acceptance_tests.md) | What real clients found. |
