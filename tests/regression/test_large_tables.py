@@ -78,6 +78,21 @@ def test_copy_fills_an_empty_table_of_an_earlier_transaction(server):
     assert reader.run_query("TABLE loads") == [(1,)]
 
 
+def test_replayed_copy_skips_no_sequence_values(server):
+    session = server.open_session()
+    session.run_query(
+        """CREATE SEQUENCE numbers;
+           CREATE TABLE orders (id int, user_id int, number int DEFAULT nextval('numbers'),
+               same_number int DEFAULT currval('numbers'),
+               descending int GENERATED ALWAYS AS IDENTITY (INCREMENT -2 START -2))"""
+    )
+    copy_orders(session, range(1, ROW_COUNT + 1))
+    matching_count = session.fetch_value(
+        "SELECT count(*) FROM orders WHERE (number, same_number, descending) = (id, id, -2 * id)"
+    )
+    assert matching_count == ROW_COUNT
+
+
 def test_copy_keeps_a_concurrently_inserted_row(cluster):
     session, writer = cluster.open_sessions(2)
     session.run_query("CREATE TABLE orders (id int, user_id int)")

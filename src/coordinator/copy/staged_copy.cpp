@@ -5,6 +5,7 @@
 #include "coordinator/copy/replayable_rows.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/sequences/sequence_value_log.h"
 
 namespace tessera {
 namespace {
@@ -31,6 +32,9 @@ class CopyInsertion {
     rows_.start_recording(
         session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit)),
         settings.work_memory);
+    SequenceValueLog sequence_log;
+    session_.sequence_values.log = &sequence_log;
+    const absl::Cleanup detach_log = [this] { session_.sequence_values.log = nullptr; };
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     const uint32_t savepoint_id = transaction.get_savepoint_id();
     std::exception_ptr memory_error;
@@ -45,6 +49,7 @@ class CopyInsertion {
     if (!co_await lock_unchanged_table() || !co_await is_table_empty())
       std::rethrow_exception(memory_error);
     rows_.start_replay();
+    sequence_log.start_replay();
     co_return co_await replace_table();
   }
 

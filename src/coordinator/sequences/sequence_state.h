@@ -10,6 +10,8 @@
 
 namespace tessera {
 
+class SequenceValueLog;
+
 // The values of one sequence that an event loop has reserved for its sessions. An index counts
 // increments from `base`.
 struct SequenceRange {
@@ -50,6 +52,8 @@ struct SessionSequenceValues {
     std::shared_ptr<SequenceRange> range;
   };
   ResolvedName resolved_name;
+  // Null unless the running statement can be replayed.
+  SequenceValueLog* log = nullptr;
 };
 
 }  // namespace tessera
