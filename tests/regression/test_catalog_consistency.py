@@ -249,3 +249,13 @@ def test_drop_type_cascades_to_a_temporary_table_of_another_session(open_session
     owner.execute("INSERT INTO staging VALUES (1, 'new')")
     session.execute("DROP TYPE order_state CASCADE")
     assert fetch_rows(owner, "SELECT * FROM staging") == [(1,)]
+
+
+def test_drop_column_does_not_shift_the_join_aliases_of_a_view(cluster):
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE crates AS SELECT 1 AS id, 2 AS weight;
+        CREATE TABLE pallets AS SELECT 3 AS id, 4 AS height;
+        CREATE VIEW pallet_ids AS SELECT c FROM (crates CROSS JOIN pallets) loads (a, b, c)""")
+    assert session.try_query("ALTER TABLE crates DROP weight").sqlstate == "2BP01"
+    assert session.run_query("TABLE pallet_ids") == [(3,)]

@@ -49,6 +49,21 @@ const std::string* find_relation_literal(const ast::Expression& node) {
 
 }  // namespace
 
+std::vector<DescriptorPtr> list_column_enums(const RelationDescriptor& table) {
+  std::vector<DescriptorPtr> entries;
+  for (const ColumnDescriptor& column : table.columns) {
+    const TypeId type = find_base_enum(column.type.id);
+    if (column.is_dropped || type == TypeId::kNone) continue;
+    const auto entry = std::make_shared<RelationDescriptor>();
+    entry->kind = RelationKind::kEnum;
+    entry->schema = get_enum_definition(type).schema;
+    entry->name = get_enum_definition(type).name;
+    entry->enum_type = type;
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
 bool mentions_column(const std::string& expression, std::string_view column_name) {
   if (expression.empty()) return false;
   bool is_mentioned = false;
@@ -127,15 +142,17 @@ std::string format_stored_type(DataType type) {
   return format_type_name(type);
 }
 
-void add_explicit_casts(RelationDescriptor& table, std::string_view column_name,
-                        BindingContext context) {
+void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
+                        std::string_view column_name, BindingContext context) {
   // Stored literals must not depend on DateStyle or TimeZone.
   context.format_context = {};
+  const std::vector<DescriptorPtr> enums = list_column_enums(old_table);
+  context.tables = enums;
   const DeparseOptions options{.format_type = format_stored_type};
   const auto add_casts = [&](std::string& text) {
     if (!mentions_column(text, column_name)) return;
-    text =
-        format_expression(parse_expression(deparse_expression(context, table, text, options).text));
+    text = format_expression(
+        parse_expression(deparse_expression(context, old_table, text, options).text));
   };
   for (CheckConstraint& check : table.check_constraints) add_casts(check.expression);
   for (IndexDescriptor& index : table.indexes) {

@@ -19,12 +19,16 @@ void rename_column_in_expressions(RelationDescriptor& table, std::string_view ol
 void follow_source_change(RelationDescriptor& view, const RelationDescriptor& old_source,
                           const RelationDescriptor& new_source);
 
+// Returns entries for the enums that the stored expressions of `table` can name.
+std::vector<std::shared_ptr<const RelationDescriptor>> list_column_enums(
+    const RelationDescriptor& table);
 // Returns a name that denotes exactly `type` in any session.
 std::string format_stored_type(DataType type);
 // Makes the literal types and implicit casts explicit in the checks and indexes of `table` that use
-// `column_name`, so that they do not change with the type of the column.
-void add_explicit_casts(RelationDescriptor& table, std::string_view column_name,
-                        BindingContext context);
+// `column_name`, so that they do not change with the type of the column. `old_table` has the column
+// types from before the statement.
+void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
+                        std::string_view column_name, BindingContext context);
 
 // Returns the query of `view` with `replace_name` applied to each literal that names a relation:
 // the argument of a sequence function or of a cast to regclass.

@@ -218,7 +218,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
-  if (type.id != column.type.id) add_explicit_casts(table_, column.name, context);
+  if (type.id != column.type.id) add_explicit_casts(table_, *stored_, column.name, context);
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);
   // The value of an index expression can depend on the type.
@@ -237,7 +237,6 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   convert_default(column, type, context);
   column.type = type;
   column.is_escrow &= is_integer_type(type.id) || type.id == TypeId::kNumeric;
-  validate_stored_expressions(context, table_);
   retyped_columns_.push_back(index);
   if (column.identity == ColumnIdentity::kNone) co_return;
   if (!is_integer_type(type.id)) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/table_loader.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/speculative_update.h"
@@ -99,7 +100,12 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
+  const size_t table_count = tables.size();
   std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
+  for (size_t index = 0; index < table_count; ++index) {
+    if (tables[index])
+      std::ranges::copy(list_column_enums(*tables[index]), std::back_inserter(tables));
+  }
   try {
     co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),
                              {}, ParameterPolicy::kDeclaredOnly)

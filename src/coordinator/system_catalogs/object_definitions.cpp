@@ -9,6 +9,7 @@
 
 #include "coordinator/catalog/session_catalog.h"
 #include "sql/binder/deparser.h"
+#include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
@@ -162,6 +163,70 @@ std::string format_view_query(const CatalogReader& catalog, const RelationDescri
       format_query(parse_view_query(view), {.change_table = add_aliases}));
 }
 
+// Returns the names in `query` that can be whole-row references.
+std::set<std::string> list_row_references(const ast::SelectStatement& query) {
+  std::set<std::string> names;
+  const auto add_name = [&](const ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kStar) names.insert(node.qualifier);
+    if (node.kind == ast::ExpressionKind::kColumn && node.qualifier.empty())
+      names.insert(node.text);
+    return std::string();
+  };
+  format_query(query, {.replace_expression = add_name});
+  return names;
+}
+
+// Returns `text`, the query of `view`, with a subquery for each source whose later columns would
+// get a join's column alias, or be part of a `*` that ambiguous names have kept from being
+// expanded.
+std::string hide_added_columns(const CatalogReader& catalog, const BindingContext& context,
+                               const RelationDescriptor& view, const std::string& text) {
+  const ast::SelectStatement query = parse_view_query({.view_query = text});
+  ViewRecorder recorder;
+  StatementState state(context);
+  state.view_recorder = &recorder;
+  state.adds_presence_markers = true;
+  try {
+    bind_select(state, query, nullptr);
+  } catch (const SqlError& error) {
+    // An added column gives these errors in a set operation, after its use has been recorded.
+    if (error.sqlstate != SqlState::kSyntaxError && error.sqlstate != SqlState::kDatatypeMismatch)
+      return text;
+  }
+  const std::set<std::string> row_references = list_row_references(query);
+  // The formatter visits the table of a new subquery next.
+  bool is_in_new_subquery = false;
+  const auto add_subquery = [&](ast::FromItem& item) {
+    if (std::exchange(is_in_new_subquery, false)) return;
+    const auto& table_name = std::get<ast::TableName>(item.source);
+    const QualifiedName name{table_name.schema, table_name.name};
+    const std::string alias = item.alias.empty() ? name.name : item.alias;
+    const auto source = std::ranges::find(view.view_sources, name, &ViewSource::relation);
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    if (source == view.view_sources.end() || relation == nullptr || row_references.contains(alias))
+      return;
+    const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
+    const std::deque<bool>& uses = recorder.column_uses[name];
+    std::vector<std::string> visible_names;
+    bool uses_added_column = false;
+    for (size_t index = 0; index < std::min(columns.size(), uses.size()); ++index) {
+      if (index >= source->column_count) {
+        uses_added_column |= uses[index];
+      } else if (!columns[index].is_dropped) {
+        visible_names.push_back(format_name(columns[index].name));
+      }
+    }
+    if (!uses_added_column) return;
+    item.alias = alias;
+    item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
+    item.source = std::make_shared<const ast::SelectStatement>(parse_view_query(
+        {.view_query = fmt::format("SELECT {} FROM {}", fmt::join(visible_names, ", "),
+                                   format_qualified_name(name))}));
+    is_in_new_subquery = true;
+  };
+  return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
+}
+
 }  // namespace
 
 Value encode_expression_tree(const ExpressionTree& tree) {
@@ -287,7 +352,8 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   context.tables = entries;
   StatementState state(context);
   state.adds_presence_markers = true;
-  const std::string query = format_view_query(catalog, descriptor);
+  const std::string query =
+      hide_added_columns(catalog, context, descriptor, format_view_query(catalog, descriptor));
   if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {},
                          &ResultColumn::name, &ColumnDescriptor::name)) {
     return fmt::format(" {};", query);

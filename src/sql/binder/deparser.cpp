@@ -212,7 +212,10 @@ class Deparser {
       return {
           fmt::format("{}({}::regclass)", name, quote_string(options_.format_relation(*sequence)))};
     }
-    if (get_function_overloads(call.text).empty()) return print_verbatim(call);
+    if (get_function_overloads(call.text).empty() ||
+        std::ranges::count(call.arguments, Syntax::kNamedArgument, &ast::Expression::kind) > 0) {
+      return print_verbatim(call);
+    }
     const auto types =
         resolve_function(call.text, list_argument_types(call.arguments)).argument_types;
     return {fmt::format("{}({})", name, print_list(call.arguments, types))};

@@ -104,6 +104,11 @@ void Scope::add_join_alias(Mark start, std::string_view alias,
     columns_.emplace_back(std::move(column)).relation_name = alias;
   }
   finish_relation({alias}, start.column_offset, column_aliases);
+  // A view depends on each aliased column, because dropping one would shift the later aliases.
+  for (const Column& column :
+       std::span(columns_).subspan(start.column_offset, column_aliases.size())) {
+    if (column.is_used != nullptr) *column.is_used = true;
+  }
 }
 
 void Scope::finish_relation(Relation relation, size_t column_offset,
