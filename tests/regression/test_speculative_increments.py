@@ -104,7 +104,7 @@ def test_sell_out_stops_at_zero(cluster):
         ) == [(0, stock)]
 
 
-def start_speculative_transactions(cluster, increment):
+def start_speculative_transactions(cluster, increment, preceding_statement=""):
     """Returns two sessions whose open transactions have run `increment` speculatively."""
     holder, *contenders = cluster.open_sessions(7)
     sessions = cluster.open_sessions(2)
@@ -112,7 +112,8 @@ def start_speculative_transactions(cluster, increment):
         session.run_query(f"BEGIN; {increment}; COMMIT;" * 16)
     holder.run_query(f"BEGIN; {increment}")
     futures = [session.start_query(f"BEGIN; {increment}; COMMIT", 0.05) for session in contenders]
-    futures += [session.start_query(f"BEGIN; {increment}", 0.05) for session in sessions]
+    query = f"BEGIN; {preceding_statement}; {increment}"
+    futures += [session.start_query(query, 0.05) for session in sessions]
     holder.run_query("COMMIT")
     assert {future.result(timeout=30).sqlstate for future in futures} == {None}
     return sessions
@@ -158,3 +159,18 @@ def test_table_option_stops_speculation_of_prepared_statement(cluster):
         completed_futures = wait(waiters, timeout=0.1).done
         assert len(completed_futures) == 1
         waiters.pop(completed_futures.pop()).run_query("COMMIT")
+
+
+def test_skip_locked_waits_only_for_rows_locked_after_increment(cluster):
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE items (id int PRIMARY KEY, counter int);
+        INSERT INTO items SELECT generate_series(1, 4), 0""")
+    claim = "SELECT id FROM items WHERE id > 1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+    increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    first, _ = start_speculative_transactions(cluster, increment, preceding_statement=claim)
+    assert session.run_query(claim) == [(4,)]
+    first.run_query("UPDATE items SET counter = 1 WHERE id = 4")
+    probe = session.start_query(claim, 0.1)
+    first.run_query("COMMIT")
+    assert probe.result().rows == [(4,)]

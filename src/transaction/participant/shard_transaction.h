@@ -19,8 +19,9 @@ namespace tessera {
 struct TransactionRequests {
   uint32_t accepted_count = 0;
   uint32_t running_count = 0;
-  // One of them has locked a row in a speculation window (speculation/README.md).
-  bool has_window_locks = false;
+  // The row locks that they have acquired or upgraded in a speculation window
+  // (speculation/README.md). The pointers are only compared, and can outlive their locks.
+  absl::InlinedVector<const Lock*, 8> window_locks;
   // The error that has ended the transaction. Concurrent requests report it instead of 40001.
   std::unique_ptr<SqlError> failure;
   absl::InlinedVector<LockWaiter*, 1> waiters;

@@ -17,13 +17,12 @@ constexpr Duration kMaxProbeInterval = 256ms;
 constexpr Duration kMaxWindowWait = 1s;
 
 bool is_locked_in_window(const RowEntry& row) {
-  return std::ranges::any_of(row.lock.get_holders(),
-                             [](const Lock::Holder& holder) {
-                               return holder.transaction->requests.has_window_locks;
-                             }) ||
-         std::ranges::any_of(row.provisional_versions, [](const auto& version) {
-           return version.writer->requests.has_window_locks;
-         });
+  const auto has_window_lock = [&](const ShardTransaction* transaction) {
+    return std::ranges::count(transaction->requests.window_locks, &row.lock) > 0;
+  };
+  return std::ranges::any_of(row.lock.get_holders(), has_window_lock, &Lock::Holder::transaction) ||
+         std::ranges::any_of(row.provisional_versions,
+                             [&](const auto& version) { return has_window_lock(version.writer); });
 }
 
 }  // namespace
@@ -191,8 +190,11 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     policy.wait_policy = LockWaitPolicy::kWait;
     window_wait_deadline_ = context_.environment.loop.get_time() + kMaxWindowWait;
   }
-  target.transaction->requests.has_window_locks |=
-      context_.request.locking().has_speculative_increments();
+  // Stronger modes have higher bits.
+  if (context_.request.locking().has_speculative_increments() &&
+      row->second.lock.get_modes(*target.transaction) < get_mode_bit(policy.mode)) {
+    target.transaction->requests.window_locks.push_back(&row->second.lock);
+  }
   // The writer of a provisional version counts as a holder.
   if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&
       !row->second.provisional_versions.empty() && !row->second.is_writer(*target.transaction)) {
