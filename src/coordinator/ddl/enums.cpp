@@ -5,6 +5,7 @@
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
+#include "sql/binder/deparser.h"
 #include "sql/binder/type_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
@@ -77,8 +78,7 @@ class EnumReplacement {
                              [&](const auto& column) { return has_enum_type(column, old_type_); }))
       return relation;
     const auto replace_in_text = [&](std::string& text) {
-      if (text.find(type_name) != std::string::npos)
-        text = format_expression(parse_expression(text), hooks);
+      if (!text.empty()) text = format_expression(parse_expression(text), hooks);
     };
     for (ColumnDescriptor& column : relation.columns) {
       if (has_enum_type(column, old_type_))
@@ -87,7 +87,10 @@ class EnumReplacement {
     }
     for (CheckConstraint& check : relation.check_constraints) replace_in_text(check.expression);
     for (IndexDescriptor& index : relation.indexes) {
-      for (IndexKey& key : index.keys) replace_in_text(key.expression);
+      for (IndexKey& key : index.keys) {
+        replace_in_text(key.expression);
+        key.expression = remove_unneeded_quotes(key.expression);
+      }
       replace_in_text(index.predicate);
     }
     return relation;

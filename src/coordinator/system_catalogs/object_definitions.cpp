@@ -163,8 +163,8 @@ std::string format_view_query(const CatalogReader& catalog, const RelationDescri
       format_query(parse_view_query(view), {.change_table = add_aliases}));
 }
 
-// Returns the names in `query` that can be whole-row references.
-std::set<std::string> list_row_references(const ast::SelectStatement& query) {
+// Returns the tables that `query` can have whole-row references to.
+std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query) {
   std::set<std::string> names;
   const auto add_name = [&](const ast::Expression& node) {
     if (node.kind == ast::ExpressionKind::kStar) names.insert(node.qualifier);
@@ -173,7 +173,14 @@ std::set<std::string> list_row_references(const ast::SelectStatement& query) {
     return std::string();
   };
   format_query(query, {.replace_expression = add_name});
-  return names;
+  std::set<QualifiedName> tables;
+  const auto add_table = [&](const ast::FromItem& item) {
+    const auto& name = std::get<ast::TableName>(item.source);
+    if (names.contains(item.alias.empty() ? name.name : item.alias))
+      tables.insert({name.schema, name.name});
+  };
+  format_query(query, {.change_table = add_table});
+  return tables;
 }
 
 // Returns `text`, the query of `view`, with a subquery for each source whose later columns would
@@ -193,17 +200,17 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
     if (error.sqlstate != SqlState::kSyntaxError && error.sqlstate != SqlState::kDatatypeMismatch)
       return text;
   }
-  const std::set<std::string> row_references = list_row_references(query);
+  // A whole row includes added columns.
+  const std::set<QualifiedName> whole_row_tables = list_whole_row_tables(query);
   // The formatter visits the table of a new subquery next.
   bool is_in_new_subquery = false;
   const auto add_subquery = [&](ast::FromItem& item) {
     if (std::exchange(is_in_new_subquery, false)) return;
     const auto& table_name = std::get<ast::TableName>(item.source);
     const QualifiedName name{table_name.schema, table_name.name};
-    const std::string alias = item.alias.empty() ? name.name : item.alias;
     const auto source = std::ranges::find(view.view_sources, name, &ViewSource::relation);
     const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    if (source == view.view_sources.end() || relation == nullptr || row_references.contains(alias))
+    if (source == view.view_sources.end() || relation == nullptr || whole_row_tables.contains(name))
       return;
     const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
     const std::deque<bool>& uses = recorder.column_uses[name];
@@ -217,7 +224,7 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
       }
     }
     if (!uses_added_column) return;
-    item.alias = alias;
+    if (item.alias.empty()) item.alias = name.name;
     item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
     item.source = std::make_shared<const ast::SelectStatement>(parse_view_query(
         {.view_query = fmt::format("SELECT {} FROM {}", fmt::join(visible_names, ", "),

@@ -8,6 +8,7 @@ CREATE TABLE repairs (cost integer, state repair_state, first_day integer, last_
     CONSTRAINT is_ordered CHECK (first_day < last_day),
     CONSTRAINT is_short CHECK (make_interval(days => cost) < '30 days'));
 CREATE UNIQUE INDEX ON repairs (cost) WHERE state IN ('open', 'done') AND cost > 0;
+CREATE INDEX ON repairs ((state = 'done'));
 SELECT pg_get_constraintdef(oid) LIKE '%days => cost%' FROM pg_constraint WHERE conname = 'is_short';
 ALTER TABLE repairs ALTER cost TYPE smallint;
 ALTER TABLE repairs ALTER cost TYPE integer;
@@ -26,5 +27,8 @@ ALTER TABLE repairs VALIDATE CONSTRAINT is_known;
 ALTER TABLE repairs ADD next_state repair_state DEFAULT 'open' CHECK (next_state <> 'closed');
 ALTER TABLE repairs ADD is_open boolean GENERATED ALWAYS AS (state = 'open') STORED;
 SELECT * FROM repairs ORDER BY cost;
+ALTER TYPE repair_state RENAME TO repair_phase;
+INSERT INTO repairs VALUES (4, 'closed');
+SELECT cost FROM repairs WHERE (state = 'closed') = true ORDER BY cost;
 DROP TABLE repairs;
-DROP TYPE repair_state;
+DROP TYPE repair_phase;
