@@ -56,6 +56,21 @@ def test_restore_keeps_every_kind_of_object(shared_cluster, create_cluster, back
     assert "a restore needs a new cluster" in result.stderr
 
 
+@pytest.mark.parametrize("program", ["pg_dump", "pg_dumpall"])
+def test_ddl_does_not_wait_for_a_backup_and_cannot_corrupt_it(cluster, tmp_path, program):
+    """A wrapper of `program` swaps two tables after the backup has taken its snapshot."""
+    environment = cluster.get_environment()
+    run_script("CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;", environment)
+    (tmp_path / program).write_text(
+        "#!/bin/sh\npsql -qc 'ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a;"
+        f" ALTER TABLE c RENAME TO b'\nexec {shutil.which(program)} \"$@\"\n")
+    (tmp_path / program).chmod(0o700)
+    environment["PATH"] = f"{tmp_path}:{environment['PATH']}"
+    result = run_tessera("backup", tmp_path / "backup", env=environment, check=False)
+    assert "changed during the backup" in result.stderr
+    assert not (tmp_path / "backup/manifest.json").exists()
+
+
 def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):
     environment = shared_cluster.get_environment()
     result = run_tessera("backup", backup_directory, env=environment, check=False)

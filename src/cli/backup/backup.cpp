@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <future>
+#include <set>
 
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/client_program.h"
@@ -25,10 +26,13 @@ constexpr const char* kUserRelationCondition =
     "relpersistence <> 't' AND relnamespace NOT IN "
     "('pg_catalog'::regnamespace, 'information_schema'::regnamespace)";
 
-// Returns the name and the COPY target of each table.
+// Returns each table's identity, which only ADD COLUMN extends without changing it, and its COPY
+// target.
 SqlConnection::Rows list_tables(SqlConnection& connection) {
   return connection.run_query(
-      fmt::format("SELECT oid::regclass::text, oid::regclass::text || coalesce("
+      fmt::format("SELECT ROW(oid, oid::regclass)::text || coalesce("
+                  "string_agg(ROW(attnum, attname)::text, '' ORDER BY attnum), ''), "
+                  "oid::regclass::text || coalesce("
                   "' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', '') "
                   "FROM pg_class LEFT JOIN pg_attribute "
                   "ON attrelid = oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' "
@@ -107,7 +111,8 @@ void save_rows(SqlConnection& connection, BackupDirectory& directory, ProgressMe
   while (!rows.empty() || pending_file.valid()) flush_rows();
 }
 
-// An open transaction that holds a database's snapshot, and keeps DDL away from its tables.
+// An open transaction that holds a database's snapshot. It locks no table, because writers and the
+// backup's own readers would queue behind any DDL that waited for the lock.
 class DatabaseSnapshot {
  public:
   // Saves the schema.
@@ -117,16 +122,11 @@ class DatabaseSnapshot {
         connection_(name),
         snapshot_id_(connection_.fetch_value(
             fmt::format("{}; SELECT pg_export_snapshot()", kBeginCommand))) {
-    const SqlConnection::Rows tables = list_tables(connection_);
-    for (const auto& table : tables) {
-      connection_.run_query(fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE", table[0]));
+    for (const auto& table : list_tables(connection_)) {
+      table_identities_.push_back(table[0]);
       database_.tables.push_back({.copy_target = table[1]});
     }
     save_schema(connection_, snapshot_id_, directory, database_);
-    if (list_tables(connection_) != tables) {
-      throw std::runtime_error(fmt::format(
-          R"(the tables of database "{}" changed as the backup started; run it again)", name));
-    }
   }
 
   DatabaseBackup save_tables(size_t thread_count, ProgressMeter& progress) {
@@ -137,16 +137,32 @@ class DatabaseSnapshot {
               fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
           save_rows(reader, directory_, progress, database_.tables[index]);
         });
+    check_table_identities();
     return database_;
   }
 
  private:
+  // After a rename, COPY can have read another table or column than the schema describes.
+  void check_table_identities() const {
+    std::set<std::string> current_identities;
+    SqlConnection connection(database_.name);
+    for (const auto& table : list_tables(connection)) current_identities.insert(table[0]);
+    for (size_t index = 0; index < table_identities_.size(); ++index) {
+      const auto current = current_identities.lower_bound(table_identities_[index]);
+      if (current != current_identities.end() && current->starts_with(table_identities_[index]))
+        continue;
+      throw std::runtime_error(fmt::format("table {} changed during the backup; run it again",
+                                           database_.tables[index].copy_target));
+    }
+  }
+
   static constexpr const char* kBeginCommand = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
   BackupDirectory& directory_;
   DatabaseBackup database_;
   SqlConnection connection_;
   std::string snapshot_id_;
+  std::vector<std::string> table_identities_;
 };
 
 // The bootstrap user exists in every cluster, and its password is not in the catalog.
