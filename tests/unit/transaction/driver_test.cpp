@@ -53,7 +53,7 @@ class DriverTest : public testing::Test {
       const NodeId node_id = shard_id + 1;
       map->nodes[node_id] = {
           .id = node_id, .rpc_address = std::to_string(shard_id), .is_alive = true};
-      map->shards.push_back({.epoch = 1, .primary = node_id});
+      map->shards.push_back({.epoch = 1, .primary = node_id, .replicas = {node_id}});
     }
     view_.install_map(std::move(map), kShardCount + 1, 1);
     transaction_ = driver_->create_transaction();
