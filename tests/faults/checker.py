@@ -12,6 +12,8 @@ from faults.counter_checker import check_counters
 from faults.history import History, Violation, read_history
 from faults.list_checker import ListChecker
 from faults.outcomes import Outcomes, check_atomicity, check_errors, check_verdicts
+from faults.sales_checker import check_sales, count_speculative_sales
+from faults.schema_checker import check_schema_changes
 from faults.serial_checker import check_serial_totals
 
 EXAMPLES_PER_ANOMALY = 4
@@ -37,6 +39,8 @@ def check_history(history: History) -> list[Violation]:
         *check_ledger(outcomes),
         *check_constraints(outcomes),
         *check_counters(outcomes),
+        *check_schema_changes(outcomes),
+        *check_sales(outcomes),
         *ListChecker(outcomes).find_violations(),
     ]
 
@@ -59,6 +63,8 @@ def format_report(history: History, violations: list[Violation]) -> str:
         f"Errors: {dict(count_sqlstates(history))}",
         f"Faults: {len(history.faults)}",
     ]
+    if history.find_transactions("sale"):
+        lines.append(f"Speculative sales: {count_speculative_sales(Outcomes(history))}")
     anomaly_counts: Counter[str] = Counter()
     for violation in violations:
         label = f"{violation.promise}, {violation.anomaly}"

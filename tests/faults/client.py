@@ -21,6 +21,7 @@ from faults.history import (
     Transaction,
     write_record,
 )
+from faults.schema_statements import SCHEMA_SQL_BY_OPERATION
 
 CONNECT_TIMEOUT_SECONDS = 3
 # Longer than the server's waits for an unavailable shard, so that its errors are recorded.
@@ -109,6 +110,7 @@ SQL_BY_OPERATION = {
     "read_blob": "SELECT version FROM fault_blobs WHERE bucket = $1 AND position = $2",
     "scan_bucket": _SCAN_BLOBS + "bucket = $1 GROUP BY bucket",
     "scan_buckets": _SCAN_BLOBS + "bucket BETWEEN $1 AND $2 GROUP BY bucket",
+    **SCHEMA_SQL_BY_OPERATION,
 }
 CONNECTION_ERRORS = (
     OSError,
@@ -186,7 +188,7 @@ class Client:
         )
         try:
             if operation.isupper():
-                statement.message = await self.connection.execute(sql)
+                statement.message = await self.connection.execute(sql.format(*parameters))
             else:
                 statement.rows = list(map(list, await self.connection.fetch(sql, *parameters)))
         except CONNECTION_ERRORS as error:

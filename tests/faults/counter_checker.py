@@ -13,7 +13,6 @@ from typing import Any
 from faults.history import (
     BLOB_SIZE,
     BLOBS_PER_BUCKET,
-    COMMITTED,
     INITIAL_STOCK,
     STOCK_COUNT,
     Statement,
@@ -23,6 +22,7 @@ from faults.outcomes import Outcomes, describe_transaction
 
 # ("stock", id), ("bucket", bucket) or ("blob", bucket, position)
 CounterKey = tuple[Any, ...]
+WRITE_OPERATIONS = ("add_stock", "update_blob", "update_bucket", "insert_blob")
 SINGLE_ROW_OPERATIONS = ("add_stock", "update_blob", "delete_blob", "read_blob", "scan_bucket")
 
 
@@ -90,14 +90,11 @@ def check_counter(
 def check_counters(outcomes: Outcomes) -> Iterator[Violation]:
     commit_intervals: dict[CounterKey, list[tuple[float, float]]] = defaultdict(list)
     reads: dict[CounterKey, list[tuple[Statement, int]]] = defaultdict(list)
+    for statement, commit_interval in outcomes.find_committed_statements(*WRITE_OPERATIONS):
+        for key in list_raised_counters(statement):
+            commit_intervals[key].append(commit_interval)
     for transaction in outcomes.history.transactions:
-        report_times = [
-            lookup.end_time for lookup in outcomes.find_verdicts(transaction, COMMITTED)
-        ] + [transaction.end_time] * (transaction.outcome == COMMITTED)
         for statement in transaction.statements:
-            for key in list_raised_counters(statement) if report_times else []:
-                commit_time = transaction.statements[-1].start_time
-                commit_intervals[key].append((commit_time, min(report_times)))
             if statement.sqlstate is not None:
                 continue
             if not has_expected_rows(statement):

@@ -1,5 +1,6 @@
 """Derives each transaction's true outcome, and checks replies and verdicts against it."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -20,12 +21,15 @@ from faults.history import (
 APPEND_OPERATIONS = ("append", "append_keys", "blind_append")
 # 23514 is an overdraft. 57P01 and 57P03 come from a coordinator that stops or starts.
 EXPECTED_SQLSTATES = (None, NO_REPLY, "40001", "40P01", "08007", "23514", "57P01", "57P03")
+REWRITE_PATTERN = r"ALTER TABLE (\w+) .*(USING|random)"
 CONSTRAINT_SQLSTATES = {
     "insert_owner": ("23505",),
     "rename_owner": ("23505", "23503"),
     "delete_owner": ("23503",),
     "insert_item": ("23503",),
     "insert_hold": ("23503",),
+    "rename_keys": ("23505", "23503"),
+    "ADD CONSTRAINT": ("23505", "23503"),
 }
 
 
@@ -74,6 +78,18 @@ class Outcomes:
     def is_reported_as_committed(self, transaction: Transaction) -> bool:
         return transaction.outcome == COMMITTED or bool(self.find_verdicts(transaction, COMMITTED))
 
+    def find_committed_statements(
+        self, *operations: str
+    ) -> Iterator[tuple[Statement, tuple[float, float]]]:
+        """Also yields the times at which the commit was sent and first reported."""
+        for transaction in self.history.transactions:
+            for statement in transaction.find_statements(*operations):
+                report_times = [
+                    lookup.end_time for lookup in self.find_verdicts(transaction, COMMITTED)
+                ] + [transaction.end_time] * (transaction.outcome == COMMITTED)
+                if report_times:
+                    yield statement, (transaction.statements[-1].start_time, min(report_times))
+
     def find_verdicts(self, transaction: Transaction, *verdicts: str | None) -> list[Statement]:
         return [
             lookup
@@ -95,10 +111,24 @@ def check_atomicity(outcomes: Outcomes) -> Iterator[Violation]:
             yield Violation("errors", "hidden commit", f"{name} committed; SQLSTATEs: {sqlstates}")
 
 
+def is_index_build_beside_rewrite(history: History, statement: Statement) -> bool:
+    """A rewrite does not wait for a concurrent index operation, which then fails with 55000."""
+    if statement.sqlstate != "55000" or "CONCURRENTLY" not in str(statement.parameters):
+        return False
+    return any(
+        other.start_time < statement.end_time
+        and statement.start_time < transaction.end_time
+        and (rewrite := re.match(REWRITE_PATTERN, other.parameters[0]))
+        and rewrite[1] in statement.parameters[0]
+        for transaction in history.transactions
+        for other in transaction.find_statements("DDL")
+    )
+
+
 def check_errors(outcomes: Outcomes) -> Iterator[Violation]:
     for transaction in outcomes.history.transactions:
         for statement in transaction.statements:
-            if statement.sqlstate is None:
+            if not statement.sqlstate or is_index_build_beside_rewrite(outcomes.history, statement):
                 continue
             description = (
                 f"{statement.operation} of {describe_transaction(transaction)} failed with"

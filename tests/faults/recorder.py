@@ -22,6 +22,7 @@ from faults.history import (
     Transaction,
     write_record,
 )
+from faults.schema_workload import SchemaWorkload
 from faults.workload import LIST_COUNT, Workload, create_tables
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -123,7 +124,9 @@ class Recorder:
                 return
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def record_history(self, clients_per_endpoint: int, duration_seconds: float) -> None:
+    async def record_history(
+        self, clients_per_endpoint: int, sampling_clients_per_endpoint: int, duration_seconds: float
+    ) -> None:
         connection = await open_connection(self.connection_strings[0])
         setup = await create_tables(connection, len(self.connection_strings))
         await self.workload.create_extra_tables(connection)
@@ -139,7 +142,7 @@ class Recorder:
         await asyncio.gather(
             *map(self.run_load_client, self.create_clients(clients_per_endpoint)),
             *map(self.run_probe_client, self.create_clients(1)),
-            *map(self.run_sampling_client, self.create_clients(1)),
+            *map(self.run_sampling_client, self.create_clients(sampling_clients_per_endpoint)),
         )
         self.final_deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         all_ids = self.workload.transaction_ids
@@ -158,15 +161,24 @@ def main() -> None:
     parser.add_argument("--history", type=Path, required=True, help="output file")
     parser.add_argument("--duration", type=float, default=60, help="seconds of load")
     parser.add_argument("--clients", type=int, default=6, help="load clients per coordinator")
+    parser.add_argument("--sampling-clients", type=int, default=1,
+                        help="clients per coordinator whose lookups can abort running transactions")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--extended", type=int, metavar="MIB",
                         help="use the extended workload, whose large table has this size")
+    parser.add_argument("--schema", type=int, metavar="MIB",
+                        help="use the schema workload, which rewrites a table of this size")
     arguments = parser.parse_args()
     seed = arguments.seed
     workload = ExtendedWorkload(seed, arguments.extended) if arguments.extended else Workload(seed)
+    if arguments.schema:
+        workload = SchemaWorkload(seed, arguments.schema)
+        arguments.clients = len(workload.client_runners)
     with arguments.history.open("w") as output_file:
         recorder = Recorder(HistoryWriter(output_file), arguments.connection, workload, seed)
-        asyncio.run(recorder.record_history(arguments.clients, arguments.duration))
+        asyncio.run(recorder.record_history(
+            arguments.clients, arguments.sampling_clients, arguments.duration
+        ))
 
 
 if __name__ == "__main__":

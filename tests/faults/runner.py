@@ -29,6 +29,7 @@ from faults.history import (
     write_record,
 )
 from faults.injector import FaultInjector
+from faults.maintenance_checker import MAINTENANCE_FAULTS, check_maintenance
 from faults.namespace_cluster import NamespaceCluster
 from faults.slow_nodes import enable_hung_disks
 from local_cluster import REPOSITORY_ROOT, LocalCluster
@@ -276,11 +277,17 @@ def main() -> None:
     parser.add_argument("--moves", action="store_true", help="move shards during every fault")
     parser.add_argument("--extended", type=int, metavar="MIB",
                         help="use the extended workload, whose large table has this size")
+    parser.add_argument("--schema", type=int, metavar="MIB",
+                        help="use the schema workload, which rewrites a table of this size")
+    parser.add_argument("--maintenance", action="store_true",
+                        help="only move shards and restart workers, and permit no resulting error")
     parser.add_argument("--evict", action="store_true",
                         help="keep the cluster's table files out of the page cache")
     for setting, default in CLUSTER_SETTINGS.items():
         parser.add_argument(f"--{setting.replace('_', '-')}", type=int, default=default)
     arguments = parser.parse_args()
+    if arguments.maintenance:
+        arguments.faults = arguments.faults or MAINTENANCE_FAULTS
     fault_names = arguments.faults or [
         *PROCESS_FAULTS, MOVE_FAULT, *2 * DISK_FAULTS,
         *(NETWORK_FAULTS + STALE_MAJORITY_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
@@ -302,10 +309,18 @@ def main() -> None:
         faults = (f"{MOVE_FAULT}+{name.removesuffix(BRIEF_SUFFIX)}" for name in faults)
     if arguments.evict:
         threading.Thread(target=evict_table_files, args=[directory], daemon=True).start()
-    recorder_flags = [f"--extended={arguments.extended}", "--clients=12"]
+    recorder_flags = []
+    if arguments.schema:
+        recorder_flags = [f"--schema={arguments.schema}"]
+    elif arguments.extended:
+        recorder_flags = [f"--extended={arguments.extended}", "--clients=12"]
+    if arguments.maintenance:
+        recorder_flags.append("--sampling-clients=0")
     with enable_hung_disks(), run_cluster(cluster):
-        runner = FaultRunner(cluster, arguments.seed, recorder_flags if arguments.extended else [])
+        runner = FaultRunner(cluster, arguments.seed, recorder_flags)
         history, violations = runner.run_faults(faults)
+    if arguments.maintenance:
+        violations += check_maintenance(history)
     print(format_report(history, violations))
     if not violations:
         shutil.rmtree(directory)

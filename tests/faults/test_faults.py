@@ -64,6 +64,19 @@ def test_extended_workload(cluster: LocalCluster) -> None:
     assert sqlstate_counts["23505"] > 0 and sqlstate_counts["23503"] > 0
 
 
+def test_schema_changes_beside_writes(cluster: LocalCluster) -> None:
+    runner = FaultRunner(cluster, SEED + 5, ["--schema=5"])
+    history, violations = runner.run_faults(
+        ["pause:worker:brief", "kill:worker_and_coordinator:brief"]
+    )
+    assert not violations, format_report(history, violations)
+    committed_kinds = {
+        transaction.kind for transaction in history.transactions if transaction.outcome == COMMITTED
+    }
+    assert {"group_write", "sale", "schema_audit"} <= committed_kinds
+    assert {"generation_change", "object_change"} & committed_kinds
+
+
 def test_slow_workers(tmp_path: Path) -> None:
     cluster = LocalCluster(tmp_path)
     with enable_hung_disks(), run_cluster(cluster):
