@@ -1,4 +1,4 @@
-"""A cluster with one network namespace per node, started as docs/operations/deployment.md describes.
+"""A cluster with one network namespace per node, started as in docs/operations/deployment.md.
 
 A router namespace forwards between the nodes, and its policy rules drop packets. All namespaces
 belong to a new user namespace, so no privilege is needed and the host's network is not touched.

@@ -1,7 +1,7 @@
 """Generates interleavings of two sessions on PostgreSQL, and replays them on a cluster.
 
 TESSERA_SEED_COUNT sets the number of scenarios per distribution.
-They avoid deadlocks, whose victim is unspecified, and the differences that docs/reference/sql.md lists.
+They avoid deadlocks, whose victim is unspecified, and the differences in docs/reference/sql.md.
 """
 
 import random

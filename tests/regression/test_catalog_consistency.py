@@ -223,7 +223,8 @@ def test_foreign_key_accepts_a_column_named_ordinal(open_session):
     """Two valid rows are inserted, and the referenced table has a column named ordinal."""
     session = open_session()
     session.execute("CREATE TABLE lines (id int, ordinal int, PRIMARY KEY (id, ordinal))")
-    session.execute("CREATE TABLE notes (id int, line int, FOREIGN KEY (id, line) REFERENCES lines)")
+    session.execute(
+        "CREATE TABLE notes (id int, line int, FOREIGN KEY (id, line) REFERENCES lines)")
     session.execute("INSERT INTO lines VALUES (1, 1), (1, 2)")
     assert session.execute("INSERT INTO notes VALUES (1, 1), (1, 2)").rowcount == 2
 
