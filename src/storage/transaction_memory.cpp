@@ -9,6 +9,11 @@ constexpr size_t kReservationStep = size_t{256} << 10;
 constexpr size_t kMaxSmallChargeSize = size_t{16} << 10;
 constexpr Duration kReleaseTimeout = 2s;
 
+// The larger a transaction is on this worker, the more it must leave to the others.
+size_t compute_headroom(const SharedMemoryPool& pool, size_t transaction_byte_count) {
+  return std::clamp(transaction_byte_count / 4, pool.capacity / 16, pool.capacity / 5);
+}
+
 }  // namespace
 
 MemoryCharge::~MemoryCharge() {
@@ -34,7 +39,9 @@ bool MemoryCharge::should_pause(const EventLoop& loop) const {
   const bool has_grown =
       unreserved_size > std::exchange(memory_->last_unreserved_size_, unreserved_size);
   std::optional<TimePoint>& deadline = memory_->wait_deadline_;
-  if (unreserved_size >= memory_->pool_.capacity / 8) {
+  // The pause starts before set_size would refuse.
+  if (unreserved_size >=
+      compute_headroom(memory_->pool_, transaction_byte_count_) + memory_->pool_.capacity / 16) {
     deadline.reset();
     return false;
   }
@@ -55,11 +62,8 @@ void MemoryCharge::set_size(TransactionMemory& memory, TransactionId transaction
   const size_t used_byte_count = memory.used_byte_count_ - byte_count_ + byte_count;
   if (used_byte_count > memory.reserved_byte_count_) {
     const size_t step = used_byte_count - memory.reserved_byte_count_ + kReservationStep;
-    // The larger a transaction is on this worker, the more it must leave to the others.
     const size_t headroom =
-        byte_count <= kMaxSmallChargeSize
-            ? 0
-            : std::clamp(transaction_byte_count_ / 4, pool.capacity / 16, pool.capacity / 5);
+        byte_count <= kMaxSmallChargeSize ? 0 : compute_headroom(pool, transaction_byte_count_);
     if (!pool.try_reserve(step, headroom)) {
       throw SqlError(SqlState::kOutOfMemory, "out of memory")
           .with_detail(
