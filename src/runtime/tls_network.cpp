@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <map>
+#include <optional>
 #include <utility>
 
 #include "runtime/byte_queue.h"
@@ -16,6 +18,7 @@ constexpr Duration kAcceptTimeout = 5s;
 // A refused node retries many times per second.
 constexpr Duration kFailureLogInterval = 5s;
 constexpr size_t kReadSize = 4096;
+constexpr const char* kTimeoutError = "TLS handshake timed out";
 
 class TlsNetwork : public Network {
  public:
@@ -39,6 +42,8 @@ class TlsNetwork : public Network {
  private:
   class Handshake;
 
+  void open_connection(const std::string& address, Duration timeout, ConnectCallback callback);
+
   void log_failure(std::string_view peer, std::string_view error) {
     if (loop_.get_time() < next_log_time_) return;
     next_log_time_ = loop_.get_time() + kFailureLogInterval;
@@ -50,10 +55,17 @@ class TlsNetwork : public Network {
   const std::shared_ptr<const TlsContext> context_;
   BlockingThreadPool& pool_;
   TimePoint next_log_time_;
+  // By server address. A handshake removes its entry when it resumes or finishes.
+  using SuspendedHandshakes = std::multimap<std::string, Handshake*>;
+  SuspendedHandshakes suspended_handshakes_;
 };
 
 // One side of a handshake, owned by its timer and its running step. It ends with one encrypted byte
 // from the server, which tells the client that its certificate was accepted.
+//
+// A client's handshake that times out is suspended, and the next attempt to connect to its address
+// resumes it. If each attempt started again, nodes whose handshakes queue for longer than the
+// timeout would complete none.
 class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
                               private StreamObserver {
  public:
@@ -65,17 +77,22 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
         stream_(std::move(stream)),
         loopback_id_(stream_->get_loopback_id()),
         session_(network.context_->create_node_session(is_server(), loopback_id_)),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        resume_deadline_(network.loop_.get_time() + kAcceptTimeout) {
     SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   }
 
   void start_handshake(Duration timeout) {
-    EventLoop& loop = network_.loop_;
-    timer_id_ = loop.start_timer(
-        add_saturating(loop.get_time(), timeout),
-        [self = shared_from_this()] { self->finish_handshake("TLS handshake timed out"); });
-    stream_->attach_to_loop(loop, *this);
+    restart_timer(add_saturating(network_.loop_.get_time(), timeout));
+    stream_->attach_to_loop(network_.loop_, *this);
     if (!is_server()) start_step();
+  }
+
+  void resume_handshake(Duration timeout, ConnectCallback callback) {
+    end_suspension();
+    callback_ = std::move(callback);
+    restart_timer(add_saturating(network_.loop_.get_time(), timeout));
+    network_.loop_.post_callback([self = shared_from_this()] { self->transfer_records(); });
   }
 
  private:
@@ -83,6 +100,27 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
 
   void handle_readable() override { transfer_records(); }
   void handle_writable() override { transfer_records(); }
+
+  void restart_timer(TimePoint deadline) {
+    EventLoop& loop = network_.loop_;
+    const TimerId timer_id =
+        loop.start_timer(deadline, [self = shared_from_this()] { self->handle_timeout(); });
+    loop.cancel_timer(std::exchange(timer_id_, timer_id));
+  }
+
+  void handle_timeout() {
+    if (is_server() || !callback_ || network_.loop_.get_time() >= resume_deadline_) {
+      return finish_handshake(kTimeoutError);
+    }
+    suspension_entry_ = network_.suspended_handshakes_.emplace(server_address_, this);
+    restart_timer(resume_deadline_);
+    std::exchange(callback_, nullptr)(nullptr, kTimeoutError);
+  }
+
+  void end_suspension() {
+    if (suspension_entry_) network_.suspended_handshakes_.erase(*suspension_entry_);
+    suspension_entry_.reset();
+  }
 
   void transfer_records() {
     if (is_step_running_ || !callback_) return;
@@ -137,10 +175,12 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   void finish_handshake(std::string error) {
     const std::shared_ptr<Handshake> self = shared_from_this();
     network_.loop_.cancel_timer(timer_id_);
+    end_suspension();
     ConnectCallback callback = std::exchange(callback_, nullptr);
     if (!error.empty()) {
       stream_.reset();
-      return callback(nullptr, std::move(error));
+      if (callback) callback(nullptr, std::move(error));
+      return;
     }
     stream_->detach_from_loop();
     const uint8_t* common_loopback_id = nullptr;
@@ -161,7 +201,10 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   bool is_complete_ = false;
 
   bool is_step_running_ = false;
+  // Null while the handshake is suspended, and after it has finished.
   ConnectCallback callback_;
+  const TimePoint resume_deadline_;
+  std::optional<SuspendedHandshakes::iterator> suspension_entry_;
   TimerId timer_id_ = 0;
 };
 
@@ -190,6 +233,22 @@ std::unique_ptr<Listener> TlsNetwork::create_listener(const std::string& address
 
 void TlsNetwork::connect_stream(const std::string& address, Duration timeout,
                                 ConnectCallback callback) {
+  const auto entry = suspended_handshakes_.find(address);
+  if (entry == suspended_handshakes_.end()) {
+    return open_connection(address, timeout, std::move(callback));
+  }
+  entry->second->resume_handshake(timeout,
+                                  [this, address, timeout, callback = std::move(callback)](
+                                      std::unique_ptr<Stream> stream, std::string error) mutable {
+                                    if (stream || error == kTimeoutError)
+                                      return callback(std::move(stream), std::move(error));
+                                    // The server may have restarted since the earlier attempt.
+                                    open_connection(address, timeout, std::move(callback));
+                                  });
+}
+
+void TlsNetwork::open_connection(const std::string& address, Duration timeout,
+                                 ConnectCallback callback) {
   transport_->connect_stream(address, timeout,
                              [this, address, timeout, callback = std::move(callback)](
                                  std::unique_ptr<Stream> stream, std::string error) mutable {

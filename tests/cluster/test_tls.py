@@ -6,6 +6,7 @@ import socket
 import ssl
 import stat
 import struct
+import time
 import urllib.request
 from contextlib import closing, suppress
 from pathlib import Path
@@ -17,6 +18,7 @@ from faults.relay import Relay
 from local_cluster import LocalCluster, run_tessera
 
 SSL_REQUEST = struct.pack("!IHH", 8, 1234, 5679)
+HANDSHAKE_RECORD_PREFIX = b"\x16\x03\x03"
 
 
 @pytest.fixture(scope="module")
@@ -34,10 +36,14 @@ def foreign_tls_directory(tmp_path_factory):
     return directory / "localhost"
 
 
-def wait_for_controllers(cluster, ports, *flags):
+def run_admin_command(cluster, command, ports, *flags):
     return run_tessera(
-        "admin", "wait", f"--cluster-name={cluster.read_cluster_name()}", *flags,
+        "admin", command, f"--cluster-name={cluster.read_cluster_name()}", *flags,
         "--controllers=" + ",".join(f"127.0.0.1:{port}" for port in ports), check=False)
+
+
+def wait_for_controllers(cluster, ports, *flags):
+    return run_admin_command(cluster, "wait", ports, *flags)
 
 
 def test_client_verifies_the_certificate_and_transfers_large_values(cluster):
@@ -107,6 +113,20 @@ def test_health_port_of_etcd_serves_no_keys(cluster):
     url = f"http://127.0.0.1:{cluster.get_node('etcd-1')['http_port']}/v3/kv/range"
     with pytest.raises(urllib.error.HTTPError, match="404"):
         urllib.request.urlopen(url, b'{"key": "AA==", "range_end": "AA=="}')
+
+
+def test_handshake_that_exceeds_the_connect_timeout_is_resumed(cluster):
+    def delay_server_hello(data):
+        if data.startswith(HANDSHAKE_RECORD_PREFIX):
+            time.sleep(1.5)
+        return data
+
+    first, second = (("127.0.0.1", node["port"]) for node in cluster.get_nodes("controller"))
+    with closing(Relay(first)) as first_relay, closing(Relay(second)) as second_relay:
+        first_relay.replies.filter_data = second_relay.replies.filter_data = delay_server_hello
+        result = run_admin_command(cluster, "moves", [first_relay.port, second_relay.port],
+                                   f"--tls-dir={cluster.tls_directory}")
+    assert result.returncode == 0
 
 
 def test_relayed_loopback_connection_stays_encrypted(cluster):

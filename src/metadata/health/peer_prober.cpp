@@ -10,6 +10,10 @@ constexpr Duration kTickInterval = 25ms;
 constexpr Duration kProbeInterval = 50ms;
 // Keeps the cost independent of the number of targets.
 constexpr size_t kMaxRoutineProbesPerTick = 8;
+// Routine probes open this many connections at a time, and one more per kTargetsPerConnectAttempt
+// targets, so that their TLS handshakes do not queue ahead of those of requests.
+constexpr size_t kBaseConnectAttemptLimit = 2;
+constexpr size_t kTargetsPerConnectAttempt = 32;
 constexpr Duration kIdleProbeInterval = 250ms;
 constexpr Duration kActivityDuration = 1s;
 
@@ -141,15 +145,24 @@ Duration PeerProber::send_due_probes() {
       routine_count = 1;
     }
   }
+  const size_t max_connecting_count =
+      kBaseConnectAttemptLimit + targets_.size() / kTargetsPerConnectAttempt;
+  size_t connecting_count = std::ranges::count_if(targets_, [](const auto& entry) {
+    const Target& target = entry.second;
+    return target.connection_state == ConnectionState::kUnopened && target.is_probe_outstanding &&
+           !target.is_unreachable;
+  });
   auto entry = targets_.upper_bound(last_routine_target_id_);
   for (size_t count = 0; count < targets_.size(); ++count, ++entry) {
     if (entry == targets_.end()) entry = targets_.begin();
     Target& target = entry->second;
     const bool is_watched = now < target.watch_deadline;
+    const bool is_unopened = target.connection_state == ConnectionState::kUnopened;
     if (!target.is_probe_outstanding && now - kProbeInterval >= target.probe_time) {
       if (is_watched || target.is_late || target.wait_duration) {
         send_probe(target);
-      } else if (routine_count > 0) {
+      } else if (routine_count > 0 && (!is_unopened || connecting_count < max_connecting_count)) {
+        if (is_unopened) ++connecting_count;
         --routine_count;
         last_routine_target_id_ = entry->first;
         send_probe(target);
