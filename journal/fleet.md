@@ -49,6 +49,32 @@ the cluster's id (5f6b7fc).
 300 workers on one machine idled on 2.2 cores, above the target of 2. Leases and timestamp ceilings are
 now renewed less often after 10 s without a request, which gave 1.27.
 
+## Starting 300 workers with TLS
+
+With mutual TLS and peer probes, 300 workers and 8 coordinators on one machine never became ready. They
+opened 5,000 connections per second without end. The handshake threads had 36% of a profile and the probe
+threads 18%. A start needed about 11,000 connections, each for 7 ms of CPU on the handshake threads. So the
+handshakes queued for longer than the connect timeout of 1 s, and every retry discarded the work done so far.
+
+The table has the time until ready, with builds running beside the cluster at a lower priority.
+
+| Version | 32 cores | 12 cores |
+|---|---|---|
+| Release 0.1 | 4.1 s | Not measured |
+| With TLS and probes | Not ready after 20 s | Not measured |
+| Handshake timeouts of 10 s | 9.8 s, 11.0 s | Not measured |
+| The next attempt resumes a handshake that timed out | 11.0 s | Not ready after 36 s |
+| The same, and probes open few connections at a time (chosen) | 6.9 s, 6.2 s | 17.2 s |
+
+The runs on 32 cores had nice -10 in the first two rows and the last. The others had nice -5.
+
+A longer timeout would also delay the error of a request to a paused node. Resumption changes no timeout,
+but it ends with the server's limit of 5 s, so the number of concurrent handshakes had to fall too.
+
+24 s after the start, the cluster used 1.78 cores, and 2.04 after 15 s in another run. Of those, 0.3 were
+handshakes, because each idle coordinator opens its remaining probe connections at 4 per second. Handshakes
+are still half of the CPU time of a start.
+
 ## 1,000 machines
 
 A rehearsal with 100 workers formed and kept about 24,000 transactions/s after losing 10 machines. I gave
