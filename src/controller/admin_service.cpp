@@ -18,11 +18,11 @@ constexpr Duration kLoadTimeout = 2s;
 }  // namespace
 
 AdminService::AdminService(RpcNode& rpc_node, const ClusterState& state, const NodeMonitor& monitor,
-                           std::function<bool()> can_answer, std::function<void()> request_change)
+                           std::function<bool()> can_respond, std::function<void()> request_change)
     : rpc_node_(rpc_node),
       state_(state),
       monitor_(monitor),
-      can_answer_(std::move(can_answer)),
+      can_respond_(std::move(can_respond)),
       request_change_(std::move(request_change)) {
   rpc_node.register_handler<AdminRequest>([this](AdminRequest request, RpcCaller caller) {
     handle_request(std::move(request), caller);
@@ -31,7 +31,7 @@ AdminService::AdminService(RpcNode& rpc_node, const ClusterState& state, const N
 }
 
 void AdminService::handle_request(AdminRequest request, RpcCaller caller) {
-  if (!can_answer_()) {
+  if (!can_respond_()) {
     rpc_node_.send_response(caller, proto::AdminResponse());
   } else if (request.protocol_version() != kAdminProtocolVersion) {
     rpc_node_.send_error(caller, SqlError(SqlState::kFeatureNotSupported,
@@ -68,14 +68,14 @@ Task<> AdminService::prepare_request(AdminRequest request, RpcCaller caller) {
     co_await refresh_loads();
   }
   const auto moves = std::make_shared<std::vector<ShardMove>>();
-  if (needs_plan && can_answer_() && !state_.shards.empty()) {
+  if (needs_plan && can_respond_() && !state_.shards.empty()) {
     co_await rpc_node_.get_loop().run_blocking(
         BlockingPool::kBackground,
         [moves, balancer = create_balancer(state_, monitor_, loads_)]() mutable {
           *moves = plan_rebalance(balancer);
         });
   }
-  if (!can_answer_()) {
+  if (!can_respond_()) {
     rpc_node_.send_response(caller, proto::AdminResponse());
   } else if (kind == AdminRequest::PLAN_REBALANCE) {
     rpc_node_.send_response(caller, describe_moves(std::move(*moves)));
@@ -86,7 +86,7 @@ Task<> AdminService::prepare_request(AdminRequest request, RpcCaller caller) {
   }
 }
 
-void AdminService::answer_batch(const Batch& batch) {
+void AdminService::respond_to_batch(const Batch& batch) {
   for (size_t index = 0; index < batch.callers.size(); ++index) {
     const PendingOperation& pending = batch.operations[index];
     if (pending.refusal) {
@@ -111,7 +111,7 @@ Task<> AdminService::refresh_loads(NodeId worker_id) {
 Task<> AdminService::refresh_loads_for_evacuations() {
   while (true) {
     co_await rpc_node_.get_loop().sleep_for(kLoadRefreshInterval);
-    if (can_answer_() && std::ranges::any_of(state_.shards, [this](const auto& shard) {
+    if (can_respond_() && std::ranges::any_of(state_.shards, [this](const auto& shard) {
           return std::ranges::any_of(shard.replicas(), [this](NodeId id) {
             return !accepts_replicas(state_.nodes.at(id), monitor_);
           });

@@ -18,15 +18,15 @@ class AdminService {
     std::vector<RpcCaller> callers;
   };
 
-  // `state` and `monitor` are the controller's current ones. `can_answer` returns true if it leads
+  // `state` and `monitor` are the controller's current ones. `can_respond` returns true if it leads
   // and has heard from the nodes. `request_change` is called when a request has been queued.
   AdminService(RpcNode& rpc_node, const ClusterState& state, const NodeMonitor& monitor,
-               std::function<bool()> can_answer, std::function<void()> request_change);
+               std::function<bool()> can_respond, std::function<void()> request_change);
 
-  // Returns the queued requests. The caller passes them to answer_batch afterwards.
+  // Returns the queued requests. The caller passes them to respond_to_batch afterwards.
   Batch take_batch() { return std::exchange(batch_, {}); }
   // Call it once the change that handled `batch` is in the state, or has failed.
-  void answer_batch(const Batch& batch);
+  void respond_to_batch(const Batch& batch);
 
   // They are measured for each new request, and regularly while a worker is down or draining.
   [[nodiscard]] const ShardLoadSamples& get_loads() const { return loads_; }
@@ -45,7 +45,7 @@ class AdminService {
   RpcNode& rpc_node_;
   const ClusterState& state_;
   const NodeMonitor& monitor_;
-  std::function<bool()> can_answer_;
+  std::function<bool()> can_respond_;
   std::function<void()> request_change_;
   ShardLoadSamples loads_;
   Batch batch_;

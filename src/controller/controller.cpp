@@ -135,7 +135,7 @@ class Controller::Service {
         horizon_ = 0;
       }
       // These requests can be arbitrarily old. A client that still waits repeats its own.
-      admin_service_.answer_batch(admin_service_.take_batch());
+      admin_service_.respond_to_batch(admin_service_.take_batch());
       const std::optional<MetadataRecords> records = co_await store_.read_records(state_prefix_);
       if (!records.has_value()) continue;
       const uint64_t previous_version = state_.version;
@@ -159,7 +159,7 @@ class Controller::Service {
       is_change_requested_ = false;
       AdminService::Batch batch = admin_service_.take_batch();
       const bool is_written = co_await write_next_state(batch.operations);
-      admin_service_.answer_batch(batch);
+      admin_service_.respond_to_batch(batch);
       if (!is_written) break;
       if (is_change_requested_) continue;
       co_await change_requested_.wait_for_notification(loop_,
@@ -258,7 +258,7 @@ class Controller::Service {
     proto::NodeHeartbeatResponse response;
     if (!is_leader()) {
       if (get_node_role(heartbeat.node()) == NodeRole::kWorker) {
-        election_.record_unanswered_worker(heartbeat.node().id(), heartbeat.worker_count());
+        election_.record_rejected_worker(heartbeat.node().id(), heartbeat.worker_count());
       }
       return response;
     }

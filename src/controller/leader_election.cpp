@@ -12,7 +12,7 @@ constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
-constexpr Duration kUnansweredLifetime = 600ms;
+constexpr Duration kRejectionLifetime = 600ms;
 // Longer than the workers take to find a new leader.
 constexpr Duration kPreemptionDelay = 2s;
 
@@ -61,15 +61,15 @@ Task<bool> LeaderElection::acquire_leadership() {
   }
 }
 
-void LeaderElection::record_unanswered_worker(NodeId worker_id, size_t worker_count) {
+void LeaderElection::record_rejected_worker(NodeId worker_id, size_t worker_count) {
   if (worker_count == 0) return;
-  unanswered_times_[worker_id] = loop_.get_time();
+  rejection_times_[worker_id] = loop_.get_time();
   worker_count_ = worker_count;
 }
 
 bool LeaderElection::is_needed_by_majority() const {
-  const size_t count = std::ranges::count_if(unanswered_times_, [this](const auto& entry) {
-    return loop_.get_time() - entry.second < kUnansweredLifetime;
+  const size_t count = std::ranges::count_if(rejection_times_, [this](const auto& entry) {
+    return loop_.get_time() - entry.second < kRejectionLifetime;
   });
   return count > worker_count_ / 2;
 }

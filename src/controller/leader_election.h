@@ -22,7 +22,7 @@ class LeaderElection {
   Task<bool> acquire_leadership();
   // For a heartbeat that this process could not answer as the leader. Workers send those only while
   // no leader answers them, so a standby that hears from most of them replaces a running leader.
-  void record_unanswered_worker(NodeId worker_id, size_t worker_count);
+  void record_rejected_worker(NodeId worker_id, size_t worker_count);
   // Writes `values` and renews the lease. After false, call acquire_leadership and read the state
   // again: the write may have been applied.
   Task<bool> write_as_leader(MetadataRecords values);
@@ -42,7 +42,7 @@ class LeaderElection {
   std::string expected_value_;
   uint64_t write_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();
-  std::map<NodeId, TimePoint> unanswered_times_;
+  std::map<NodeId, TimePoint> rejection_times_;
   size_t worker_count_ = 0;
 };
 

@@ -119,7 +119,7 @@ class MovePlanner {
       const proto::ClusterNodeRecord& node = change_.get_node(id);
       const bool is_copy_target =
           move.phase() != ShardMove::TRANSFERRING && !contains_id(move.old_replicas(), id);
-      if (change_.monitor.get_silence(node) >= kTargetTimeout) {
+      if (change_.monitor.get_heartbeat_age(node) >= kTargetTimeout) {
         return fmt::format(R"(worker "{}" is down)", node.name());
       }
       if (is_copy_target && node.is_draining()) {

@@ -177,7 +177,7 @@ bool NodeMonitor::is_stalled(const proto::ClusterNodeRecord& primary, ShardId sh
          status->heartbeat_time - start_time->second >= kStallTimeout;
 }
 
-Duration NodeMonitor::get_silence(const proto::ClusterNodeRecord& node) const {
+Duration NodeMonitor::get_heartbeat_age(const proto::ClusterNodeRecord& node) const {
   const auto entry = statuses_.find(node.id());
   return entry == statuses_.end() ? time_ : time_ - entry->second.heartbeat_time;
 }

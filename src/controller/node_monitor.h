@@ -66,7 +66,7 @@ class NodeMonitor {
   // True if `primary` has reported for several seconds that it cannot serve `shard_id`.
   [[nodiscard]] bool is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id) const;
   // Returns the time since the last heartbeat of any process of `node`, or since the election.
-  [[nodiscard]] Duration get_silence(const proto::ClusterNodeRecord& node) const;
+  [[nodiscard]] Duration get_heartbeat_age(const proto::ClusterNodeRecord& node) const;
   // Returns 0 if `node` has not reported.
   [[nodiscard]] uint64_t get_free_byte_count(const proto::ClusterNodeRecord& node) const;
   // Returns the report of `primary` on this version of `shard`, or null.

@@ -17,7 +17,7 @@ namespace {
 
 constexpr Duration kHeartbeatTimeout = 2s;
 // Heartbeats go to every controller once the leader has not answered for this long.
-constexpr Duration kLeaderSilenceTimeout = 500ms;
+constexpr Duration kLeaderResponseTimeout = 500ms;
 constexpr Duration kMissingLeaderLogInterval = 5s;
 constexpr Duration kFreeSpaceInterval = 1s;
 constexpr Duration kHandoverTimeout = 10s;
@@ -199,7 +199,7 @@ class HeartbeatClient final : public ClusterClient {
 
   void send_request() {
     const TimePoint now = loop_.get_time();
-    if (now - leader_response_time_ > kLeaderSilenceTimeout) {
+    if (now - leader_response_time_ > kLeaderResponseTimeout) {
       leader_index_.reset();
       if (is_coordinator() && !map_->shards.empty()) request_map_from_worker();
     }

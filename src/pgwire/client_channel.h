@@ -69,8 +69,6 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void set_disconnect_handler(Callback handler);
   // Ends all waits for input, and discards the input that has not been taken.
   void stop_input();
-  // True after a failed write. Further output is discarded.
-  [[nodiscard]] bool is_broken() const { return is_broken_; }
 
  private:
   void handle_readable() override;
@@ -93,6 +91,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   bool is_read_paused_ = false;
   bool has_input_ended_ = false;
   bool is_write_blocked_ = false;
+  // True after a failed write. Further output is discarded.
   bool is_broken_ = false;
   bool is_encrypted_ = false;
 };

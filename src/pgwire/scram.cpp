@@ -98,8 +98,8 @@ std::string generate_secure_bytes(size_t size) {
   return bytes;
 }
 
-std::string ScramExchange::answer_first_message(std::string_view message,
-                                                std::string_view server_nonce) {
+std::string ScramExchange::respond_to_first_message(std::string_view message,
+                                                    std::string_view server_nonce) {
   if (message.starts_with("n,a=") || message.starts_with("y,a=")) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "SCRAM authorization identities are not supported");
@@ -126,7 +126,7 @@ std::string ScramExchange::answer_first_message(std::string_view message,
   return reply;
 }
 
-std::string ScramExchange::answer_final_message(std::string_view message) {
+std::string ScramExchange::respond_to_final_message(std::string_view message) {
   const size_t proof_offset = message.rfind(",p=");
   std::string client_key;
   if (proof_offset == std::string_view::npos ||

@@ -40,9 +40,9 @@ class ScramExchange {
   explicit ScramExchange(const ScramVerifier& verifier) : verifier_(verifier) {}
 
   // Returns server-first-message. `server_nonce` must be printable and must not contain a comma.
-  std::string answer_first_message(std::string_view message, std::string_view server_nonce);
+  std::string respond_to_first_message(std::string_view message, std::string_view server_nonce);
   // Returns server-final-message, or an empty string if the client's proof is wrong.
-  std::string answer_final_message(std::string_view message);
+  std::string respond_to_final_message(std::string_view message);
 
  private:
   const ScramVerifier& verifier_;

@@ -120,9 +120,10 @@ Task<> authenticate_client(ClientChannel& channel, std::string_view user, bool i
   reader.require_end();
 
   ScramExchange exchange(verifier);
-  const std::string challenge = exchange.answer_first_message(first_message, server_nonce);
+  const std::string challenge = exchange.respond_to_first_message(first_message, server_nonce);
   MessageWriter(output, 'R').write_int32(kAuthenticationSaslContinue).write_bytes(challenge);
-  const std::string signature = exchange.answer_final_message(co_await read_sasl_response(channel));
+  const std::string signature =
+      exchange.respond_to_final_message(co_await read_sasl_response(channel));
   if (signature.empty() || !is_known_user) {
     throw SqlError(SqlState::kInvalidPassword, "password authentication failed for user \"{}\"",
                    user);

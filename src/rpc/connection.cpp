@@ -101,8 +101,8 @@ void RpcConnection::send_error(uint64_t request_id, const SqlError& error) {
 
 void RpcConnection::check_keepalive() {
   if (!is_established_ || is_closed_ || (!uses_keepalives_ && pending_calls_.empty())) return;
-  if (++silent_interval_count_ > kRpcSilenceTimeout / kRpcKeepaliveInterval) {
-    return close_connection(fmt::format("nothing received for {} ms", kRpcSilenceTimeout / 1ms));
+  if (++silent_interval_count_ > kRpcReceiveTimeout / kRpcKeepaliveInterval) {
+    return close_connection(fmt::format("nothing received for {} ms", kRpcReceiveTimeout / 1ms));
   }
   if (!uses_keepalives_) return;
   if (!is_incoming_ && pending_calls_.empty() &&

@@ -127,7 +127,7 @@ struct RpcCaller {
 //
 // Connections are symmetric: handlers also receive the messages that the accepting side sends with
 // send_to_connection. Both sides close a connection whose other side stops answering keepalives
-// for kRpcSilenceTimeout, so a call without a timeout still ends when its peer is gone. A node
+// for kRpcReceiveTimeout, so a call without a timeout still ends when its peer is gone. A node
 // that handles proto::RpcIdleQuery lets its callers close the connections that they do not use.
 class RpcNode {
  public:
@@ -176,7 +176,7 @@ class RpcNode {
                                       const RpcMessage& request) = 0;
 };
 
-inline constexpr Duration kRpcSilenceTimeout = 3s;
+inline constexpr Duration kRpcReceiveTimeout = 3s;
 
 // The RpcNodes of one process, which share one listening port.
 class RpcServer {

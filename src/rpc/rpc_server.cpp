@@ -64,7 +64,7 @@ class StreamRpcServer : public RpcServer {
     handshake.iterator = handshakes_.begin();
     handshake.stream = std::move(stream);
     handshake.stream->attach_to_loop(loop_, handshake);
-    handshake.timer_id = loop_.start_timer(loop_.get_time() + kRpcSilenceTimeout,
+    handshake.timer_id = loop_.start_timer(loop_.get_time() + kRpcReceiveTimeout,
                                            [this, &handshake] { end_handshake(handshake); });
   }
 
@@ -87,14 +87,14 @@ class StreamRpcServer : public RpcServer {
       if (status == FrameParseStatus::kComplete && frame.header.type == FrameType::kHandshake &&
           input.empty() &&
           message.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
-        answer_handshake(std::move(handshake.stream), message);
+        respond_to_handshake(std::move(handshake.stream), message);
       }
       break;
     }
     end_handshake(handshake);
   }
 
-  void answer_handshake(std::unique_ptr<Stream> stream, const proto::RpcHandshake& message) {
+  void respond_to_handshake(std::unique_ptr<Stream> stream, const proto::RpcHandshake& message) {
     if (const std::optional<std::string> reason = find_refusal_reason(message)) {
       if (loop_.get_time() >= next_log_time_) {
         next_log_time_ = loop_.get_time() + kRefusalLogInterval;

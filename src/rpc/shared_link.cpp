@@ -134,7 +134,7 @@ bool SharedLink::open_channel(EventLoop& caller_loop, Network::ConnectCallback& 
 
 void SharedLink::stop_link() {
   loop_.cancel_timer(flush_timer_id_);
-  loop_.cancel_timer(silence_timer_id_);
+  loop_.cancel_timer(receive_timer_id_);
   const std::lock_guard stream_lock(stream_mutex_);
   stream_.reset();
   const std::lock_guard lock(mutex_);
@@ -193,7 +193,7 @@ void SharedLink::attach_stream(std::unique_ptr<Stream> stream) {
   stream_ = std::move(stream);
   stream_->attach_to_loop(loop_, *this);
   stream_->limit_unsent_bytes(kMaxUnsentSocketSize);
-  schedule_silence_check();
+  schedule_receive_timeout();
   const std::lock_guard lock(mutex_);
   receive_time_ = loop_.get_time();
   for (PendingOpen& open : std::exchange(pending_opens_, {})) complete_open(std::move(open));
@@ -366,10 +366,10 @@ void SharedLink::append_chunk(const ChannelPointer& channel) {
 
 // The channels detect a failure sooner. This only releases a link that has failed or has no channel
 // left. It counts expirations, so that a stall of this process is one interval.
-void SharedLink::schedule_silence_check() {
-  silence_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcSilenceTimeout, [this] {
+void SharedLink::schedule_receive_timeout() {
+  receive_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcReceiveTimeout, [this] {
     if (++silent_interval_count_ > 2) return close_link("nothing received");
-    schedule_silence_check();
+    schedule_receive_timeout();
   });
 }
 

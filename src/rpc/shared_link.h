@@ -85,7 +85,7 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   // Returns the time of the next flush. If nothing is queued, it ends the pending flush instead.
   std::optional<TimePoint> finish_flush();
   void append_chunk(const ChannelPointer& channel);
-  void schedule_silence_check();
+  void schedule_receive_timeout();
   void close_link(const std::string& reason);
 
   SharedLinkOwner& owner_;
@@ -94,7 +94,7 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   ByteQueue input_;
   std::vector<std::unique_ptr<Stream>> accepted_channels_;
   TimerId flush_timer_id_ = 0;
-  TimerId silence_timer_id_ = 0;
+  TimerId receive_timer_id_ = 0;
   int silent_interval_count_ = 0;
   bool is_incoming_ = false;
 

@@ -20,14 +20,6 @@
 namespace tessera {
 namespace {
 
-// The usual soft limit of 1,024 descriptors is far below a node's connection count.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class AsioRuntime : public ProcessRuntime {
  public:
   explicit AsioRuntime(const ProcessRuntimeOptions& options)
@@ -146,6 +138,13 @@ class AsioRuntime : public ProcessRuntime {
 
 std::unique_ptr<ProcessRuntime> create_process_runtime(const ProcessRuntimeOptions& options) {
   return std::make_unique<AsioRuntime>(options);
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace tessera

@@ -51,4 +51,7 @@ class ProcessRuntime : public Runtime {
 // Throws std::system_error if `options.data_directory` cannot be created.
 std::unique_ptr<ProcessRuntime> create_process_runtime(const ProcessRuntimeOptions& options);
 
+// The usual soft limit of 1,024 descriptors is far below a node's connection count.
+void raise_descriptor_limit();
+
 }  // namespace tessera

@@ -44,7 +44,6 @@ class TaskGroup {
   // Resumes when all tasks have ended, and rethrows the earliest exception. The group can then be
   // used again.
   Awaiter wait_for_tasks() { return Awaiter(*this); }
-  [[nodiscard]] size_t get_running_count() const { return running_count_; }
   [[nodiscard]] bool has_failed() const { return first_error_ != nullptr; }
 
  private:

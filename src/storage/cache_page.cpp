@@ -112,7 +112,7 @@ void CachePage::compact_records(Timestamp horizon, size_t extra_size) {
   records.reserve(get_record_byte_count() + extra_size);
   for (size_t index = 0; index < slots_.size(); ++index) {
     const CachedRow row = get_row(index);
-    if (!row.value && row.can_answer(horizon)) continue;
+    if (!row.value && row.can_respond(horizon)) continue;
     const Slot& slot = slots_[index];
     slots.push_back({slot.head, static_cast<uint32_t>(records.size()), slot.size});
     records.append(records_, slot.offset, slot.size);

@@ -25,7 +25,7 @@ struct CachedRow {
   bool is_value_omitted = false;
 
   // False if a read at `snapshot` needs a version that the cache does not have.
-  [[nodiscard]] bool can_answer(Timestamp snapshot) const {
+  [[nodiscard]] bool can_respond(Timestamp snapshot) const {
     return commit_timestamp <= snapshot && !is_value_omitted;
   }
 };

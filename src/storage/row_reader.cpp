@@ -51,7 +51,7 @@ class RowReader::Scan {
       page.prefetch_row(index + kPrefetchDistance);
       const CachedRow row = page.get_row(index);
       if (is_last_page && !end.empty() && row.key >= end) break;
-      if (!row.can_answer(page_snapshot)) {
+      if (!row.can_respond(page_snapshot)) {
         start = row.key;
         return false;
       }
@@ -149,7 +149,7 @@ Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Tim
     if (index == page->get_row_count()) co_return RowVersion{};
     const CachedRow row = page->get_row(index);
     if (row.key != key) co_return RowVersion{};
-    if (row.can_answer(snapshot)) {
+    if (row.can_respond(snapshot)) {
       co_return RowVersion{row.commit_timestamp, std::optional<std::string>(row.value)};
     }
   }

@@ -1,23 +1,16 @@
 #include "cli/bench/benchmark_run.h"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <deque>
 #include <future>
 #include <thread>
 
 #include "cli/bench/client_group.h"
+#include "runtime/process_runtime.h"
 
 namespace tessera::bench {
 namespace {
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Calls `function` for each group on its own thread.
 template <typename Function>

@@ -152,8 +152,8 @@ Task<> run_commit_protocol(DriverSession& session) {
                                                      : commit_sequentially(session);
 }
 
-Task<proto::TransactionStatus> fetch_verdict(DriverContext& context, TransactionId id,
-                                             bool force_abort) {
+Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, TransactionId id,
+                                                        bool force_abort) {
   proto::ResolveRequest request;
   request.add_transaction_ids(id);
   request.set_force_abort(force_abort);
@@ -171,10 +171,12 @@ Task<proto::TransactionStatus> fetch_verdict(DriverContext& context, Transaction
 
 Task<Timestamp> resolve_commit(DriverSession& session) {
   const TransactionId id = session.transaction.id;
-  const proto::TransactionStatus verdict =
-      co_await fetch_verdict(session.context, id, /*force_abort=*/true);
-  if (verdict.code() == proto::TransactionStatus::COMMITTED) co_return verdict.commit_timestamp();
-  if (verdict.code() != proto::TransactionStatus::ABORTED) throw make_unknown_outcome_error(id);
+  const proto::TransactionStatus transaction_status =
+      co_await fetch_transaction_status(session.context, id, /*force_abort=*/true);
+  if (transaction_status.code() == proto::TransactionStatus::COMMITTED)
+    co_return transaction_status.commit_timestamp();
+  if (transaction_status.code() != proto::TransactionStatus::ABORTED)
+    throw make_unknown_outcome_error(id);
   send_abort(session.transaction);
   throw SqlError(SqlState::kSerializationFailure,
                  "could not commit: a shard of transaction {} lost its primary or its connection",

@@ -20,8 +20,8 @@ Task<> run_commit_protocol(DriverSession& session);
 void send_abort(const TransactionRecord& transaction);
 
 // Asks the home shard of `id` until it answers. Returns UNAVAILABLE after kUnavailableTimeout.
-Task<proto::TransactionStatus> fetch_verdict(DriverContext& context, TransactionId id,
-                                             bool force_abort);
+Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, TransactionId id,
+                                                        bool force_abort);
 
 // Forces the outcome of a commit request that got no answer, and returns the commit timestamp.
 // Throws 40001 after an abort, and 08007 if the home shard stays unavailable.

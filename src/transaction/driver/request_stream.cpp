@@ -78,7 +78,7 @@ uint64_t RequestStream::get_victim_rank() const {
          (is_retryable || is_revalidation ? kRetryableVictimRank : 0);
 }
 
-bool RequestStream::follows_unanswered_call() const {
+bool RequestStream::follows_call_without_response() const {
   return std::ranges::any_of(session_.streams, [this](const RequestStream* other) {
     return other != this && other->request_.takes_locks &&
            std::ranges::any_of(other->calls_, [](const auto& call) { return !call->result; });
@@ -169,7 +169,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_min_timestamp(session_.latest_timestamp);
   request.set_transaction_id(transaction.id);
   request.set_command_id(view_command_id_ != 0 ? view_command_id_ : command_id_);
-  request.set_is_pipelined(follows_unanswered_call());
+  request.set_is_pipelined(follows_call_without_response());
   session_.add_predecessor_ids(request);
   request.set_reports_reads(reports_reads_);
   fill_operation(request);

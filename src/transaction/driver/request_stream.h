@@ -55,7 +55,7 @@ class RequestStream final : public ShardStream {
   // Runs when the result arrives, because a pipelined stream is read only much later.
   void record_result(Call& call, RpcResult<proto::ExecuteResponse> result);
   // These two are true if another locking stream has such a call.
-  [[nodiscard]] bool follows_unanswered_call() const;
+  [[nodiscard]] bool follows_call_without_response() const;
   [[nodiscard]] bool follows_refused_call() const;
   // An error can reveal any row that the call could read.
   void record_failed_reads(const Call& call);

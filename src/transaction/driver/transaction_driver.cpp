@@ -228,9 +228,9 @@ class SessionTransaction final : public DistributedTransaction {
     if (co_await is_future_transaction_id(session_.context, id)) {
       throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
-    const proto::TransactionStatus verdict =
-        co_await fetch_verdict(session_.context, id, force_abort);
-    switch (verdict.code()) {
+    const proto::TransactionStatus transaction_status =
+        co_await fetch_transaction_status(session_.context, id, force_abort);
+    switch (transaction_status.code()) {
       case proto::TransactionStatus::IN_PROGRESS:
         co_return TransactionStatus::kInProgress;
       case proto::TransactionStatus::COMMITTED:

@@ -28,8 +28,8 @@ template <typename Request>
 void MessageReplayer::schedule_replay(const TappedFrame& frame) {
   std::optional<Request> request = frame.parse_request<Request>();
   if (!request) return;
-  // After kRpcSilenceTimeout, the original has arrived or never will.
-  const Duration delay = kRpcSilenceTimeout + simulator_.generate_duration(500ms, 4s);
+  // After kRpcReceiveTimeout, the original has arrived or never will.
+  const Duration delay = kRpcReceiveTimeout + simulator_.generate_duration(500ms, 4s);
   EventLoop& loop = process_.get_loop(0);
   loop.start_timer(
       loop.get_time() + delay, [this, &target = frame.target, request = std::move(*request)] {

@@ -17,14 +17,14 @@ TEST(Scram, AcceptsOnlyTheCorrectProofAndNonce) {
   const std::string nonce = "r=rOprNGfwEbeRWgbNEkqO" + server_nonce;
   const std::string proof = "HzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
   ScramExchange exchange(verifier);
-  EXPECT_EQ(exchange.answer_first_message("n,,n=user,r=rOprNGfwEbeRWgbNEkqO", server_nonce),
+  EXPECT_EQ(exchange.respond_to_first_message("n,,n=user,r=rOprNGfwEbeRWgbNEkqO", server_nonce),
             nonce + ",s=W22ZaJ0SNY7soEsUEjb6gQ==,i=4096");
-  EXPECT_EQ(exchange.answer_final_message("c=biws," + nonce + ",p=d" + proof),
+  EXPECT_EQ(exchange.respond_to_final_message("c=biws," + nonce + ",p=d" + proof),
             "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
-  EXPECT_EQ(exchange.answer_final_message("c=biws," + nonce + ",p=e" + proof), "");
-  EXPECT_THROW(exchange.answer_final_message("c=biws,r=other,p=d" + proof), SqlError);
-  EXPECT_THROW(exchange.answer_final_message("c=eSws," + nonce + ",p=d" + proof), SqlError);
-  EXPECT_THROW(exchange.answer_final_message("c=biws," + nonce + ",p="), SqlError);
+  EXPECT_EQ(exchange.respond_to_final_message("c=biws," + nonce + ",p=e" + proof), "");
+  EXPECT_THROW(exchange.respond_to_final_message("c=biws,r=other,p=d" + proof), SqlError);
+  EXPECT_THROW(exchange.respond_to_final_message("c=eSws," + nonce + ",p=d" + proof), SqlError);
+  EXPECT_THROW(exchange.respond_to_final_message("c=biws," + nonce + ",p="), SqlError);
 }
 
 }  // namespace

@@ -32,7 +32,6 @@ class IndexEntry {
   // Replaces the entry by that of `row`, which starts with the table's columns.
   void assign_row(const BoundIndex& index, std::span<const Value> row, std::string_view row_key,
                   EvaluationContext& context);
-  void clear_row() { key_.clear(); }
 
   // False if the row is outside a partial index.
   [[nodiscard]] bool is_present() const { return !key_.empty(); }
