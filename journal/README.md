@@ -33,7 +33,8 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [transport](transport.md) | Two machines share one paced connection. |
 | [fleet](fleet.md) | What limited 40 and 1,000 machines. |
-| [backup](backup.md) | A backup is `COPY` at one exported snapshot. |
+| [backup](backup.md) | A backup is `COPY` at one exported snapshot, and an incremental one is compressed against its base. |
+| [consistency-check](consistency-check.md) | Replicas are compared at a snapshot, without a log entry. |
 | [tls](tls.md) | Nodes authenticate each other, and encrypt between machines. |
 
 ## CPU, memory and storage

@@ -17,3 +17,19 @@ connections. An `ALTER TABLE` queued behind that lock, the backup's next connect
 behind the `ALTER`, and no deadlock detector could see the cycle through the client. The fault suite found it
 as a stall of 12 s. The backup now takes no lock for its rows. A rewritten table already refuses the old
 snapshot, and a final comparison of OIDs and column numbers detects renames.
+
+## Parallel parts and incremental backups
+
+One `COPY` per table tied a large table to one coordinator loop. `COPY ... (SHARD n)` now divides it into
+32 parts, each of which is repeated after a failover. A filter on `get_shard_id_for_distribution_column` would
+have needed no new option, but that function runs on the coordinator, so each part would have read all shards.
+
+| Option for incremental backups | Assessment |
+|---|---|
+| Read the versions newer than the base's snapshot | Saves time too, but needs every tombstone since the base, which garbage collection removes. |
+| Skip unchanged files | New orders go to random keys, so nearly every file of 2 MiB changes. |
+| **Compress each file with the base's file as its dictionary** | One library call, and independent of the servers' state. It still reads every row. |
+
+With the default marketplace (967 MB as text), the full backup took 124 MB. After about 10,000 transactions
+of the mix, the incremental one took 0.65 MB. A base must be a full backup, because a file can depend on
+three others, and a chain would multiply that.

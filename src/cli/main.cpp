@@ -6,6 +6,7 @@
 #include "cli/admin_command.h"
 #include "cli/backup/backup_commands.h"
 #include "cli/bench/bench_command.h"
+#include "cli/check_command.h"
 #include "cli/cluster/cluster_command.h"
 #include "cli/huge_pages.h"
 #include "cli/node_commands.h"
@@ -21,6 +22,7 @@ int main(int argc, char** argv) try {
   tessera::add_cluster_command(app);
   tessera::add_admin_command(app);
   tessera::add_backup_commands(app);
+  tessera::add_check_command(app);
   tessera::add_certificates_command(app);
   tessera::add_bench_command(app);
   tessera::add_node_commands(app);

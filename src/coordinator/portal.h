@@ -31,6 +31,8 @@ struct Portal {
   bool has_started = false;
   // A rollback to a savepoint with this number or a lower one closes the portal.
   uint64_t savepoint_number = 0;
+  // Set if `execution` does not use the transaction directly.
+  std::unique_ptr<ShardDispatcher> dispatcher;
   // Not null while rows remain to be read.
   std::unique_ptr<StatementExecution> execution;
   // For DECLARE: receives the rows instead of the client.

@@ -2,6 +2,7 @@
 
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
+#include "coordinator/copy/single_shard_dispatcher.h"
 
 namespace tessera {
 namespace {
@@ -111,6 +112,13 @@ class ResultWriter {
   uint64_t row_count_ = 0;
 };
 
+std::optional<ShardId> find_selected_shard(const SessionContext& session, const Portal& portal) {
+  const CompiledStatement& compiled = *portal.statement->compiled;
+  const auto* copy = compiled.find_node<ast::CopyStatement>();
+  if (copy == nullptr) return std::nullopt;
+  return find_copied_shard(*copy, compiled.relations, session.loop.cluster_view.get_shard_count());
+}
+
 void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
   const std::shared_ptr<const StatementPlan>& plan = portal.statement->compiled->plan;
   if (plan->takes_locks) {
@@ -122,7 +130,15 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
     portal.parameters[index] =
         decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index], {});
   }
-  portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+  if (const std::optional<ShardId> shard_id = find_selected_shard(session, portal)) {
+    portal.execution.reset();
+    portal.dispatcher = std::make_unique<SingleShardDispatcher>(
+        session.transaction.get_distributed_transaction(), *shard_id);
+    session.transaction.begin_statement(is_last_statement);
+    portal.execution = session.transaction.start_execution(plan, {}, *portal.dispatcher);
+  } else {
+    portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+  }
   if (portal.view) {
     session.transaction.get_distributed_transaction().adopt_statement_view(*portal.view);
   }

@@ -9,6 +9,7 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/indexes/index_storage.h"
+#include "coordinator/replica_check.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/system_catalogs/catalog_functions.h"
@@ -96,17 +97,21 @@ Task<Value> create_reference_table(Call call) {
   co_return make_void();
 }
 
-Task<Value> check_table_indexes(Call call) {
-  if (call.session.statement_uses_tables) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "tessera_check_indexes() in a statement that uses a table is not supported");
-  }
+template <auto kCheckTable>
+Task<Value> run_table_check(Call call) {
+  reject_statement_with_tables(call.session, call.function.name);
   const ast::TableName name = parse_table_name(call.get_text(0));
   const DescriptorPtr table =
       co_await call.session.catalog.find_table(name, SessionCatalog::Source::kCatalog);
   if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
   (co_await call.session.access.load_rights()).require_ownership(*table);
-  co_return Value::from_integer(co_await check_indexes(call.session, table));
+  co_return Value::from_integer(co_await kCheckTable(call.session, table));
+}
+
+Task<Value> run_catalog_check(Call call) {
+  reject_statement_with_tables(call.session, call.function.name);
+  (co_await call.session.access.load_rights()).require_superuser("check the catalog");
+  co_return Value::from_integer(co_await check_catalog_replicas(call.session));
 }
 
 Task<Value> get_current_transaction_id(Call call) {
@@ -397,7 +402,10 @@ FunctionTable::FunctionTable() {
                  reserve_transaction_id);
   }
 
-  add_function("tessera_check_indexes", {kText}, kInt8, kVolatile, check_table_indexes);
+  add_function("tessera_check_indexes", {kText}, kInt8, kVolatile, run_table_check<check_indexes>);
+  add_function("tessera_check_replicas", {kText}, kInt8, kVolatile,
+               run_table_check<check_table_replicas>);
+  add_function("tessera_check_replicas", {}, kInt8, kVolatile, run_catalog_check);
   add_function("tessera_next_xact_id", {}, kInt8, kVolatile, reserve_transaction_id);
   add_function("pg_current_xact_id", {}, kXid8, kStable, get_current_transaction_id);
   add_function("txid_current", {}, kInt8, kStable, get_current_transaction_id);

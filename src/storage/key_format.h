@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "storage/mvcc_store.h"
+#include "types/byte_order.h"
 
 // The stored format. Integers are big-endian.
 //
@@ -37,15 +38,9 @@ inline constexpr char kRecordKind = 0;
 inline constexpr char kVersionKind = 1;
 inline constexpr size_t kTablePrefixSize = 14;
 
-template <typename Integer>
-void append_big_endian(std::string& key, Integer value) {
-  boost::endian::native_to_big_inplace(value);
-  key.append(reinterpret_cast<const char*>(&value), sizeof(value));
-}
-
 inline std::string make_prefix(char space, uint32_t id) {
   std::string prefix(1, space);
-  append_big_endian(prefix, id);
+  append_big_endian(id, sizeof(id), prefix);
   return prefix;
 }
 
@@ -79,12 +74,12 @@ inline std::string make_record_prefix(RecordSpace space, ShardId shard_id) {
 
 inline std::string make_table_prefix(TableShard table) {
   std::string prefix = make_shard_prefix(table.shard_id) + key_format_internal::kVersionKind;
-  key_format_internal::append_big_endian(prefix, table.relation_id);
+  append_big_endian(table.relation_id, sizeof(RelationId), prefix);
   return prefix;
 }
 
 inline void append_timestamp(std::string& key, Timestamp timestamp) {
-  key_format_internal::append_big_endian(key, ~timestamp);
+  append_big_endian(~timestamp, kTimestampSize, key);
 }
 
 // Replaces `version_key`, reusing its capacity.

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sql/executor/spill/spill_storage.h"
+#include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 
 namespace tessera {
@@ -58,6 +59,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     WorkerLoop& loop = parts.loops.emplace_back(
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
+    register_checksum_service(rpc_node, store, loop.clock);
     loop_contexts.push_back(
         {.rpc_node = rpc_node,
          .cluster_view = cluster_view,

@@ -1,4 +1,4 @@
-"""`tessera backup` and `tessera restore`."""
+"""`tessera backup`, `tessera restore` and `tessera check`."""
 
 import shutil
 import subprocess
@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from local_cluster import TESSERA_BINARY, run_tessera, wait_until
@@ -114,7 +115,11 @@ def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
             with source.open_connection() as connection:
                 wait_until(lambda: connection.execute("SELECT 1 FROM inventory WHERE sold > 30")
                            .fetchone())
-            run_tessera("backup", tmp_path, env=environment)
+            run_tessera("backup", tmp_path / "full", env=environment)
+            output = run_tessera("check", env=environment).stdout
+            assert "ok     tessera.public.orders: replicas" in output
+            run_tessera("backup", "--base", tmp_path / "full", tmp_path / "incremental",
+                        env=environment)
         finally:
             is_finished.set()
             load.kill()
@@ -122,7 +127,7 @@ def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
     source.kill_nodes()
 
     target = create_cluster(workers=5, shards=16)
-    command = [TESSERA_BINARY, "restore", "--jobs=2", tmp_path]
+    command = [TESSERA_BINARY, "restore", "--jobs=2", tmp_path / "incremental"]
     with subprocess.Popen(command, env=target.get_environment()) as restore:
         wait_until(lambda: restore.poll() is not None or "1" in run_script(
             "SELECT 1 FROM orders LIMIT 1", target.get_environment()))
@@ -133,3 +138,84 @@ def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
     with target.open_connection() as connection:
         query = "SELECT count(*) FILTER (WHERE order_id < 100), count(*) > 100000 FROM orders"
         assert connection.execute(query).fetchone() == (100000, True)
+
+
+def load_documents(connection):
+    connection.execute("""
+        CREATE TABLE documents (id int PRIMARY KEY, body text);
+        SELECT create_distributed_table('documents', 'id');
+        INSERT INTO documents SELECT id, repeat(md5(id::text), 8)
+        FROM generate_series(2, 80000, 2) id
+    """)
+
+
+def assert_restored_documents(create_cluster, connection, *restore_arguments):
+    target = create_cluster(workers=3, shards=3)
+    run_tessera("restore", *restore_arguments, env=target.get_environment())
+    query = "SELECT count(*), md5(string_agg(id || body, '' ORDER BY id)) FROM documents"
+    with target.open_connection() as restored:
+        assert restored.execute(query).fetchone() == connection.execute(query).fetchone()
+
+
+def count_row_bytes(directory):
+    return sum(path.stat().st_size for path in directory.glob("*.zst"))
+
+
+def test_incremental_backup_stores_only_differences(create_cluster, tmp_path):
+    source = create_cluster(shards=2)
+    environment = source.get_environment()
+    full, incremental = tmp_path / "full", tmp_path / "incremental"
+    with source.open_connection() as connection:
+        load_documents(connection)
+        run_tessera("backup", full, env=environment)
+        connection.execute("""
+            UPDATE documents SET body = 'changed' WHERE id % 500 = 0 OR id > 79990;
+            DELETE FROM documents WHERE id BETWEEN 10000 AND 45000;
+            INSERT INTO documents SELECT id, 'new' FROM generate_series(1, 80000, 400) id
+        """)
+        run_tessera("backup", "--base", full, incremental, env=environment)
+        assert count_row_bytes(incremental) < count_row_bytes(full) / 10
+        result = run_tessera("backup", "--base", incremental, tmp_path / "third", env=environment,
+                             check=False)
+        assert "needs a full backup" in result.stderr
+
+        moved = full.rename(tmp_path / "moved")
+        run_tessera("backup", full, env=environment)
+        result = run_tessera("restore", "--verify-only", incremental, check=False)
+        assert result.returncode == 1 and "full/0000" in result.stderr
+        assert_restored_documents(create_cluster, connection, "--base", moved, incremental)
+
+
+def test_backup_continues_after_a_worker_is_killed(create_cluster, tmp_path):
+    source = create_cluster(shards=32)
+    with source.open_connection() as connection:
+        load_documents(connection)
+        command = [TESSERA_BINARY, "backup", "--jobs=1", tmp_path]
+        with subprocess.Popen(command, env=source.get_environment()) as backup:
+            wait_until(lambda: backup.poll() is not None or (tmp_path / "00000003.zst").exists())
+            source.kill_nodes("worker-2")
+        assert backup.returncode == 0
+        assert_restored_documents(create_cluster, connection, tmp_path)
+
+
+def test_copy_reads_one_shard(cluster):
+    with cluster.open_connection() as connection:
+        connection.execute("""
+            CREATE TABLE local AS SELECT 1 id;
+            CREATE TABLE numbers (id int PRIMARY KEY);
+            SELECT create_distributed_table('numbers', 'id');
+            INSERT INTO numbers SELECT generate_series(1, 200)
+        """)
+        with connection.cursor().copy("COPY numbers TO STDOUT (SHARD 3)") as copy:
+            copied_rows = list(copy.rows())
+        assert copied_rows == connection.execute(
+            "SELECT id::text FROM generate_series(1, 200) id"
+            " WHERE get_shard_id_for_distribution_column('numbers', id) = 3").fetchall() != []
+        for command, sqlstate in [("numbers TO STDOUT (SHARD 9999)", "22023"),
+                                  ("numbers TO STDOUT (SHARD 'x')", "22023"),
+                                  ("numbers FROM STDIN (SHARD 0)", "0A000"),
+                                  ("local TO STDOUT (SHARD 0)", "0A000"),
+                                  ("(TABLE numbers) TO STDOUT (SHARD 0)", "0A000")]:
+            with pytest.raises(psycopg.Error) as error:
+                connection.execute(f"COPY {command}")
+            assert error.value.sqlstate == sqlstate

@@ -5,39 +5,36 @@
 #include <re2/re2.h>
 
 #include <deque>
-#include <future>
 #include <set>
+#include <thread>
 
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/client_program.h"
-#include "cli/backup/parallel_jobs.h"
-#include "cli/backup/sql_connection.h"
+#include "cli/backup/row_file_writer.h"
 #include "cli/local_files.h"
+#include "cli/parallel_jobs.h"
+#include "cli/sql_connection.h"
 #include "runtime/posix_file_system.h"
 
 namespace tessera::backup {
 namespace {
 
-// A restore loads each file in one transaction.
-constexpr size_t kMaxFileSize = size_t{2} << 20;
-constexpr uint64_t kMaxFileRowCount = 16384;
+// A distributed table with more rows than this is read in up to kMaxPartCount ranges of shards.
+constexpr int kMaxSmallTableRowCount = 16384;
+constexpr size_t kMaxPartCount = 32;
 
-constexpr const char* kUserRelationCondition =
-    "relpersistence <> 't' AND relnamespace NOT IN "
-    "('pg_catalog'::regnamespace, 'information_schema'::regnamespace)";
-
-// Returns each table's identity, which only ADD COLUMN extends without changing it, and its COPY
-// target.
+// Returns each table's identity, which only ADD COLUMN extends without changing it, its COPY
+// target and its name.
 SqlConnection::Rows list_tables(SqlConnection& connection) {
-  return connection.run_query(
-      fmt::format("SELECT ROW(oid, oid::regclass)::text || coalesce("
-                  "string_agg(ROW(attnum, attname)::text, '' ORDER BY attnum), ''), "
-                  "oid::regclass::text || coalesce("
-                  "' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', '') "
-                  "FROM pg_class LEFT JOIN pg_attribute "
-                  "ON attrelid = oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' "
-                  "WHERE relkind = 'r' AND {} GROUP BY oid ORDER BY 1",
-                  kUserRelationCondition));
+  return connection.run_query(fmt::format(
+      "SELECT ROW(oid, oid::regclass)::text || coalesce("
+      "string_agg(ROW(attnum, attname)::text, '' ORDER BY attnum), ''), "
+      "oid::regclass::text || coalesce("
+      "' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', ''), oid::regclass "
+      "FROM pg_class LEFT JOIN pg_attribute "
+      "ON attrelid = oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' "
+      "WHERE relkind = 'r' AND {} GROUP BY oid ORDER BY 1",
+      kUserRelationCondition));
 }
 
 std::string join_commands(const SqlConnection::Rows& rows) {
@@ -92,23 +89,16 @@ void save_schema(SqlConnection& connection, const std::string& snapshot_id,
       directory.add_file(print_entries(other_entries) + dump_sequence_values(connection));
 }
 
-void save_rows(SqlConnection& connection, BackupDirectory& directory, ProgressMeter& progress,
-               TableBackup& table) {
-  std::string rows;
-  std::future<BackupFile> pending_file;
-  const auto flush_rows = [&] {
-    if (pending_file.valid()) table.files.push_back(pending_file.get());
-    if (rows.empty()) return;
-    progress.add_bytes(rows.size());
-    pending_file = std::async(std::launch::async, [&directory, contents = std::exchange(rows, {})] {
-      return directory.add_file(contents);
-    });
-  };
-  connection.read_table(table.copy_target, [&](std::string_view row) {
-    rows += row;
-    if (++table.row_count % kMaxFileRowCount == 0 || rows.size() >= kMaxFileSize) flush_rows();
-  });
-  while (!rows.empty() || pending_file.valid()) flush_rows();
+// Returns the files of the same part in the base backup.
+std::span<const BackupFile> find_base_files(const Manifest& base, const std::string& database_name,
+                                            const TableBackup& table, size_t part_index) {
+  const auto database = std::ranges::find(base.databases, database_name, &DatabaseBackup::name);
+  if (database == base.databases.end()) return {};
+  const auto base_table =
+      std::ranges::find(database->tables, table.copy_target, &TableBackup::copy_target);
+  if (base_table == database->tables.end() || base_table->parts.size() != table.parts.size())
+    return {};
+  return base_table->parts[part_index];
 }
 
 // An open transaction that holds a database's snapshot. It locks no table, because writers and the
@@ -125,23 +115,87 @@ class DatabaseSnapshot {
     for (const auto& table : list_tables(connection_)) {
       table_identities_.push_back(table[0]);
       database_.tables.push_back({.copy_target = table[1]});
+      table_names_.push_back(table[2]);
     }
     save_schema(connection_, snapshot_id_, directory, database_);
   }
 
-  DatabaseBackup save_tables(size_t thread_count, ProgressMeter& progress) {
-    run_parallel_jobs(
-        database_.tables.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
-          SqlConnection reader(database_.name);
-          reader.run_query(
-              fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
-          save_rows(reader, directory_, progress, database_.tables[index]);
-        });
+  DatabaseBackup save_tables(const Manifest& base, size_t thread_count, ProgressMeter& progress) {
+    std::vector<Part> parts;
+    read_with_retries([&](SqlConnection& reader) { parts = divide_tables(reader); });
+    run_parallel_jobs(parts.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
+      const Part& part = parts[index];
+      read_with_retries([&](SqlConnection& reader) {
+        RowFileWriter writer(
+            directory_, find_base_files(base, database_.name, part.table, part.index), progress);
+        for (const std::string& options : part.copy_options) {
+          reader.read_rows(fmt::format("COPY {} TO STDOUT {}", part.table.copy_target, options),
+                           [&](std::string_view row) { writer.append_row(row); });
+        }
+        part.table.parts[part.index] = writer.finish_files();
+      });
+    });
     check_table_identities();
     return database_;
   }
 
  private:
+  struct Part {
+    TableBackup& table;
+    // An index in TableBackup::parts.
+    size_t index = 0;
+    // The options of each COPY. One shard gives its rows in key order, on which the size of an
+    // incremental backup depends.
+    std::vector<std::string> copy_options{};
+  };
+
+  std::vector<Part> divide_tables(SqlConnection& reader) {
+    const size_t shard_count =
+        std::stoul(reader.fetch_value("SELECT count(*) FROM tessera_shards"));
+    std::set<std::string> distributed_names;
+    for (const auto& row :
+         reader.run_query("SELECT table_name FROM tessera_tables WHERE table_type = 'distributed'"))
+      distributed_names.insert(row[0]);
+    std::vector<Part> parts;
+    for (size_t table_index = 0; table_index < table_names_.size(); ++table_index) {
+      TableBackup& table = database_.tables[table_index];
+      const std::string& name = table_names_[table_index];
+      if (!distributed_names.contains(name) ||
+          reader
+              .run_query(
+                  fmt::format("SELECT FROM {} OFFSET {} LIMIT 1", name, kMaxSmallTableRowCount))
+              .empty()) {
+        table.parts.resize(1);
+        parts.push_back({table, 0, {""}});
+        continue;
+      }
+      table.parts.resize(std::min(shard_count, kMaxPartCount));
+      for (size_t index = 0, shard_id = 0; index < table.parts.size(); ++index) {
+        Part& part = parts.emplace_back(table, index);
+        for (; shard_id * table.parts.size() / shard_count == index; ++shard_id)
+          part.copy_options.push_back(fmt::format("(SHARD {})", shard_id));
+      }
+    }
+    return parts;
+  }
+
+  // Calls `read_data` with a new connection at the snapshot, and again after a failover.
+  void read_with_retries(absl::FunctionRef<void(SqlConnection&)> read_data) const {
+    for (int attempt_count = 1;; ++attempt_count) {
+      try {
+        SqlConnection reader(database_.name);
+        reader.run_query(
+            fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
+        return read_data(reader);
+      } catch (const QueryError& error) {
+        if (error.kind != bench::ErrorKind::kRetryable || attempt_count == kMaxAttemptCount) throw;
+      }
+      std::this_thread::sleep_for(kRetryDelay);
+      // A rewritten table gives 40001 in every attempt.
+      check_table_identities();
+    }
+  }
+
   // After a rename, COPY can have read another table or column than the schema describes.
   void check_table_identities() const {
     std::set<std::string> current_identities;
@@ -162,7 +216,9 @@ class DatabaseSnapshot {
   DatabaseBackup database_;
   SqlConnection connection_;
   std::string snapshot_id_;
+  // Both are parallel to DatabaseBackup::tables.
   std::vector<std::string> table_identities_;
+  std::vector<std::string> table_names_;
 };
 
 // The bootstrap user exists in every cluster, and its password is not in the catalog.
@@ -175,24 +231,38 @@ std::string dump_roles(SqlConnection& connection) {
   return script;
 }
 
+Manifest read_base_manifest(const std::filesystem::path& path) {
+  if (path.empty()) return {};
+  Manifest base = BackupDirectory(path).read_manifest();
+  if (!base.base_directory.empty()) {
+    throw std::runtime_error(fmt::format(
+        R"(--base needs a full backup, but "{}" is incremental; its base is "{}")", path.string(),
+        std::filesystem::weakly_canonical(path / base.base_directory).string()));
+  }
+  return base;
+}
+
 }  // namespace
 
-void create_backup(const std::filesystem::path& path, size_t thread_count) {
+void create_backup(const BackupOptions& options) {
+  const std::filesystem::path& path = options.path;
+  const Manifest base = read_base_manifest(options.base_path);
   SqlConnection connection("");
   create_private_directory(path);
   if (!std::filesystem::is_empty(path)) {
     throw std::runtime_error(fmt::format(R"(directory "{}" is not empty)", path.string()));
   }
-  BackupDirectory directory(path);
+  BackupDirectory directory(path, options.base_path);
   ProgressMeter progress("Saved", 0);
   std::deque<DatabaseSnapshot> snapshots;
-  for (const auto& row : connection.run_query("SELECT datname FROM pg_database ORDER BY 1")) {
-    snapshots.emplace_back(row[0], directory);
-  }
+  for (const std::string& name : list_databases()) snapshots.emplace_back(name, directory);
   // The roles are read after the schemas that name them.
   Manifest manifest{.roles = directory.add_file(dump_roles(connection))};
+  if (!options.base_path.empty())
+    manifest.base_directory = std::filesystem::relative(options.base_path, path);
   for (; !snapshots.empty(); snapshots.pop_front()) {
-    manifest.databases.push_back(snapshots.front().save_tables(thread_count, progress));
+    manifest.databases.push_back(
+        snapshots.front().save_tables(base, options.thread_count, progress));
   }
   directory.write_manifest(manifest);
   progress.print_progress();

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <filesystem>
+#include "cli/backup/backup_options.h"
 
 namespace tessera::backup {
 
 // Writes the roles, and one snapshot of each database, of the cluster that the PG* variables name
-// to the new or empty directory `path`. Throws std::runtime_error.
-void create_backup(const std::filesystem::path& path, size_t thread_count);
+// to the new or empty directory `options.path`. Throws std::runtime_error.
+void create_backup(const BackupOptions& options);
 
 }  // namespace tessera::backup

@@ -11,16 +11,18 @@
 
 namespace tessera::backup {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, size, checksum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableBackup, copy_target, row_count, files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, size, checksum, last_row_hash, base_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableBackup, copy_target, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseBackup, name, definitions, completion, tables)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, roles, databases)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, roles, databases, base_directory)
 
 namespace {
 
 constexpr int kFormatVersion = 1;
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kCompressionLevel = 1;
+// The window covers a file and its dictionary.
+constexpr int kIncrementalWindowLog = 24;
 
 uint64_t compute_checksum(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
@@ -32,28 +34,58 @@ uint64_t compute_checksum(std::string_view bytes) {
 
 }  // namespace
 
+std::vector<BackupFile> TableBackup::list_files() const {
+  std::vector<BackupFile> files;
+  for (const auto& part : parts) files.insert(files.end(), part.begin(), part.end());
+  return files;
+}
+
 std::vector<BackupFile> Manifest::list_files() const {
   std::vector<BackupFile> files = {roles};
   for (const DatabaseBackup& database : databases) {
     files.insert(files.end(), {database.definitions, database.completion});
     for (const TableBackup& table : database.tables) {
-      files.insert(files.end(), table.files.begin(), table.files.end());
+      std::ranges::move(table.list_files(), std::back_inserter(files));
     }
   }
   return files;
 }
 
-BackupFile BackupDirectory::add_file(std::string_view contents) {
+BackupFile BackupDirectory::add_file(std::string_view contents,
+                                     std::span<const BackupFile> base_files) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  const std::string dictionary = read_dictionary(base_files);
+  if (!dictionary.empty()) {
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kIncrementalWindowLog);
+    ZSTD_CCtx_refPrefix(context.get(), dictionary.data(), dictionary.size());
+  }
   std::string frame(ZSTD_compressBound(contents.size()), '\0');
-  const size_t frame_size = ZSTD_compress(frame.data(), frame.size(), contents.data(),
-                                          contents.size(), kCompressionLevel);
+  const size_t frame_size =
+      ZSTD_compress2(context.get(), frame.data(), frame.size(), contents.data(), contents.size());
   TESSERA_CHECK(ZSTD_isError(frame_size) == 0, "could not compress: {}",
                 ZSTD_getErrorName(frame_size));
   frame.resize(frame_size);
-  BackupFile file{fmt::format("{:08}.zst", file_count_++), contents.size(),
-                  compute_checksum(frame)};
+  BackupFile file{.name = fmt::format("{:08}.zst", file_count_++),
+                  .size = contents.size(),
+                  .checksum = compute_checksum(frame),
+                  .base_files = {base_files.begin(), base_files.end()}};
   replace_file(path_ / file.name, frame);
   return file;
+}
+
+void BackupDirectory::remove_file(const BackupFile& file) const {
+  std::error_code ignored_error;
+  std::filesystem::remove(path_ / file.name, ignored_error);
+}
+
+std::string BackupDirectory::read_dictionary(std::span<const BackupFile> base_files) const {
+  const BackupDirectory base(base_path_);
+  std::string dictionary;
+  for (const BackupFile& file : base_files) dictionary += base.read_contents(file);
+  return dictionary;
 }
 
 std::string BackupDirectory::read_contents(const BackupFile& file) const {
@@ -61,7 +93,12 @@ std::string BackupDirectory::read_contents(const BackupFile& file) const {
   const std::string frame = read_file(path);
   if (compute_checksum(frame) != file.checksum) throw_damage_error(path, "checksum mismatch");
   std::string contents(file.size, '\0');
-  if (ZSTD_decompress(contents.data(), contents.size(), frame.data(), frame.size()) != file.size) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                     ZSTD_freeDCtx);
+  const std::string dictionary = read_dictionary(file.base_files);
+  ZSTD_DCtx_refPrefix(context.get(), dictionary.data(), dictionary.size());
+  if (ZSTD_decompressDCtx(context.get(), contents.data(), contents.size(), frame.data(),
+                          frame.size()) != file.size) {
     throw_damage_error(path, "size mismatch");
   }
   return contents;

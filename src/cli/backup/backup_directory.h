@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,14 +16,19 @@ struct BackupFile {
   uint64_t size = 0;
   // XXH3 of the stored bytes.
   uint64_t checksum = 0;
+  // XXH3 of the last row, for a file with rows.
+  uint64_t last_row_hash = 0;
+  // Files of the base backup, whose concatenated contents are the frame's dictionary.
+  std::vector<BackupFile> base_files{};
 };
 
 struct TableBackup {
   // The qualified name and the column list, as COPY takes them.
   std::string copy_target;
-  uint64_t row_count = 0;
-  // Each has whole rows in COPY's text format.
-  std::vector<BackupFile> files;
+  // The files of each range of shards. Each has whole rows in COPY's text format.
+  std::vector<std::vector<BackupFile>> parts{};
+
+  [[nodiscard]] std::vector<BackupFile> list_files() const;
 };
 
 struct DatabaseBackup {
@@ -37,6 +43,8 @@ struct Manifest {
   // A psql script.
   BackupFile roles;
   std::vector<DatabaseBackup> databases;
+  // For an incremental backup: the path of its base, relative to its own directory.
+  std::string base_directory;
 
   [[nodiscard]] std::vector<BackupFile> list_files() const;
 };
@@ -44,10 +52,14 @@ struct Manifest {
 // The files of one backup. Thread-safe. Methods throw std::runtime_error that names the file.
 class BackupDirectory {
  public:
-  explicit BackupDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  // `base_path` is the directory of BackupFile::base_files.
+  explicit BackupDirectory(std::filesystem::path path, std::filesystem::path base_path = {})
+      : path_(std::move(path)), base_path_(std::move(base_path)) {}
 
   // The file is durable on return.
-  BackupFile add_file(std::string_view contents);
+  BackupFile add_file(std::string_view contents, std::span<const BackupFile> base_files = {});
+  // Ignores errors: a file that the manifest does not list is never read.
+  void remove_file(const BackupFile& file) const;
   // Verifies the checksum.
   [[nodiscard]] std::string read_contents(const BackupFile& file) const;
   // Call it last: a backup without a manifest is incomplete.
@@ -55,7 +67,10 @@ class BackupDirectory {
   [[nodiscard]] Manifest read_manifest() const;
 
  private:
+  [[nodiscard]] std::string read_dictionary(std::span<const BackupFile> base_files) const;
+
   std::filesystem::path path_;
+  std::filesystem::path base_path_;
   std::atomic<uint64_t> file_count_ = 0;
 };
 

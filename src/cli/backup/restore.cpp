@@ -9,19 +9,22 @@
 
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/client_program.h"
-#include "cli/backup/parallel_jobs.h"
-#include "cli/backup/sql_connection.h"
+#include "cli/parallel_jobs.h"
+#include "cli/sql_connection.h"
 
 namespace tessera::backup {
 namespace {
-
-constexpr int kMaxAttemptCount = 60;
-constexpr std::chrono::milliseconds kRetryDelay{500};
 
 uint64_t count_bytes(const Manifest& manifest) {
   uint64_t byte_count = 0;
   for (const BackupFile& file : manifest.list_files()) byte_count += file.size;
   return byte_count;
+}
+
+BackupDirectory open_directory(const BackupOptions& options, const Manifest& manifest) {
+  return BackupDirectory(options.path, options.base_path.empty()
+                                           ? options.path / manifest.base_directory
+                                           : options.base_path);
 }
 
 void run_script(const std::string& database, const std::string& script) {
@@ -33,15 +36,15 @@ void run_script(const std::string& database, const std::string& script) {
 // Returns the names of the cluster's databases. Throws if the cluster has been used.
 std::set<std::string> list_empty_databases() {
   std::set<std::string> names;
-  for (const auto& row : SqlConnection("").run_query("SELECT datname FROM pg_database")) {
-    const SqlConnection::Rows objects = SqlConnection(row[0]).run_query(
+  for (const std::string& name : list_databases()) {
+    const SqlConnection::Rows objects = SqlConnection(name).run_query(
         "SELECT 'relation ' || oid::regclass::text FROM pg_class WHERE oid >= 16384 UNION ALL "
         "SELECT 'role ' || rolname FROM pg_roles WHERE oid >= 16384");
     if (!objects.empty()) {
       throw std::runtime_error(fmt::format(
-          R"(a restore needs a new cluster, but database "{}" has {})", row[0], objects[0][0]));
+          R"(a restore needs a new cluster, but database "{}" has {})", name, objects[0][0]));
     }
-    names.insert(row[0]);
+    names.insert(name);
   }
   return names;
 }
@@ -80,30 +83,31 @@ void load_rows(SqlConnection& connection, const std::string& copy_target, const 
 void load_table(const BackupDirectory& directory, const std::string& database,
                 const TableBackup& table, size_t thread_count, ProgressMeter& progress) {
   std::vector<std::optional<SqlConnection>> connections(thread_count);
-  run_parallel_jobs(table.files.size(), thread_count, [&](size_t index, size_t thread_index) {
+  const std::vector<BackupFile> files = table.list_files();
+  run_parallel_jobs(files.size(), thread_count, [&](size_t index, size_t thread_index) {
     std::optional<SqlConnection>& connection = connections[thread_index];
     if (!connection) connection.emplace(database);
-    load_rows(*connection, table.copy_target, directory.read_contents(table.files[index]));
-    progress.add_bytes(table.files[index].size);
+    load_rows(*connection, table.copy_target, directory.read_contents(files[index]));
+    progress.add_bytes(files[index].size);
   });
 }
 
 }  // namespace
 
-void verify_backup(const std::filesystem::path& path, size_t thread_count) {
-  const BackupDirectory directory(path);
-  const Manifest manifest = directory.read_manifest();
+void verify_backup(const BackupOptions& options) {
+  const Manifest manifest = BackupDirectory(options.path).read_manifest();
+  const BackupDirectory directory = open_directory(options, manifest);
   const std::vector<BackupFile> files = manifest.list_files();
   ProgressMeter progress("Verified", count_bytes(manifest));
-  run_parallel_jobs(files.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
+  run_parallel_jobs(files.size(), options.thread_count, [&](size_t index, size_t /*thread_index*/) {
     progress.add_bytes(directory.read_contents(files[index]).size());
   });
   progress.print_progress();
 }
 
-void restore_backup(const std::filesystem::path& path, size_t thread_count) {
-  const BackupDirectory directory(path);
-  const Manifest manifest = directory.read_manifest();
+void restore_backup(const BackupOptions& options) {
+  const Manifest manifest = BackupDirectory(options.path).read_manifest();
+  const BackupDirectory directory = open_directory(options, manifest);
   const std::set<std::string> existing_databases = list_empty_databases();
   ProgressMeter progress("Restored", count_bytes(manifest));
   const auto read_script = [&](const BackupFile& file) {
@@ -118,7 +122,7 @@ void restore_backup(const std::filesystem::path& path, size_t thread_count) {
         RE2::Replace(&definitions, "\nCREATE DATABASE .*", "");
       run_script(*existing_databases.begin(), definitions);
       for (const TableBackup& table : database.tables) {
-        load_table(directory, database.name, table, thread_count, progress);
+        load_table(directory, database.name, table, options.thread_count, progress);
       }
       run_script(database.name, read_script(database.completion));
     }

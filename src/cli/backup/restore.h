@@ -1,15 +1,15 @@
 #pragma once
 
-#include <filesystem>
+#include "cli/backup/backup_options.h"
 
 // Both functions throw std::runtime_error.
 namespace tessera::backup {
 
-// Checks that the backup in `path` is complete, and the checksum of each of its files.
-void verify_backup(const std::filesystem::path& path, size_t thread_count);
+// Checks that the backup is complete, and the checksum of each of its files.
+void verify_backup(const BackupOptions& options);
 
-// Loads the verified backup in `path` into the cluster that the PG* variables name, which must have
+// Loads the verified backup into the cluster that the PG* variables name, which must have
 // no roles or relations of its own.
-void restore_backup(const std::filesystem::path& path, size_t thread_count);
+void restore_backup(const BackupOptions& options);
 
 }  // namespace tessera::backup

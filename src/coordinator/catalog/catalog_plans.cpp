@@ -4,12 +4,6 @@
 #include "sql/planner/planner.h"
 
 namespace tessera {
-namespace {
-
-constexpr RelationId kCatalogRelationId = 1;
-constexpr RelationId kSequenceStateRelationId = 2;
-
-}  // namespace
 
 std::shared_ptr<const StatementPlan> plan_internal_statement(
     std::string_view text, std::initializer_list<RelationDescriptor> tables) {

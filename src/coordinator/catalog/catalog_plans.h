@@ -6,6 +6,9 @@
 
 namespace tessera {
 
+inline constexpr RelationId kCatalogRelationId = 1;
+inline constexpr RelationId kSequenceStateRelationId = 2;
+
 // The catalog is a built-in table on shard 0 with one row per entry: the three fields of its
 // CatalogKey and its encoded RelationDescriptor. These are the plans that access it. In each one,
 // $1 to $3 are the key and $4 the descriptor; the queries return the descriptor.

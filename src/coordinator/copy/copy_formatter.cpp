@@ -1,15 +1,9 @@
 #include "coordinator/copy/copy_formatter.h"
 
-#include <boost/endian/conversion.hpp>
+#include "types/byte_order.h"
 
 namespace tessera {
 namespace {
-
-template <typename Integer>
-void append_big_endian(Integer value, std::string& output) {
-  boost::endian::native_to_big_inplace(value);
-  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
-}
 
 void append_text_field(const CopyOptions& options, std::string_view field, std::string& output) {
   for (const char byte : field) {
@@ -62,7 +56,7 @@ void append_copy_header(const CopyOptions& options, std::string& output) {
   if (options.format == CopyFormat::kBinary) {
     output += kBinaryCopySignature;
     // No flags and no header extension.
-    append_big_endian(uint64_t{0}, output);
+    append_big_endian(0, 8, output);
   } else if (options.header != CopyHeader::kNone) {
     std::vector<WireValue> names;
     names.reserve(options.columns.size());
@@ -77,15 +71,15 @@ void append_copy_row(const CopyOptions& options, std::span<const WireValue> fiel
     append_line(options, fields, false, output);
     return;
   }
-  append_big_endian(static_cast<int16_t>(fields.size()), output);
+  append_big_endian(fields.size(), 2, output);
   for (const WireValue& field : fields) {
-    append_big_endian(field ? static_cast<int32_t>(field->size()) : -1, output);
+    append_big_endian(field ? field->size() : UINT32_MAX, 4, output);
     output += field.value_or("");
   }
 }
 
 void append_copy_trailer(const CopyOptions& options, std::string& output) {
-  if (options.format == CopyFormat::kBinary) append_big_endian(int16_t{-1}, output);
+  if (options.format == CopyFormat::kBinary) append_big_endian(UINT16_MAX, 2, output);
 }
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include <algorithm>
@@ -22,7 +23,7 @@ void require_condition(bool condition, std::string_view message,
 OptionsByName index_options(std::span<const ast::Option> options) {
   constexpr std::string_view kNames[] = {"format",         "freeze",     "delimiter", "null",
                                          "header",         "quote",      "escape",    "force_quote",
-                                         "force_not_null", "force_null", "encoding"};
+                                         "force_not_null", "force_null", "encoding",  "shard"};
   OptionsByName indexed;
   for (const ast::Option& option : options) {
     if (std::ranges::count(kNames, option.name) == 0) {
@@ -125,6 +126,21 @@ void check_special_characters(const CopyOptions& resolved) {
 
 }  // namespace
 
+std::optional<ShardId> find_copied_shard(
+    const ast::CopyStatement& copy,
+    std::span<const std::shared_ptr<const RelationDescriptor>> relations, uint32_t shard_count) {
+  const std::optional<std::string> text = find_string_option(index_options(copy.options), "shard");
+  if (!text) return std::nullopt;
+  require_condition(!copy.table.name.empty() && relations.front()->is_hash_distributed(),
+                    "COPY shard available only for a distributed table");
+  ShardId shard_id = 0;
+  require_condition(
+      absl::SimpleAtoi(*text, &shard_id) && shard_id < shard_count,
+      fmt::format(R"(COPY shard must be between 0 and {}, not "{}")", shard_count - 1, *text),
+      SqlState::kInvalidParameterValue);
+  return shard_id;
+}
+
 CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_from,
                                  std::span<const std::string> column_names) {
   const OptionsByName indexed = index_options(options);
@@ -141,6 +157,8 @@ CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_f
   require_condition(is_csv || !indexed.contains("quote"), "COPY quote available only in CSV mode");
   require_condition(is_csv || !indexed.contains("escape"),
                     "COPY escape available only in CSV mode");
+  require_condition(!is_from || !indexed.contains("shard"),
+                    "COPY shard only available using COPY TO");
   resolved.delimiter = get_character_option(indexed, "delimiter", is_csv ? ',' : '\t');
   resolved.quote = get_character_option(indexed, "quote", '"');
   resolved.escape = get_character_option(indexed, "escape", resolved.quote);

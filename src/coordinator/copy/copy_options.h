@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/relation_descriptor.h"
 #include "sql/parser/ast.h"
 
 namespace tessera {
@@ -35,6 +36,11 @@ struct CopyOptions {
   std::string null_text = "\\N";
   std::vector<CopyColumn> columns;
 };
+
+// Returns the value of the SHARD option of a COPY TO that reads `relations`, or throws SqlError.
+std::optional<ShardId> find_copied_shard(
+    const ast::CopyStatement& copy,
+    std::span<const std::shared_ptr<const RelationDescriptor>> relations, uint32_t shard_count);
 
 // Applies PostgreSQL's defaults and rules to `options`, or throws SqlError.
 CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_from,

@@ -51,7 +51,9 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
   if (is_write || std::holds_alternative<ProjectNode>(operation) ||
       std::holds_alternative<AggregateNode>(operation)) {
     const auto* aggregate = std::get_if<AggregateNode>(&operation);
-    const bool uses_all = is_update || can_change_references(node) ||
+    const auto* task = std::get_if<IndexTaskNode>(&operation);
+    const bool uses_all = is_update || (task && task->kind == IndexTaskNode::Kind::kCheck) ||
+                          can_change_references(node) ||
                           (aggregate && aggregate->mode == AggregateMode::kFinal);
     is_used.assign(count_output_columns(*node.inputs[0]), uses_all);
   }

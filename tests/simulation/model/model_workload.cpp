@@ -110,8 +110,10 @@ Task<std::vector<std::string>> ModelWorkload::check_final_state(SqlClient& clien
   check_constraints(co_await client.execute_with_retries(kConstraintQuery));
   violations.insert(violations.end(), violations_.begin(), violations_.end());
   if (!violations.empty()) co_return violations;
-  for (const char* table : kAllTableNames)
+  for (const char* table : kAllTableNames) {
     co_await client.execute_with_retries(format_index_check(table));
+    co_await client.execute_with_retries(fmt::format("SELECT tessera_check_replicas('{}')", table));
+  }
   co_return violations;
 }
 

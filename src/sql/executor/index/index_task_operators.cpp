@@ -7,6 +7,7 @@
 #include "sql/executor/computation_step.h"
 #include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/restrictions.h"
 
 namespace tessera {
 namespace {
@@ -106,13 +107,13 @@ class CheckOperator final : public Operator {
   CheckOperator(const IndexTaskNode& node, const ScanNode& scan, OperatorPtr input,
                 ExecutionContext& context)
       : indexes_(node.indexes),
-        table_id_(scan.relation->id),
+        table_(*scan.relation),
         input_(std::move(input)),
         context_(context),
         totals_(node.indexes.size()) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
-    co_await context_.access->fix_snapshot(context_.access->get_shards().front(), table_id_);
+    co_await context_.access->fix_snapshot(context_.access->get_shards().front(), table_.id);
     for (bool has_more = true; has_more;) {
       has_more = co_await input_->read_batch(batch, kBatchRowCount);
       co_await ComputationStep(context_, [&] {
@@ -149,6 +150,12 @@ class CheckOperator final : public Operator {
 
   void add_row(std::span<const Value> row) {
     const ShardId shard_id = get_scanned_shard(row);
+    if (const ShardId expected_id = get_row_shard(table_, row, context_.shard_count);
+        shard_id != expected_id) {
+      throw SqlError(SqlState::kDataCorrupted,
+                     R"(shard {} has a row of table "{}" that belongs on shard {})", shard_id,
+                     table_.name, expected_id);
+    }
     for (size_t number = 0; number < indexes_.size(); ++number) {
       const BoundIndex& index = indexes_[number];
       Totals& totals = totals_[number];
@@ -178,7 +185,7 @@ class CheckOperator final : public Operator {
   }
 
   const IndexList& indexes_;
-  RelationId table_id_;
+  const RelationDescriptor& table_;
   OperatorPtr input_;
   ExecutionContext& context_;
   // Parallel to `indexes_`.

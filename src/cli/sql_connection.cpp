@@ -1,8 +1,8 @@
-#include "cli/backup/sql_connection.h"
+#include "cli/sql_connection.h"
 
 #include <absl/strings/str_replace.h>
 
-namespace tessera::backup {
+namespace tessera {
 
 std::string make_connection_string(const std::string& database) {
   if (database.empty()) return "";
@@ -29,9 +29,9 @@ SqlConnection::Rows SqlConnection::run_query(const std::string& sql) {
   return rows;
 }
 
-void SqlConnection::read_table(const std::string& table,
-                               absl::FunctionRef<void(std::string_view)> consume_row) {
-  run_query("COPY " + table + " TO STDOUT");
+void SqlConnection::read_rows(const std::string& command,
+                              absl::FunctionRef<void(std::string_view)> consume_row) {
+  run_query(command);
   while (true) {
     char* row = nullptr;
     const int size = PQgetCopyData(connection_.get(), &row, /*async=*/0);
@@ -52,11 +52,19 @@ void SqlConnection::write_table(const std::string& table, std::string_view rows)
 bench::ResultHandle SqlConnection::check_result(PGresult* result) {
   bench::ResultHandle handle(result);
   if (PQresultStatus(result) == PGRES_FATAL_ERROR) {
-    throw QueryError(bench::get_statement_error(connection_.get(), result));
+    throw QueryError(bench::get_statement_error(connection_.get(), result),
+                     PQresultErrorField(result, PG_DIAG_MESSAGE_DETAIL));
   }
   return handle;
 }
 
 void SqlConnection::finish_copy() { check_result(PQgetResult(connection_.get())); }
 
-}  // namespace tessera::backup
+std::vector<std::string> list_databases() {
+  std::vector<std::string> names;
+  for (auto& row : SqlConnection("").run_query("SELECT datname FROM pg_database ORDER BY 1"))
+    names.push_back(std::move(row[0]));
+  return names;
+}
+
+}  // namespace tessera

@@ -7,11 +7,20 @@
 
 #include "cli/bench/libpq_support.h"
 
-namespace tessera::backup {
+namespace tessera {
+
+inline constexpr const char* kConnectionHelp =
+    "The variables PGHOST, PGPORT, PGUSER and PGPASSWORD name a coordinator and a superuser.";
+// Selects the permanent relations of users in pg_class.
+inline constexpr const char* kUserRelationCondition =
+    "relpersistence <> 't' AND relnamespace NOT IN "
+    "('pg_catalog'::regnamespace, 'information_schema'::regnamespace)";
 
 struct QueryError : std::runtime_error {
-  explicit QueryError(const bench::StatementError& error)
-      : std::runtime_error(error.message), kind(error.get_kind()) {}
+  QueryError(const bench::StatementError& error, const char* error_detail)
+      : std::runtime_error(error_detail == nullptr ? error.message
+                                                   : error.message + "; " + error_detail),
+        kind(error.get_kind()) {}
   bench::ErrorKind kind;
 };
 
@@ -30,8 +39,9 @@ class SqlConnection {
   // Returns the rows of the last statement in `sql`.
   Rows run_query(const std::string& sql);
   std::string fetch_value(const std::string& sql) { return run_query(sql).at(0).at(0); }
-  // `table` is a table name with an optional column list. Rows are lines in COPY's text format.
-  void read_table(const std::string& table, absl::FunctionRef<void(std::string_view)> consume_row);
+  // `command` is a COPY TO STDOUT. Rows are lines in COPY's text format.
+  void read_rows(const std::string& command, absl::FunctionRef<void(std::string_view)> consume_row);
+  // `table` is a table name with an optional column list.
   void write_table(const std::string& table, std::string_view rows);
 
  private:
@@ -42,4 +52,7 @@ class SqlConnection {
   bench::ConnectionHandle connection_;
 };
 
-}  // namespace tessera::backup
+// Returns the names of the cluster's databases, sorted.
+std::vector<std::string> list_databases();
+
+}  // namespace tessera

@@ -6,7 +6,7 @@
 #include <functional>
 #include <string>
 
-namespace tessera::backup {
+namespace tessera {
 
 // Calls run_job(job_index, thread_index) for each job, on up to `thread_count` threads. After an
 // exception it starts no further job, and rethrows once the running ones have ended.
@@ -33,4 +33,4 @@ class ProgressMeter {
   std::atomic<int64_t> printed_second_ = 0;
 };
 
-}  // namespace tessera::backup
+}  // namespace tessera

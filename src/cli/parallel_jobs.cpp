@@ -1,4 +1,4 @@
-#include "cli/backup/parallel_jobs.h"
+#include "cli/parallel_jobs.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
@@ -6,7 +6,7 @@
 #include <future>
 #include <vector>
 
-namespace tessera::backup {
+namespace tessera {
 
 void run_parallel_jobs(size_t job_count, size_t thread_count,
                        const std::function<void(size_t, size_t)>& run_job) {
@@ -37,4 +37,4 @@ void ProgressMeter::print_progress() const {
              elapsed_time.count(), megabyte_count / elapsed_time.count());
 }
 
-}  // namespace tessera::backup
+}  // namespace tessera

@@ -1,0 +1,61 @@
+#include "worker/checksum_service.h"
+
+#include <xxhash.h>
+
+#include "transaction/replica_checksum.pb.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kScanRowCount = 1024;
+
+// A shard snapshot bypasses the row cache, so it shows the stored rows, and it is safe to read
+// while the replica is being copied or removed.
+Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, MvccStore& store,
+                                              const proto::ReplicaChecksumRequest& request) {
+  co_await store.limit_buffered_writes(request.shard_id(), /*min_share=*/0);
+  const auto shard_snapshot = store.create_shard_snapshot(request.shard_id());
+  TimeSlice time_slice(loop);
+  proto::ReplicaChecksum result;
+  uint64_t checksum = 0;
+  for (const RelationId relation_id : request.relation_ids()) {
+    for (std::optional<std::string> start = ""; start;) {
+      RowBuffer rows;
+      const KeyRange range{.start = std::move(*start)};
+      start = co_await store.scan_shard_snapshot(
+          *shard_snapshot, {.relation_id = relation_id, .shard_id = request.shard_id()}, range,
+          request.snapshot(), kScanRowCount, rows);
+      for (size_t index = 0; index < rows.get_row_count(); ++index) {
+        for (const std::string_view bytes : {rows.get_key(index), rows.get_value(index)})
+          checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
+      }
+      result.set_row_count(result.row_count() + rows.get_row_count());
+      co_await time_slice.yield_if_expired();
+    }
+  }
+  result.set_checksum(checksum);
+  co_return result;
+}
+
+Task<> send_checksum(RpcNode& rpc_node, MvccStore& store, proto::ReplicaChecksumRequest request,
+                     RpcCaller caller) {
+  try {
+    rpc_node.send_response(caller, co_await compute_checksum(rpc_node.get_loop(), store, request));
+  } catch (const SqlError& error) {
+    rpc_node.send_error(caller, error);
+  }
+}
+
+}  // namespace
+
+void register_checksum_service(RpcNode& rpc_node, MvccStore& store, HybridClock& clock) {
+  rpc_node.register_handler<proto::ReplicaChecksumRequest>(
+      [&](proto::ReplicaChecksumRequest request, RpcCaller caller) {
+        // As after any read, the primary prepares later transactions above the snapshot.
+        clock.observe_timestamp(request.snapshot());
+        rpc_node.get_loop().spawn_task(send_checksum(rpc_node, store, std::move(request), caller));
+      });
+}
+
+}  // namespace tessera
