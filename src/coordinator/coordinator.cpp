@@ -4,10 +4,10 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/catalog/cache_prefetch.h"
 #include "coordinator/catalog/invalidation.h"
-#include "coordinator/ddl/staging_records.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/locks/lock_announcements.h"
+#include "coordinator/progress/progress_views.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/shared_address.h"
 #include "coordinator/sql_session.h"
@@ -67,12 +67,10 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
-    if (index == 0) {
-      watch_for_abandoned_schemas(loop);
-      watch_for_abandoned_staging(loop);
-    }
+    if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     register_activity_handler(loop);
+    register_progress_handler(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }

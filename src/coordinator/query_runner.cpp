@@ -51,6 +51,7 @@ class ResultWriter {
           batch.get_row(index++), columns_, formats_, context);
       if (copy_options_) {
         append_copy_row(*copy_options_, values, copy_data_);
+        session_.progress.add_copied_data(1, copy_data_.size());
         send_copy_data();
       } else {
         session_.client.send_data_row(values);
@@ -81,6 +82,11 @@ class ResultWriter {
     copy_options_ =
         std::make_unique<CopyOptions>(resolve_copy_options(copy.options, false, column_names));
     formats_ = {kBinaryFormats, copy_options_->format == CopyFormat::kBinary ? 1U : 0U};
+    const auto& relations = compiled_.plan->relations;
+    copy_progress_ = std::make_unique<SessionProgress::Scope>(
+        session_.progress, "COPY TO",
+        copy.table.name.empty() || relations.empty() ? nullptr : relations.front().get());
+    session_.progress.start_phase("copying rows");
   }
 
   void start_result() {
@@ -108,6 +114,7 @@ class ResultWriter {
   const bool discards_rows_;
   const bool sends_description_;
   std::unique_ptr<CopyOptions> copy_options_;
+  std::unique_ptr<SessionProgress::Scope> copy_progress_;
   std::string copy_data_;
   uint64_t row_count_ = 0;
 };

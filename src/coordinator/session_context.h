@@ -10,6 +10,7 @@
 #include "coordinator/locks/access_share_locks.h"
 #include "coordinator/locks/advisory_locks.h"
 #include "coordinator/loop_context.h"
+#include "coordinator/progress/session_progress.h"
 #include "coordinator/session_activity.h"
 #include "coordinator/session_transaction.h"
 #include "coordinator/settings.h"
@@ -43,6 +44,7 @@ struct SessionContext final : SessionServices {
   SessionCatalog catalog;
   SessionSystemCatalog system_catalog{*this};
   SessionActivity activity{*this};
+  SessionProgress progress;
   CursorTable cursors;
   ForeignKeyEnforcer foreign_keys{*this};
   AdvisoryLocks advisory_locks{transaction, settings};

@@ -72,14 +72,15 @@ void reject_statement_with_tables(const SessionContext& session, std::string_vie
 }
 
 Task<Value> create_distributed_table(Call call) {
-  reject_statement_with_tables(call.session, "create_distributed_table");
+  reject_statement_with_tables(call.session, call.function.name);
   DescriptorPtr colocated_table;
   if (call.get_text(2) != "default" && call.get_text(2) != "none") {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
   }
   co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
   co_await distribute_table(call.session, parse_table_name(call.get_text(0)),
-                            std::string(call.get_text(1)), colocated_table);
+                            std::string(call.get_text(1)), colocated_table,
+                            call.function.name.ends_with("_concurrently"));
   co_return make_void();
 }
 
@@ -387,10 +388,12 @@ FunctionTable::FunctionTable() {
     definition.is_strict = model.is_strict;
     definition.default_arguments = model.default_arguments;
   }
-  auto& distribute = add_function("create_distributed_table", {kText, kText, kText}, kVoid,
-                                  kVolatile, create_distributed_table);
-  distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
-  distribute.default_arguments = {Value::from_string("default")};
+  for (const char* name : {"create_distributed_table", "create_distributed_table_concurrently"}) {
+    auto& distribute =
+        add_function(name, {kText, kText, kText}, kVoid, kVolatile, create_distributed_table);
+    distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
+    distribute.default_arguments = {Value::from_string("default")};
+  }
   add_function("undistribute_table", {kText}, kVoid, kVolatile, call_undistribute_table)
       .argument_names = {"table_name"};
   add_function("create_reference_table", {kText}, kVoid, kVolatile, create_reference_table);

@@ -18,6 +18,18 @@ Task<std::optional<Row>> read_first_row(StatementExecution& execution) {
   co_return first_row;
 }
 
+Task<std::vector<Row>> read_all_rows(StatementExecution& execution) {
+  std::vector<Row> rows;
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await execution.read_rows(batch, kNoRowLimit);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
+    }
+  }
+  co_return rows;
+}
+
 SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
   owner.is_in_statement_ = true;
   ++owner.statement_number_;
@@ -148,13 +160,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
   try {
     auto execution = start_statement(std::move(plan), std::move(parameters),
                                      create_function_context(), *separate_transaction_, services_);
-    RowBatch batch;
-    for (bool has_more = true; has_more;) {
-      has_more = co_await execution->read_rows(batch, kNoRowLimit);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
-      }
-    }
+    rows = co_await read_all_rows(*execution);
     execution.reset();
     co_await separate_transaction_->commit_transaction();
   } catch (const SqlError& error) {

@@ -14,6 +14,7 @@ namespace tessera {
 
 // Runs `execution` to its end and returns its first row, if any.
 Task<std::optional<Row>> read_first_row(StatementExecution& execution);
+Task<std::vector<Row>> read_all_rows(StatementExecution& execution);
 
 // Runs the plans of one session in its current transaction, and cancels them.
 class SessionTransaction {

@@ -5,6 +5,8 @@
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
 #include "transaction/participant/access/savepoints.h"
+#include "transaction/participant/bulk/change_requests.h"
+#include "transaction/participant/bulk/load_access.h"
 
 namespace tessera {
 namespace {
@@ -206,6 +208,10 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
       co_return co_await watch_transaction(context);
     case proto::ExecuteRequest::kWithdrawIncrements:
       co_return co_await execution.get_speculative_writer().withdraw_increments();
+    case proto::ExecuteRequest::kTrackChanges:
+      co_return start_change_tracking(context);
+    case proto::ExecuteRequest::kTakeChangedKeys:
+      co_return response.set_batch(co_await take_changed_keys(context));
     // These are complete.
     case proto::ExecuteRequest::kOpenRelation:
     case proto::ExecuteRequest::kWaitForWriters:
@@ -218,8 +224,11 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   absl::InlinedVector<std::string_view, 1> inputs;
   for (const auto& shard : request.shards()) inputs.push_back(shard.input());
   stream.has_started_program = true;
+  const auto load =
+      request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;
+  ShardAccess& access = load ? static_cast<ShardAccess&>(*load) : execution;
   const auto program = program_runner_.start_program(
-      request.run_program().program(), request.run_program().arguments(), inputs, stream.execution);
+      request.run_program().program(), request.run_program().arguments(), inputs, access);
   // The next batch is produced while the previous one travels.
   while (co_await program->produce_batch(*response.mutable_batch())) {
     co_await stream.execution.yield_if_needed();
@@ -231,6 +240,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     co_await send_batch(stream, response);
     response.Clear();
   }
+  if (load) co_await load->finish_writes();
 }
 
 Task<> ExecutionService::wait_for_caller(Stream& stream) {

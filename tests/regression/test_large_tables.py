@@ -37,6 +37,30 @@ def test_rewrites_keep_rows_and_indexes(server):
     assert last_id == ROW_COUNT
 
 
+def test_index_builds_exceed_memory(cluster):
+    session = cluster.open_session()
+    session.run_query(CREATE_ORDERS)
+    session.run_query("CREATE UNIQUE INDEX ON orders (code); CREATE INDEX ON orders (user_id)")
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    session.run_query("ALTER TABLE orders ADD UNIQUE (user_id); REINDEX TABLE orders")
+    session.run_query("ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES orders (user_id)")
+    # Each global index has two entries for a row.
+    assert session.fetch_value("SELECT tessera_check_indexes('orders')") == 5 * ROW_COUNT
+    result = session.try_query(f"CREATE UNIQUE INDEX ON orders ((id % {ROW_COUNT - 1}))")
+    assert (result.sqlstate, "=(1) is duplicated" in result.error_message) == ("23505", True)
+    assert session.fetch_value("SELECT count(*) FROM pg_indexes WHERE tablename = 'orders'") == 3
+
+
+def test_load_is_visible_to_the_snapshot_of_its_transaction(server):
+    session, reader = server.open_sessions(2)
+    session.run_query(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; {CREATE_ORDERS}")
+    session.run_query("DELETE FROM orders WHERE id = 1; CREATE UNIQUE INDEX ON orders (code)")
+    session.run_query("UPDATE orders SET user_id = 3 WHERE code = md5('2')")
+    assert session.run_query(SUMMARY_QUERY) == [(ROW_COUNT - 1, ID_SUM)]
+    session.run_query("COMMIT")
+    assert reader.run_query(SUMMARY_QUERY) == [(ROW_COUNT - 1, ID_SUM)]
+
+
 def test_rewrite_is_part_of_its_transaction(server):
     session, reader = server.open_sessions(2)
     session.run_query(CREATE_ORDERS)
@@ -108,7 +132,6 @@ def test_copy_keeps_a_concurrently_inserted_row(cluster):
 def test_cleanup_keeps_the_rows_of_an_open_transaction(cluster):
     session = cluster.open_session()
     session.run_query(f"BEGIN; {CREATE_ORDERS}")
-    # A coordinator looks for abandoned rows when it starts.
     cluster.kill_nodes("coordinator-2")
     cluster.start_nodes()
     session.run_query("COMMIT")

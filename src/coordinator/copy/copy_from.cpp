@@ -59,6 +59,7 @@ class ClientRowSource final : public RowSource {
   ClientRowSource(SessionContext& session, const PlannedCopy& copy, const CopyOptions& options,
                   LineNumberIndex& line_numbers)
       : client_(session.client),
+        progress_(session.progress),
         line_numbers_(line_numbers),
         copy_(copy),
         format_(get_field_format(options)),
@@ -72,6 +73,7 @@ class ClientRowSource final : public RowSource {
       if (is_input_finished_) co_return false;
       if (const std::optional<std::string_view> data = co_await client_.read_copy_data()) {
         parser_.append_input(*data);
+        progress_.add_copied_data(0, data->size());
         // Ending the batch lets the executor notice a cancellation, however long the line is.
         byte_count += data->size();
       } else {
@@ -95,6 +97,7 @@ class ClientRowSource final : public RowSource {
       throw;
     }
     line_numbers_.add_row(parser_.get_line_number());
+    progress_.add_copied_data(1, 0);
     const std::span<Value> row = batch.append_row();
     for (size_t index = 0; index < row.size(); ++index) {
       row[index] = decode_field(index);
@@ -129,6 +132,7 @@ class ClientRowSource final : public RowSource {
   }
 
   SessionClient& client_;
+  SessionProgress& progress_;
   LineNumberIndex& line_numbers_;
   const PlannedCopy& copy_;
   const WireFormat format_;
@@ -164,6 +168,8 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
                    "the current transaction");
   }
 
+  const SessionProgress::Scope progress(session.progress, "COPY FROM", copy.relation.get());
+  session.progress.start_phase("copying rows");
   LineNumberIndex line_numbers;
   ClientRowSource input(session, copy, options, line_numbers);
   session.statement_uses_tables = true;

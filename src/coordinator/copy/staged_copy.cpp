@@ -27,6 +27,7 @@ class CopyInsertion {
     if (!can_replace_table() || !co_await is_input_large() || !co_await is_table_empty())
       co_return co_await insert_directly();
     if (session_.catalog.has_created_relation(table_->id)) co_return co_await replace_table();
+    if (session_.transaction.is_repeatable_read()) co_return co_await insert_directly();
 
     const SettingValues& settings = session_.settings.get_values();
     rows_.start_recording(
@@ -56,7 +57,7 @@ class CopyInsertion {
  private:
   // Cursors and deferred checks can refer to the old relation.
   [[nodiscard]] bool can_replace_table() const {
-    return table_->id >= kFirstUserRelationId && can_stage_rows(session_, *table_) &&
+    return table_->id >= kFirstUserRelationId && can_load_indexes(table_->indexes) &&
            table_->foreign_keys.empty() && session_.cursors.is_empty() &&
            !session_.foreign_keys.get_deferred_checks().has_checks();
   }

@@ -144,6 +144,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     if (!statement.definition.if_not_exists)
       co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
     session.statement_uses_tables = true;
+    const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
     const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
     co_await session.access_share_locks.lock_tables(source.plan->relations);
     row_count = co_await load_new_table(session, *table, plan, parameters);

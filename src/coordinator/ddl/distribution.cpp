@@ -1,5 +1,6 @@
 #include "coordinator/ddl/distribution.h"
 
+#include "coordinator/ddl/concurrent_rewrite.h"
 #include "coordinator/ddl/table_storage.h"
 #include "types/distribution.h"
 
@@ -44,8 +45,10 @@ void assign_single_shard(const SessionContext& session, RelationDescriptor& tabl
 }
 
 Task<> distribute_table(SessionContext& session, ast::TableName name, std::string column_name,
-                        DescriptorPtr colocated_table) {
-  session.transaction.check_writable("create_distributed_table()");
+                        DescriptorPtr colocated_table, bool is_concurrent) {
+  const std::string command =
+      is_concurrent ? "create_distributed_table_concurrently" : "create_distributed_table";
+  session.transaction.check_writable(command + "()");
   const DescriptorPtr table = co_await lock_undistributed_table(session, name);
   const std::optional<uint32_t> column_index = table->find_column(column_name);
   if (!column_index) throw make_undefined_column_error(*table, column_name);
@@ -53,7 +56,12 @@ Task<> distribute_table(SessionContext& session, ast::TableName name, std::strin
   changed.placement = {.kind = RelationPlacement::Kind::kHashDistributed,
                        .distribution_column = *column_index};
   if (colocated_table) check_colocation(*table, *column_index, *colocated_table);
-  co_await rewrite_table(session, table, std::move(changed), "distributing");
+  const SessionProgress::Scope progress(session.progress, command, table.get());
+  if (is_concurrent) {
+    co_await rewrite_table_concurrently(session, table, changed.placement);
+  } else {
+    co_await rewrite_table(session, table, std::move(changed), "distributing");
+  }
 }
 
 Task<> undistribute_table(SessionContext& session, ast::TableName name) {
@@ -69,6 +77,7 @@ Task<> undistribute_table(SessionContext& session, ast::TableName name) {
                    table->name);
   }
   assign_single_shard(session, changed);
+  const SessionProgress::Scope progress(session.progress, "undistribute_table", table.get());
   co_await rewrite_table(session, table, std::move(changed), "undistributing");
 }
 

@@ -172,15 +172,20 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, 
   co_await stream->read_batch(batch);
 }
 
-Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
-                       std::string_view action, LockMode mode) {
-  // The rows must be read at a snapshot that is taken after the lock, unless nobody else can have
-  // written them.
+// The rows must be read at a snapshot that is taken after a lock, unless nobody else can have
+// written them.
+void require_latest_rows(const SessionContext& session, const RelationDescriptor& table,
+                         std::string_view action) {
   if (session.transaction.is_repeatable_read() && !session.catalog.has_created_relation(table.id)) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "{} an existing table under REPEATABLE READ is not supported", action)
         .with_hint("Use a READ COMMITTED transaction.");
   }
+}
+
+Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
+                       std::string_view action, LockMode mode) {
+  require_latest_rows(session, table, action);
   return change_version(session, table, table.version, table.version, mode);
 }
 
@@ -209,6 +214,8 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table) {
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
                                   RelationDescriptor changed, std::string_view action,
                                   ColumnValues new_values) {
+  const SessionProgress::Scope progress(session.progress, "ALTER TABLE", table.get());
+  session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
   changed.missing_values.clear();

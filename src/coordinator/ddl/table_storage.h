@@ -25,8 +25,11 @@ Task<> change_table_storage(SessionContext& session, const RelationDescriptor& t
                             RelationChange change);
 Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
 Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
-// Excludes all other writers from the table, so that later statements of this one see its
-// final rows. Throws 0A000, naming `action`, if the transaction's snapshot could miss some.
+// Throws 0A000, naming `action`, if the transaction's snapshot could miss rows of `table`.
+void require_latest_rows(const SessionContext& session, const RelationDescriptor& table,
+                         std::string_view action);
+// Calls that, and excludes all other writers from the table, so that later statements of this
+// transaction see its final rows.
 Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                        std::string_view action, LockMode mode = LockMode::kAccessExclusive);
 // Takes the same lock, for a caller that reads no rows.

@@ -63,18 +63,6 @@ Task<PreparedStatementPtr> compile_text(SessionContext& session, const std::stri
                                                 ParameterPolicy::kDeclaredOnly, &cache_key);
 }
 
-Task<std::vector<Row>> read_all_rows(std::unique_ptr<StatementExecution> execution) {
-  std::vector<Row> rows;
-  RowBatch batch;
-  for (bool has_more = true; has_more;) {
-    has_more = co_await execution->read_rows(batch, kNoRowLimit);
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
-    }
-  }
-  co_return rows;
-}
-
 }  // namespace
 
 KeyStatements::KeyStatements(SessionContext& session, QualifiedName table, const ForeignKey& key,
@@ -196,8 +184,9 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     try {
       plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
       co_await session_.access_share_locks.lock_tables(plan->relations);
-      co_return co_await read_all_rows(
-          session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level));
+      const auto execution =
+          session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level);
+      co_return co_await read_all_rows(*execution);
     } catch (SqlError& error) {
       error.position = 0;
       // The names in `text` can come from an outdated descriptor.

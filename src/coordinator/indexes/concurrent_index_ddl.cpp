@@ -38,6 +38,7 @@ class ConcurrentIndexChange {
   Task<> build_index(IndexDescriptor& index) {
     index.id = session_.loop.id_allocator.allocate_unique_id();
     index.state = IndexState::kDeleteOnly;
+    session_.progress.start_phase("waiting for writers before build");
     co_await change_table([&](RelationDescriptor& table) { return append_index(index, table); });
     co_await set_state(index, IndexState::kBuilding);
     std::exception_ptr failure;
@@ -62,6 +63,7 @@ class ConcurrentIndexChange {
 
   // `replaced_index` can be null.
   Task<> publish_index(const IndexDescriptor& index, const IndexDescriptor* replaced_index) {
+    session_.progress.start_phase("waiting for writers before validation");
     co_await change_table(
         [&](RelationDescriptor& table) { return mark_valid(index, replaced_index, table); });
     if (replaced_index != nullptr) co_await remove_index(*replaced_index, IndexState::kDropping);

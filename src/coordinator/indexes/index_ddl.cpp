@@ -200,6 +200,9 @@ Task<> create_index(SessionContext& session, const TransactionBlock& block,
   RelationDescriptor entry = *table;
   entry.name = index.name;
   if (co_await is_creation_skipped(session, entry, statement.if_not_exists)) co_return;
+  const SessionProgress::Scope progress(
+      session.progress, statement.is_concurrent ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX",
+      table.get());
   if (statement.is_concurrent) {
     co_await add_index_concurrently(session, table, std::move(index));
   } else {
@@ -241,6 +244,8 @@ Task<> rebuild_indexes(SessionContext& session, const TransactionBlock& block,
     if (!locked.table) throw make_undefined_table_error(statement.relation);
   }
   DescriptorPtr table = locked.table;
+  const SessionProgress::Scope progress(
+      session.progress, statement.is_concurrent ? "REINDEX CONCURRENTLY" : "REINDEX", table.get());
   if (locked.index == nullptr && statement.is_concurrent && has_global_primary_key(*table)) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "REINDEX CONCURRENTLY of a global primary key is not supported");

@@ -4,9 +4,9 @@
 
 #include <map>
 
+#include "coordinator/ddl/table_loader.h"
 #include "coordinator/indexes/online_changes.h"
 #include "sql/binder/index_definition.h"
-#include "sql/fragment/plan_finalizer.h"
 
 namespace tessera {
 namespace {
@@ -22,28 +22,21 @@ ExpressionPtr make_integer(int64_t number) {
   return make_constant(Value::from_integer(number), TypeId::kInt8);
 }
 
-Task<std::vector<Row>> read_all_rows(SessionContext& session, PlanNodePtr root) {
-  StatementDefinition definition{.root = std::move(root)};
-  definition.result_columns.resize(count_output_columns(*definition.root));
-  const auto execution =
-      session.transaction.start_plan(create_statement_plan(std::move(definition)), {});
-  std::vector<Row> rows;
-  RowBatch batch;
+void describe_build_error(SqlError& error) {
+  if (error.sqlstate != SqlState::kUniqueViolation) return;
+  error.message = fmt::format(R"(could not create unique index "{}")", error.constraint_name);
+  absl::StrReplaceAll({{") already exists.", ") is duplicated."}}, &error.detail);
+}
+
+Task<std::vector<Row>> read_task_results(SessionContext& session, PlanNodePtr root) {
+  const auto execution = session.transaction.start_plan(create_internal_plan(std::move(root)), {});
+  const SessionProgress::RowCounter counter(session.progress, *execution);
   try {
-    for (bool has_more = true; has_more;) {
-      has_more = co_await execution->read_rows(batch, kNoRowLimit);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
-      }
-    }
+    co_return co_await read_all_rows(*execution);
   } catch (SqlError& error) {
-    if (error.sqlstate == SqlState::kUniqueViolation) {
-      error.message = fmt::format(R"(could not create unique index "{}")", error.constraint_name);
-      absl::StrReplaceAll({{") already exists.", ") is duplicated."}}, &error.detail);
-    }
+    describe_build_error(error);
     throw;
   }
-  co_return rows;
 }
 
 PlanNodePtr plan_whole_table_task(IndexTaskNode task, DescriptorPtr table) {
@@ -107,7 +100,7 @@ class Backfill {
     PlanNodePtr task = make_plan_node(
         IndexTaskNode{waits ? TaskKind::kWaitingBackfill : TaskKind::kBackfill, {index_}},
         make_plan_node(std::move(scan)));
-    results = co_await read_all_rows(
+    results = co_await read_task_results(
         session_,
         make_plan_node(KeyedGatherNode{}, make_plan_node(std::move(starts)), std::move(task)));
   }
@@ -145,12 +138,24 @@ Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t positi
     copy->indexes[position].timing = ConstraintTiming::kImmediate;
     table = copy;
   }
-  IndexTaskNode task{TaskKind::kBuild,
-                     {bind_table_index(*table, position, session.create_binding_context({}))}};
-  co_await read_all_rows(session, plan_whole_table_task(std::move(task), table));
+  const BoundIndex index = bind_table_index(*table, position, session.create_binding_context({}));
+  const auto plan = create_internal_plan(plan_whole_table_task({TaskKind::kBuild, {index}}, table));
+  const SessionProgress::Scope progress(session.progress, "CREATE INDEX", table.get());
+  session.progress.set_index_oid(index.is_primary_key() ? table->primary_key_oid
+                                                        : index.descriptor.oid);
+  session.progress.start_phase("building index: scanning table");
+  session.transaction.begin_statement();
+  try {
+    co_await run_load(session, table->id, {&index.descriptor, 1}, plan);
+  } catch (SqlError& error) {
+    describe_build_error(error);
+    throw;
+  }
 }
 
 Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
+  session.progress.set_index_oid(table->indexes[position].oid);
+  session.progress.start_phase("building index: scanning table");
   Backfill backfill(session, std::move(table), position);
   co_await backfill.run_batches();
 }
@@ -161,8 +166,8 @@ Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
     return index.descriptor.state != IndexState::kValid ||
            (index.is_primary_key() && !index.is_global);
   });
-  const std::vector<Row> rows =
-      co_await read_all_rows(session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
+  const std::vector<Row> rows = co_await read_task_results(
+      session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
   int64_t total_count = 0;
   for (size_t number = 0; number < indexes.size(); ++number) {
     int64_t expected_count = 0;

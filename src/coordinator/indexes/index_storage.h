@@ -8,8 +8,8 @@ namespace tessera {
 // Throws 54000 unless `table` can have another index.
 void check_index_count(const RelationDescriptor& table);
 
-// Writes the entries of all rows in the session's transaction, which has locked `table`
-// exclusively. Throws 23505.
+// Writes the entries of all rows in the session's transaction, which has excluded the other
+// writers of `table`, and created the index in the same client statement. Throws 23505.
 Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t position);
 
 // Writes the missing entries of an index that all writers maintain, in many short transactions of

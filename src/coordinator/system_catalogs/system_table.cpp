@@ -1,6 +1,7 @@
 #include "coordinator/system_catalogs/system_table.h"
 
 #include <absl/strings/str_split.h>
+#include "coordinator/progress/progress_views.h"
 
 #include <algorithm>
 #include <numeric>
@@ -68,9 +69,9 @@ const SystemTableList& get_system_tables() {
   static const SystemTableList kList = [] {
     SystemTableList list;
     for (const auto add_tables :
-         {add_cluster_views, add_activity_view, add_relation_catalogs, add_constraint_catalogs,
-          add_dependency_catalogs, add_type_catalogs, add_server_catalogs, add_role_catalogs,
-          add_empty_catalogs, add_system_views, add_information_schema}) {
+         {add_cluster_views, add_activity_view, add_progress_views, add_relation_catalogs,
+          add_constraint_catalogs, add_dependency_catalogs, add_type_catalogs, add_server_catalogs,
+          add_role_catalogs, add_empty_catalogs, add_system_views, add_information_schema}) {
       add_tables(list);
     }
     return list;

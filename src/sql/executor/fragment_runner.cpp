@@ -84,7 +84,7 @@ class FragmentExecution final : public ProgramExecution {
            batch.size() + context_.encoded_reference_changes.size() +
                    context_.global_entry_changes.size() <
                kBatchByteCount &&
-           context_.affected_row_count < kMaxAffectedRowCount) {
+           context_.affected_row_count < get_max_affected_row_count()) {
       if (next_index_ < rows_.get_row_count()) {
         const std::span<const Value> row = rows_.get_row(next_index_++);
         if (next_index_ == 1) batch.reserve(batch.size() + 2 * get_row_memory_size(row));
@@ -105,6 +105,7 @@ class FragmentExecution final : public ProgramExecution {
  private:
   // Keeps a batch's count within its 32-bit field.
   static constexpr uint64_t kMaxAffectedRowCount = uint64_t{1} << 31;
+  static constexpr uint64_t kProgressRowCount = 16384;
   static constexpr size_t kMaxShortArgumentSize = 4096;
 
   void decode_request() {
@@ -116,6 +117,12 @@ class FragmentExecution final : public ProgramExecution {
       argument_byte_count_ += get_row_memory_size(result.values);
     }
     buffer_charge_.set_size(argument_byte_count_);
+  }
+
+  // An index build has no other output that would report its progress.
+  [[nodiscard]] uint64_t get_max_affected_row_count() const {
+    return std::holds_alternative<IndexTaskNode>(program_->root->operation) ? kProgressRowCount
+                                                                            : kMaxAffectedRowCount;
   }
 
   [[nodiscard]] bool has_more_rows() const {

@@ -27,6 +27,13 @@ enum class ShardOperation : uint8_t {
   // Removes the transaction's speculative increments. A shard with a non-empty input first locks
   // the row of its earliest one exclusively.
   kWithdrawIncrements,
+  // From now on, the request's only shard collects the keys of the relation's rows that other
+  // transactions change, until this one ends.
+  kTrackChanges,
+  // The input is a key. The batch has encoded values: the input of the next request or NULL, and
+  // collected keys from the input on. A pass over all keys includes those that changed between the
+  // snapshot of the previous pass and this statement's.
+  kTakeChangedKeys,
 };
 
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.
@@ -47,6 +54,9 @@ struct ShardRequest {
   bool is_whole_statement = false;
   // The inputs are rows, which the statement can also send in order: see requires_lock_order.
   bool has_ordered_rows = false;
+  // The program writes only relations that the transaction is creating. Its writes need no memory
+  // and no row locks, and only a rollback of that creation undoes them.
+  bool is_load = false;
   // With `takes_locks`: how `relation` is locked on each shard.
   LockPolicy relation_lock{LockMode::kRowExclusive};
   // As in RelationChange.
@@ -87,6 +97,8 @@ class ShardDispatcher {
   // True after a deadlock: the statement should lock rows in their input order, one shard at a
   // time.
   [[nodiscard]] virtual bool requires_lock_order() const { return false; }
+  // Whether the statement's writes to the table and its indexes can use ShardRequest::is_load.
+  [[nodiscard]] virtual bool is_loading(RelationId /*table_id*/) const { return false; }
   // Lets other sessions run if this one has used its time slice. Throws if the statement has been
   // canceled.
   virtual Task<> yield_if_needed() = 0;

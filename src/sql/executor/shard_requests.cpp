@@ -5,6 +5,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/executor/fragment_messages.h"
+#include "sql/executor/index/global_entry_loader.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/plan_statistics.h"
 #include "types/row_codec.h"
@@ -37,6 +38,8 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
                                   is_last_request && &node == context.plan->root.get() &&
                                   !fragment.changes_global_indexes;
+  const bool is_load =
+      fragment.takes_locks && context.dispatcher->is_loading(fragment.relation->id);
   std::unique_ptr<ShardStream> stream = context.dispatcher->start_request(
       {.program = fragment.program,
        .arguments = encode_arguments(fragment, context),
@@ -46,8 +49,10 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
        .has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation),
+       .is_load = is_load,
        .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
   if (!fragment.changes_global_indexes) return stream;
+  if (is_load) return load_global_entries(std::move(stream), context);
   return collect_global_entry_changes(std::move(stream), context);
 }
 

@@ -326,7 +326,8 @@ struct GatherNode {
 };
 
 // The root of an INSERT or COPY. Each input row has all the table's columns in order, with
-// defaults filled in and cast to the column types. RETURNING rows are in input order.
+// defaults filled in and cast to the column types. Without a primary key, one more column can give
+// the row's key. RETURNING rows are in input order.
 struct RoutedInsertNode {
   std::shared_ptr<const RelationDescriptor> relation;
   ExpressionList check_constraints;

@@ -64,7 +64,7 @@ void RequestStream::choose_undo_mark() {
   savepoint_id_ = command_id_;
   if (shard_count_ == 1) return;
   policy.record_unordered_request(command_id_);
-  withholding_budget_ = kMaxWithheldByteCount;
+  if (!request_.is_load) withholding_budget_ = kMaxWithheldByteCount;
 }
 
 uint64_t RequestStream::get_victim_rank() const {
@@ -197,6 +197,7 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     run.set_is_repeatable_read(session_.statement.options.isolation_level !=
                                IsolationLevel::kReadCommitted);
     run.set_commits(can_commit_);
+    run.set_is_load(request_.is_load);
     run.set_allows_speculation(session_.statement.allows_speculation);
     run.set_must_log_commit(session_.transaction.is_id_disclosed);
   } else if (is_rollback_) {
@@ -213,6 +214,10 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     request.mutable_watch_transaction();
   } else if (request_.operation == ShardOperation::kWithdrawIncrements) {
     request.mutable_withdraw_increments();
+  } else if (request_.operation == ShardOperation::kTrackChanges) {
+    request.mutable_track_changes();
+  } else if (request_.operation == ShardOperation::kTakeChangedKeys) {
+    request.mutable_take_changed_keys();
   } else {
     auto& open = *request.mutable_open_relation();
     open.set_is_tentative(request_.is_tentative);

@@ -4,19 +4,45 @@
 #include <set>
 
 #include "simulation/cluster/faulted_workload.h"
+#include "simulation/cluster/scenario_cluster.h"
 #include "storage/key_format.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
 
 constexpr int kAccountCount = 12;
 constexpr int kInitialBalance = 100;
-// The rows together exceed one chunk of an INSERT, so each rewrite commits batches.
+// The rows together exceed one chunk of an INSERT, so each rewrite has pipelined requests.
 constexpr size_t kPaddingSize = 400'000;
-// Longer than the cleanup's retry interval and a checkpoint interval.
+// Longer than a checkpoint interval.
 constexpr Duration kCleanupTimeout = 150s;
 
-// Transfers between accounts while their table, which has a global index, is rewritten in batches.
+// Counts the relation ids under which any running worker's disk has a padded row.
+size_t count_stored_tables(SimulatedCluster& cluster) {
+  std::set<std::string> relation_ids;
+  for (SimulatedCluster::WorkerNode& worker : cluster.workers) {
+    if (!worker.process.is_running()) continue;
+    const auto cursor = worker.key_value_store.open_cursor({});
+    for (cursor->seek_key(""); cursor->is_valid(); cursor->move_next()) {
+      if (!is_version_key(cursor->get_key()) || cursor->get_value().size() < kPaddingSize) continue;
+      relation_ids.emplace(
+          cursor->get_key().substr(key_format_internal::kKindOffset + 1, sizeof(RelationId)));
+    }
+  }
+  return relation_ids.size();
+}
+
+// Returns the violations.
+std::vector<std::string> wait_for_one_copy(SimulatedCluster& cluster) {
+  for (Duration elapsed{}; elapsed < kCleanupTimeout; elapsed += 1s) {
+    if (count_stored_tables(cluster) <= 1) return {};
+    cluster.simulator.run_for(1s);
+  }
+  return {fmt::format("the workers store {} copies of the table", count_stored_tables(cluster))};
+}
+
+// Transfers between accounts while their table, which has a global index, is rewritten.
 class StagedRewriteWorkload final : public FaultedWorkload {
  public:
   explicit StagedRewriteWorkload(SimulatedCluster& cluster)
@@ -38,13 +64,7 @@ class StagedRewriteWorkload final : public FaultedWorkload {
     co_return violations_;
   }
 
-  std::vector<std::string> wait_for_cleanup() override {
-    for (Duration elapsed{}; elapsed < kCleanupTimeout; elapsed += 1s) {
-      if (count_stored_tables() <= 1) return {};
-      cluster_.simulator.run_for(1s);
-    }
-    return {fmt::format("the workers store {} copies of the table", count_stored_tables())};
-  }
+  std::vector<std::string> wait_for_cleanup() override { return wait_for_one_copy(cluster_); }
 
  private:
   static constexpr const char* kSummaryQuery =
@@ -85,27 +105,12 @@ class StagedRewriteWorkload final : public FaultedWorkload {
         "ALTER TABLE wide_accounts ALTER balance TYPE bigint USING balance + 0",
         "SELECT undistribute_table('wide_accounts');"
         "SELECT create_distributed_table('wide_accounts', 'id')",
+        "REINDEX TABLE wide_accounts",
         "SAVEPOINT s; ALTER TABLE wide_accounts ALTER balance TYPE int USING 0; ROLLBACK TO s"};
     const int payer_id = 1 + draw_below(kAccountCount);
     co_await client.execute_query(
         make_transfer(payer_id, statements[draw_below(statements.size())]));
     ++path_counts_["rewrite"];
-  }
-
-  // Counts the relation ids under which any running worker's disk has a padded row.
-  [[nodiscard]] size_t count_stored_tables() const {
-    std::set<std::string> relation_ids;
-    for (SimulatedCluster::WorkerNode& worker : cluster_.workers) {
-      if (!worker.process.is_running()) continue;
-      const auto cursor = worker.key_value_store.open_cursor({});
-      for (cursor->seek_key(""); cursor->is_valid(); cursor->move_next()) {
-        if (!is_version_key(cursor->get_key()) || cursor->get_value().size() < kPaddingSize)
-          continue;
-        relation_ids.emplace(
-            cursor->get_key().substr(key_format_internal::kKindOffset + 1, sizeof(RelationId)));
-      }
-    }
-    return relation_ids.size();
   }
 
   SimulatedCluster& cluster_;
@@ -117,6 +122,49 @@ TEST(StagedRewriteFaults, RewritesAreAtomicAndLeaveNoRowsBehind) {
         return std::make_unique<StagedRewriteWorkload>(cluster);
       },
       /*default_seed_count=*/6, "acknowledged transfer", {"rewrite", "error 40001", "shard copy"});
+}
+
+// A client whose open transaction has rewritten the table accounts, and has its home on the shard
+// of the first account.
+class OpenRewrite : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.run_with_retries(
+        fmt::format("UPDATE accounts SET note = repeat('x', {}) WHERE id = {}", kPaddingSize,
+                    remote_account_.id));
+    cluster_.run_query(client_, "SELECT tessera_next_xact_id('accounts', 0)");
+    ASSERT_EQ(
+        cluster_.run_query(client_, "BEGIN; ALTER TABLE accounts ALTER balance TYPE int USING 1"),
+        "");
+  }
+
+  ScenarioCluster cluster_;
+  SqlClient& client_ = open_client(cluster_);
+  const ScenarioCluster::Account& remote_account_ =
+      cluster_.find_remote_account(cluster_.accounts[0]);
+};
+
+TEST_F(OpenRewrite, NewPrimaryKeepsTheRowsOfAPreparedTransaction) {
+  cluster_.intercept_request<proto::CommitRequest>([&] {
+    cluster_.simulator.schedule_event({}, [&] { remote_account_.primary->restart_process(); });
+  });
+  ASSERT_EQ(cluster_.run_query(client_, "COMMIT"), "");
+  EXPECT_EQ(cluster_.run_with_retries("SELECT sum(balance) FROM accounts"), "64");
+}
+
+TEST_F(OpenRewrite, NewPrimaryDiscardsTheRowsOfAnUnpreparedTransaction) {
+  remote_account_.primary->restart_process();
+  EXPECT_EQ(cluster_.run_query(client_, "COMMIT"), "error 40001");
+  EXPECT_EQ(cluster_.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+  cluster_.simulator.run_for(kCleanupTimeout);
+  EXPECT_EQ(count_stored_tables(cluster_), 1);
+}
+
+TEST_F(OpenRewrite, CoordinatorCrashDiscardsTheRows) {
+  cluster_.coordinators[0].process.restart_process();
+  EXPECT_EQ(cluster_.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+  cluster_.simulator.run_for(kCleanupTimeout);
+  EXPECT_EQ(count_stored_tables(cluster_), 1);
 }
 
 }  // namespace

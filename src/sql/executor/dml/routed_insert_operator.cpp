@@ -35,7 +35,12 @@ class ChunkBuilder {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
     if (old_size == 0) data.reserve(get_row_memory_size(row));
-    encode_value(is_relocation_ ? Value() : Value::from_integer(row_count_), data);
+    if (row.size() > relation_.columns.size()) {
+      encode_value(row.back(), data);
+      row = row.first(relation_.columns.size());
+    } else {
+      encode_value(is_relocation_ ? Value() : Value::from_integer(row_count_), data);
+    }
     ++row_count_;
     const size_t row_offset = data.size();
     encode_row(row, data);

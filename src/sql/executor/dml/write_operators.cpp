@@ -30,10 +30,12 @@ class InsertOperator final : public Operator {
     batch.reset_rows(relation_.columns.size() + 1);
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
-      // half of an update that moves a row, which has been counted and returned.
+      // half of an update that moves a row, which has been counted and returned. A row's given key
+      // replaces it.
       const Value sent_ordinal = decode_value(input_);
       const bool is_relocated = sent_ordinal.is_null();
-      ordinal_ = is_relocated ? 0 : sent_ordinal.get_integer();
+      const bool has_given_key = sent_ordinal.get_kind() == ValueKind::kString;
+      ordinal_ = is_relocated || has_given_key ? 0 : sent_ordinal.get_integer();
       can_insert_ = ordinal_ >= 0;
       if (!can_insert_) ordinal_ = ~ordinal_;
       const std::string_view row_start = input_;
@@ -45,7 +47,9 @@ class InsertOperator final : public Operator {
           check_row_constraints(relation_, node_.check_constraints, row_, context_);
         };
         co_await ComputationStep(context_, step);
-        if (relation_.primary_key.empty()) {
+        if (has_given_key) {
+          key_ = sent_ordinal.get_string();
+        } else if (relation_.primary_key.empty()) {
           key_ = access.generate_row_key(shard_id_);
         } else {
           encode_primary_key(relation_, row_, key_);

@@ -20,9 +20,6 @@ namespace {
 using Kind = GlobalEntryOperation::Kind;
 
 constexpr size_t kMaxPendingChangeSize = size_t{8} << 20;
-// Inserted entries can go to a batch of a staged table, which must fit in the smallest memory
-// budget.
-constexpr size_t kMaxPendingInsertionSize = size_t{1} << 20;
 // A batch ends with its changes and their size.
 constexpr size_t kTrailerSize = sizeof(uint32_t);
 
@@ -33,8 +30,8 @@ class ChangeCollectingStream final : public ShardStream {
 
   Task<bool> read_batch(std::string& batch) override {
     while (co_await stream_->read_batch(batch)) {
-      take_changes(batch);
-      if (context_.global_entry_changes.size() >= get_max_pending_size()) {
+      take_global_entry_changes(batch, context_.global_entry_changes);
+      if (context_.global_entry_changes.size() >= kMaxPendingChangeSize) {
         co_await write_global_entries(context_);
       }
       if (!batch.empty()) co_return true;
@@ -43,26 +40,6 @@ class ChangeCollectingStream final : public ShardStream {
   }
 
  private:
-  [[nodiscard]] size_t get_max_pending_size() const {
-    const auto* insert = std::get_if<RoutedInsertNode>(&context_.plan->root->operation);
-    const bool only_inserts =
-        insert != nullptr && !insert->on_conflict && context_.plan->ctes.empty();
-    return only_inserts ? kMaxPendingInsertionSize : kMaxPendingChangeSize;
-  }
-
-  void take_changes(std::string& batch) {
-    const size_t end = batch.size() - std::min(batch.size(), kTrailerSize);
-    const size_t size = batch.size() < kTrailerSize
-                            ? SIZE_MAX
-                            : boost::endian::load_little_u32(
-                                  reinterpret_cast<const unsigned char*>(batch.data() + end));
-    if (size > end) {
-      throw SqlError(SqlState::kProtocolViolation, "result batch has malformed index changes");
-    }
-    context_.global_entry_changes.append(batch, end - size, size);
-    batch.resize(end - size);
-  }
-
   std::unique_ptr<ShardStream> stream_;
   ExecutionContext& context_;
 };
@@ -83,6 +60,19 @@ void append_global_entry_changes(ExecutionContext& context, std::string& batch) 
   boost::endian::store_little_u32(
       reinterpret_cast<unsigned char*>(batch.data() + batch.size() - kTrailerSize), changes.size());
   changes.clear();
+}
+
+void take_global_entry_changes(std::string& batch, std::string& changes) {
+  const size_t end = batch.size() - std::min(batch.size(), kTrailerSize);
+  const size_t size = batch.size() < kTrailerSize
+                          ? SIZE_MAX
+                          : boost::endian::load_little_u32(
+                                reinterpret_cast<const unsigned char*>(batch.data() + end));
+  if (size > end) {
+    throw SqlError(SqlState::kProtocolViolation, "result batch has malformed index changes");
+  }
+  changes.append(batch, end - size, size);
+  batch.resize(end - size);
 }
 
 std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardStream> stream,

@@ -18,6 +18,8 @@ std::vector<ShardInput> list_shard_inputs(absl::btree_map<ShardId, std::string> 
 // For a fragment with `changes_global_indexes`, a worker calls this on each result batch. It moves
 // ExecutionContext::global_entry_changes into `batch`.
 void append_global_entry_changes(ExecutionContext& context, std::string& batch);
+// The inverse, which appends them to `changes`.
+void take_global_entry_changes(std::string& batch, std::string& changes);
 // Returns a stream with the batches of `stream` as they were before append_global_entry_changes.
 // It moves the changes to `context`, and writes them if they become many.
 std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardStream> stream,

@@ -96,7 +96,8 @@ void GlobalEntryOperation::encode_operation(std::string& output) const {
     encode_value(Value::from_integer(number), output);
   }
   encode_value(Value::from_string(key), output);
-  encode_row(values, output);
+  encode_value(Value::from_integer(std::ssize(values)), output);
+  for (const Value& value : values) encode_value(value, output);
 }
 
 GlobalEntryOperation GlobalEntryOperation::decode_operation(std::string_view& input) {
@@ -107,8 +108,20 @@ GlobalEntryOperation GlobalEntryOperation::decode_operation(std::string_view& in
   operation.row_shard = decode_value(input).get_integer();
   operation.ordinal = decode_value(input).get_integer();
   operation.key = decode_value(input).get_string();
-  decode_next_row(input, operation.values);
+  for (int64_t count = decode_value(input).get_integer(); count > 0; --count)
+    operation.values.push_back(decode_value(input));
   return operation;
+}
+
+std::tuple<RelationId, ShardId, std::string_view> GlobalEntryOperation::split_operation(
+    std::string_view& input) {
+  const std::string_view start = input;
+  skip_values(input, 1);
+  const RelationId index_id = decode_value(input).get_integer();
+  const ShardId entry_shard = decode_value(input).get_integer();
+  skip_values(input, 3);
+  skip_values(input, decode_value(input).get_integer());
+  return {index_id, entry_shard, start.substr(0, start.size() - input.size())};
 }
 
 }  // namespace tessera

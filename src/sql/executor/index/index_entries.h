@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "sql/plan/evaluator.h"
 #include "sql/plan/index_nodes.h"
@@ -92,6 +93,8 @@ struct GlobalEntryOperation {
   void encode_operation(std::string& output) const;
   // Decodes the operation at the start of `input` and removes it from `input`.
   static GlobalEntryOperation decode_operation(std::string_view& input);
+  // The same, but returns only `index_id`, `entry_shard` and the operation's encoding.
+  static std::tuple<RelationId, ShardId, std::string_view> split_operation(std::string_view& input);
 
   Kind kind = Kind::kDelete;
   RelationId index_id = 0;

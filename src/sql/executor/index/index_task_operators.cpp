@@ -18,7 +18,9 @@ class BuildOperator final : public Operator {
  public:
   BuildOperator(const IndexTaskNode& node, const ScanNode& scan, OperatorPtr input,
                 ExecutionContext& context)
-      : input_(std::move(input)), writer_(*scan.relation, node.indexes, context) {}
+      : input_(std::move(input)),
+        context_(context),
+        writer_(*scan.relation, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -26,12 +28,14 @@ class BuildOperator final : public Operator {
       const std::span<const Value> row = batch.get_row(index);
       co_await writer_.insert_entries(get_scanned_shard(row), get_scanned_key(row), row);
     }
+    context_.affected_row_count += batch.get_row_count();
     batch.truncate_rows(0);
     co_return has_more;
   }
 
  private:
   OperatorPtr input_;
+  ExecutionContext& context_;
   IndexWriter writer_;
 };
 
@@ -58,7 +62,9 @@ class BackfillOperator final : public Operator {
       if (is_blocked_) continue;
       resume_key_ = get_scanned_key(row);
       is_blocked_ = !co_await backfill_row(row);
-      if (!is_blocked_) resume_key_ += '\0';
+      if (is_blocked_) continue;
+      resume_key_ += '\0';
+      ++context_.affected_row_count;
     }
     if (!has_more) finish_shard(batch);
     co_return has_more;

@@ -127,6 +127,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
 
 void ShardParticipant::stop_primary() {
   is_stopped_ = true;
+  loaders_.clear_loaders();
   applied_.notify_all();
   while (!locks_.get_transactions().empty()) {
     end_transaction(*locks_.get_transactions().begin()->second, std::nullopt);
@@ -412,7 +413,11 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
   }
   if (const auto commit_timestamp = transaction.commit.find_commit_timestamp()) {
     key_changes_.add_changes(transaction.writes.get_key_changes(), *commit_timestamp);
+    for (auto& [id, tracker] : change_trackers_)
+      tracker.record_commit(transaction, *commit_timestamp);
   }
+  change_trackers_.erase(transaction.id);
+  loaders_.end_transaction(transaction.id);
   ShardTransactionPointer owner = transaction.shared_from_this();
   locks_.remove_transaction(transaction);
   transaction.dependencies.clear_predecessors();

@@ -6,6 +6,8 @@
 
 #include "replication/replica.h"
 #include "transaction/messages.pb.h"
+#include "transaction/participant/bulk/change_tracker.h"
+#include "transaction/participant/bulk/relation_loader.h"
 #include "transaction/participant/commit/shard_state.h"
 #include "transaction/participant/locks/lock_table.h"
 #include "transaction/participant/shard_load.h"
@@ -78,6 +80,11 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   [[nodiscard]] const ShardState& get_state() const { return state_; }
   LockTable& get_locks() { return locks_; }
   [[nodiscard]] const KeyChangeHistory& get_key_changes() const { return key_changes_; }
+  RelationLoaderSet& get_loaders() { return loaders_; }
+  // By the transaction that owns each.
+  std::map<TransactionId, ChangeTracker>& get_change_trackers() { return change_trackers_; }
+  // Returns false if the primary stopped first.
+  Task<bool> wait_until_applied(LogIndex index);
 
   // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
   bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
@@ -128,8 +135,6 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
                         const proto::CommitVote* vote = nullptr);
   // Throws 40001 if it aborts the transaction.
   void check_commit_barrier(ShardTransaction& transaction);
-  // Returns false if the primary stopped first.
-  Task<bool> wait_until_applied(LogIndex index);
   // Returns the timestamp of the last entry, which carries `vote`.
   Task<Timestamp> log_prepare(ShardTransaction& transaction,
                               const proto::CommitVote* vote = nullptr);
@@ -159,6 +164,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   WaitQueue applied_;
   LockTable locks_;
   KeyChangeHistory key_changes_;
+  RelationLoaderSet loaders_{environment_, state_, replica_};
+  std::map<TransactionId, ChangeTracker> change_trackers_;
   // Ids whose commit barrier has been appended and not yet applied.
   absl::flat_hash_set<TransactionId> pending_barrier_ids_;
 };

@@ -42,6 +42,12 @@ void ShardState::apply_entry(std::string_view payload) {
       for (const TransactionId batch_id : entry.expired_batch_ids())
         decisions_.expire_batch(batch_id);
       break;
+    case proto::ShardEntry::LOAD:
+      unpublished_relations_.apply_load(entry);
+      break;
+    case proto::ShardEntry::DISCARD_LOAD:
+      unpublished_relations_.apply_discard(entry);
+      break;
     case proto::ShardEntry::ALLOCATE_ID_BLOCK:
       break;
     default:
@@ -150,6 +156,7 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
   }
   for (const proto::RelationLock& lock : write_set.relations()) {
     if (!lock.has_new_version()) continue;
+    unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());
       environment_.store.drop_table({lock.relation_id(), shard_id_});
@@ -196,6 +203,7 @@ std::string ShardState::save_state() const {
     saved.mutable_participant_shard_ids()->Assign(prepared.participant_shard_ids.begin(),
                                                   prepared.participant_shard_ids.end());
   }
+  unpublished_relations_.save_state(state);
   decisions_.save_state(state);
   increments_.save_state(state);
   return state.SerializeAsString();
@@ -229,6 +237,7 @@ void ShardState::restore_state(std::string_view bytes) {
     for (const TransactionId predecessor_id : saved.predecessor_ids())
       successor_ids_.emplace(predecessor_id, saved.transaction_id());
   }
+  unpublished_relations_.restore_state(state);
   decisions_.restore_state(state);
   increments_.restore_state(state);
 }

@@ -9,6 +9,7 @@
 
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
+#include "transaction/participant/bulk/unpublished_relations.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/increment_merger.h"
 #include "transaction/transaction_outcome.h"
@@ -78,6 +79,9 @@ class ShardState {
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
   [[nodiscard]] const Relations& get_relations() const { return relations_; }
+  [[nodiscard]] const UnpublishedRelations& get_unpublished_relations() const {
+    return unpublished_relations_;
+  }
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
   [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
   [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
@@ -108,6 +112,7 @@ class ShardState {
   Timestamp key_change_timestamp_ = 0;
   uint64_t max_id_block_ = 0;
   Relations relations_;
+  UnpublishedRelations unpublished_relations_{environment_.store, shard_id_};
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
   // The inverse of `predecessor_ids`, for prepared predecessors.
   absl::btree_multimap<TransactionId, TransactionId> successor_ids_;

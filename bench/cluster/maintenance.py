@@ -1,0 +1,168 @@
+#!/usr/bin/python3
+"""Times loads, rewrites and index builds on a new local cluster, and the mix beside each of them.
+
+Arguments that this script does not know are flags of `tessera cluster start`, as --name=number.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import psycopg
+
+from harness import (
+    REPOSITORY_ROOT, LocalCluster, add_core_arguments, get_endpoints, run_default_cluster,
+    run_tessera,
+)
+from mix_cpu import read_thread_counters
+
+sys.path.append(str(REPOSITORY_ROOT / "bench/sql"))
+from bulk_operations import create_table, time_copy, write_orders  # noqa: E402
+
+DISTRIBUTE = "SELECT create_distributed_table{}('bulk_copy', 'buyer_id')"
+CREATE_COPY = "CREATE TABLE bulk_copy AS TABLE bulk_orders"
+DROP_COPY = "DROP TABLE IF EXISTS bulk_copy"
+DROP_INDEX = "DROP INDEX IF EXISTS timed"
+UNIQUE_KEY = "(buyer_id * 7919 % 1000003 * 100000000 + buyer_id * 5 + order_id)"
+
+
+@dataclass
+class Operation:
+    name: str
+    # Both are SQL, and `setup` is not timed. An empty `statement` is the COPY.
+    statement: str
+    setup: str = ""
+
+
+OPERATIONS = [
+    Operation("copy", ""),
+    Operation("local-index", "CREATE INDEX timed ON bulk_orders (listing_id)", DROP_INDEX),
+    Operation("global-index", f"CREATE UNIQUE INDEX timed ON bulk_orders ({UNIQUE_KEY})",
+              DROP_INDEX),
+    Operation("rewrite", "ALTER TABLE bulk_orders ALTER quantity TYPE int USING quantity + 0",
+              DROP_INDEX),
+    Operation("create-as", CREATE_COPY, DROP_COPY),
+    Operation("distribute", DISTRIBUTE.format(""), f"{DROP_COPY}; {CREATE_COPY}"),
+    Operation("concurrently", DISTRIBUTE.format("_concurrently"), f"{DROP_COPY}; {CREATE_COPY}"),
+]
+
+
+class Server:
+    def __init__(self, endpoint: str, path: Path, row_count: int):
+        self.endpoint, self.path, self.row_count = endpoint, path, row_count
+        self.connection = psycopg.connect(endpoint, autocommit=True)
+
+    def prepare_operation(self, operation: Operation) -> None:
+        if operation.statement:
+            self.connection.execute(operation.setup)
+        else:
+            create_table(self.connection)
+
+    def time_operation(self, operation: Operation) -> float:
+        if not operation.statement:
+            return time_copy(self.endpoint, self.path, self.row_count)
+        start_time = time.perf_counter()
+        self.connection.execute(operation.statement)
+        # A read waits until the shards have applied the commit.
+        self.connection.execute("SELECT FROM bulk_orders LIMIT 1")
+        return time.perf_counter() - start_time
+
+
+def measure_operation(server: Server, operation: Operation, pids: list[int],
+                      arguments: argparse.Namespace) -> str:
+    """The CPU time includes the pause after each run, in which flushes and compactions finish."""
+    durations = []
+    counters: Counter[str] = Counter()
+    for _ in range(arguments.repeats):
+        try:
+            server.prepare_operation(operation)
+            time.sleep(arguments.settle_seconds)
+            start_counters = read_thread_counters(pids)
+            durations.append(server.time_operation(operation))
+        except psycopg.Error as error:
+            return f"error {error.sqlstate}"
+        if pids:
+            time.sleep(arguments.settle_seconds)
+            counters += read_thread_counters(pids) - start_counters
+    costs = [counters[group] / 1000 / arguments.rows / arguments.repeats
+             for group in ("coordinator", "worker", "pool-log", "other")]
+    text = " ".join(f"{seconds:.2f}" for seconds in sorted(durations)) + " s"
+    return text + (f" ({'+'.join(f'{cost:.1f}' for cost in costs)} us/row)" if pids else "")
+
+
+def measure_mix(cluster: LocalCluster, arguments: argparse.Namespace,
+                run_operation: Callable[[], object]) -> str:
+    """Repeats `run_operation` while the mix runs."""
+    with ThreadPoolExecutor(1) as pool:
+        mix = pool.submit(
+            run_tessera, "bench", "run", "--json", "--progress=0", "--clients=128", "--warmup=1",
+            f"--rate={arguments.mix_rate}", f"--duration={arguments.mix_seconds}",
+            env=cluster.get_shared_environment())
+        try:
+            while not mix.done():
+                run_operation()
+        except (psycopg.Error, subprocess.CalledProcessError) as error:
+            return f"error {getattr(error, 'sqlstate', '')}"
+    total = json.loads(mix.result().stdout)["total"]
+    return f"p50 {total['p50_ms']:.1f} p99 {total['p99_ms']:.1f} ms"
+
+
+def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="CPU is in microseconds: coordinator loops + worker loops + log threads + others.")
+    add_core_arguments(parser)
+    parser.add_argument("--rows", type=int, default=5_000_000)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--settle-seconds", type=float, default=2)
+    parser.add_argument("--operations", nargs="+", default=[item.name for item in OPERATIONS],
+                        help="the others need copy")
+    parser.add_argument("--peer", action="append", default=[], metavar="CONNECTION_STRING",
+                        help="another server that runs the same statements")
+    parser.add_argument("--mix-rate", type=int, default=0, help="tps of the mix; 0: no mix")
+    parser.add_argument("--mix-seconds", type=float, default=10)
+    arguments, flags = parser.parse_known_args()
+    settings = (flag.removeprefix("--").split("=") for flag in flags)
+    return arguments, {name.replace("-", "_"): int(value) for name, value in settings}
+
+
+def main() -> None:
+    arguments, settings = parse_arguments()
+    operations = [item for item in OPERATIONS if item.name in arguments.operations]
+    with (tempfile.TemporaryDirectory(prefix="tessera-maintenance-") as directory,
+          run_default_cluster(arguments, **settings) as cluster):
+        path = Path(directory, "orders.tsv")
+        write_orders(path, arguments.rows)
+        server, *peers = (Server(endpoint, path, arguments.rows)
+                          for endpoint in [get_endpoints(cluster)[0], *arguments.peer])
+        pids = list(cluster.get_pids().values())
+        for operation in operations if arguments.repeats > 0 else []:
+            cells = [measure_operation(server, operation, pids, arguments)]
+            cells += [measure_operation(peer, operation, [], arguments) for peer in peers]
+            print(f"{operation.name}: {' | '.join(cells)}", flush=True)
+        if arguments.mix_rate == 0:
+            return
+        run_tessera("bench", "load", "--buyers=200000", "--listings=200000",
+                    env=cluster.get_shared_environment())
+        for operation in [None, *operations, None]:
+            def run_operation(operation: Operation | None = operation) -> None:
+                if operation is None:
+                    return time.sleep(0.1)
+                server.prepare_operation(operation)
+                server.time_operation(operation)
+
+            time.sleep(arguments.settle_seconds)
+            result = measure_mix(cluster, arguments, run_operation)
+            print(f"mix beside {operation.name if operation else 'nothing'}: {result}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
