@@ -284,7 +284,7 @@ def measure_main_job(endpoints: list[str], arguments: argparse.Namespace) -> Non
 def print_warnings(cluster: LocalCluster) -> None:
     for node in cluster.get_nodes("worker") + cluster.get_nodes("controller"):
         for line in cluster.read_log(node["name"]).splitlines():
-            if line.split()[1:2] in (["warning"], ["error"]):
+            if '"level":"warning"' in line or '"level":"error"' in line:
                 print(line)
 
 

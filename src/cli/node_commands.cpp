@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -19,6 +18,7 @@
 #include "cli/tls_options.h"
 #include "cli/worker_repair.h"
 #include "common/corruption_error.h"
+#include "common/logging.h"
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
@@ -239,12 +239,6 @@ void run_worker(const NodeArguments& arguments) {
   }
 }
 
-void configure_logging(const NodeArguments& arguments) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(arguments.node.name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %n: %v");
-  spdlog::set_level(spdlog::level::from_str(arguments.log_level));
-}
-
 // Adds a subcommand with the flags of every role. Its default ports are `rpc_port` and the next.
 std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::string& role,
                                                       const std::string& help, uint16_t rpc_port,
@@ -284,7 +278,7 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
     if (arguments->node.advertised_address.empty()) {
       arguments->node.advertised_address = arguments->node.listen_address;
     }
-    configure_logging(*arguments);
+    configure_logging(arguments->node.name, spdlog::level::from_str(arguments->log_level));
     configure_tls(*arguments);
     run_role(*arguments);
     spdlog::info("stopped");
@@ -351,6 +345,9 @@ void add_coordinator_command(CLI::App& app) {
       .add_option("--max-connections", arguments.coordinator.max_connection_count,
                   "Limit of the SQL clients of this coordinator")
       ->check(CLI::PositiveNumber);
+  command.add_option("--log-min-duration-statement",
+                     arguments.coordinator.log_min_duration_statement,
+                     "Duration from which a statement is logged, such as 250ms; -1 logs none");
   command.add_option("--user", arguments.coordinator.user, "Name of the bootstrap superuser");
   command.add_option("--database", arguments.coordinator.database, "Name of the database");
   command.add_option("--password-file", arguments.password_path,

@@ -45,6 +45,8 @@ struct CompiledStatement {
     bool can_read_targets = false;
   };
   mutable Authorization authorization{};
+  // NormalizedStatement::query_id, or 0 until the statement has run.
+  mutable uint64_t query_id = 0;
 
   template <typename Node>
   [[nodiscard]] const Node* find_node() const {

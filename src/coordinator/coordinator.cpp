@@ -7,8 +7,10 @@
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/locks/lock_announcements.h"
+#include "coordinator/monitoring/statistics_views.h"
 #include "coordinator/progress/progress_views.h"
 #include "coordinator/session_activity.h"
+#include "coordinator/settings.h"
 #include "coordinator/shared_address.h"
 #include "coordinator/sql_session.h"
 #include "pgwire/server.h"
@@ -19,7 +21,10 @@ namespace tessera {
 namespace {
 
 std::shared_ptr<const SettingValues> create_node_settings(const CoordinatorOptions& options) {
-  const auto values = std::make_shared<SettingValues>(*create_default_settings(options.user));
+  SessionSettings settings(create_default_settings(options.user), {});
+  settings.change_setting("log_min_duration_statement", options.log_min_duration_statement,
+                          /*is_local=*/false);
+  const auto values = std::make_shared<SettingValues>(settings.get_values());
   const size_t index =
       find_setting_definition("max_connections") - get_setting_definitions().data();
   values->texts[index] = std::to_string(options.max_connection_count);
@@ -71,22 +76,19 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     register_activity_handler(loop);
     register_progress_handler(loop);
+    register_statistics_handlers(loop);
     cluster_client->add_reporter(
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }
   if (options.sql_listen_address.empty()) return;
-  PgwireOptions pgwire_options{
-      .listen_address = options.sql_listen_address,
-      .user = options.user,
-      .password = options.password,
-      .find_verifier =
-          [this](size_t loop_index, std::string user) {
-            return find_role_verifier(components_->get_started_loop(loop_index), std::move(user));
-          },
-      .count_usable_loops = options.count_usable_loops,
-      .tls_context = options.tls_context,
-      .is_tls_required = options.is_tls_required,
-      .max_connection_count = options.max_connection_count};
+  PgwireOptions pgwire_options{.listen_address = options.sql_listen_address,
+                               .user = options.user,
+                               .password = options.password,
+                               .find_verifier = std::bind_front(&Coordinator::find_verifier, this),
+                               .count_usable_loops = options.count_usable_loops,
+                               .tls_context = options.tls_context,
+                               .is_tls_required = options.is_tls_required,
+                               .max_connection_count = options.max_connection_count};
   const bool has_shared_address = !options.shared_sql_listen_address.empty();
   if (has_shared_address) {
     pgwire_options.forward_cancel_request = [this](size_t loop_index, CancelKey key) {
@@ -106,6 +108,10 @@ std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
                                                      const SessionStartup& startup,
                                                      SessionClient& client) {
   return create_sql_session(components_->get_started_loop(loop_index), startup, client);
+}
+
+Task<std::optional<ScramVerifier>> Coordinator::find_verifier(size_t loop_index, std::string user) {
+  return find_role_verifier(components_->get_started_loop(loop_index), std::move(user));
 }
 
 }  // namespace tessera

@@ -28,6 +28,8 @@ struct CoordinatorOptions {
   size_t max_connection_count = kDefaultMaxConnectionCount;
   // The bytes that all running statements share.
   size_t statement_memory_size = SIZE_MAX;
+  // The default of that setting.
+  std::string log_min_duration_statement = "1s";
 };
 
 // The coordinator role: client sessions, planning, and the driving side of transactions. Runtime
@@ -42,6 +44,8 @@ class Coordinator : public SessionFactory {
   // has a cluster map. The result must be destroyed before this object.
   std::unique_ptr<Session> create_session(size_t loop_index, const SessionStartup& startup,
                                           SessionClient& client) override;
+  // Call it on loop `loop_index`. See PgwireOptions::find_verifier. Throws like create_session.
+  Task<std::optional<ScramVerifier>> find_verifier(size_t loop_index, std::string user);
 
  private:
   struct Components;

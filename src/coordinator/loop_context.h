@@ -10,6 +10,8 @@
 #include "coordinator/catalog/descriptor_cache.h"
 #include "coordinator/catalog/name_scope.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/monitoring/statement_recorder.h"
+#include "coordinator/monitoring/transaction_history.h"
 #include "coordinator/plan_cache.h"
 #include "coordinator/row_encoder.h"
 #include "coordinator/sequences/sequence_state.h"
@@ -60,6 +62,8 @@ struct LoopContext {
   // False while `lock_announcements` can lack those that precede this process's start.
   bool has_fetched_lock_announcements = false;
   std::list<SessionActivity*> sessions{};
+  StatementRecorder statement_recorder{};
+  TransactionHistory transaction_history{};
   std::unique_ptr<SpillStorage> spill_storage{};
 };
 

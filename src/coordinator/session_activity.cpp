@@ -2,6 +2,7 @@
 
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/monitoring/lock_views.h"
 #include "coordinator/session_activity.pb.h"
 #include "coordinator/session_context.h"
 #include "types/time_zone.h"
@@ -34,6 +35,12 @@ Task<Response> fetch_sessions(LoopContext& loop, Request request) {
 Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
   const RoleRights rights = co_await caller.access.load_rights();
   const Response response = co_await fetch_sessions(caller.loop, {});
+  const auto can_wait = [](const Response::Session& session) {
+    return session.state() == "active" && !session.transaction_ids().empty();
+  };
+  std::map<TransactionId, std::string_view> wait_events;
+  if (std::ranges::any_of(response.sessions(), can_wait))
+    wait_events = co_await fetch_wait_events(caller.loop);
   for (const Response::Session& session : response.sessions()) {
     rows.add_row({{"datid", session.database_oid()},
                   {"datname", session.database_name()},
@@ -49,6 +56,10 @@ Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
                      {"state", session.state()},
                      {"query", session.query()},
                      {"backend_type", "client backend"}});
+    for (const TransactionId id : session.transaction_ids()) {
+      if (const auto event = wait_events.find(id); event != wait_events.end())
+        rows.set_fields({{"wait_event_type", "Lock"}, {"wait_event", event->second}});
+    }
     if (session.has_transaction_start_time()) {
       rows.set_fields({{"xact_start", session.transaction_start_time()}});
     }
@@ -70,11 +81,14 @@ Task<> authorize_signal(SessionContext& caller, uint32_t target_role_oid) {
 
 prometheus::Gauge& get_session_gauge() { return get_gauge("sessions", "Open SQL sessions."); }
 
-void record_transaction_duration(int64_t microseconds) {
+// The times are timestamptz values.
+void record_transaction(LoopContext& loop, int64_t start_time, int64_t end_time) {
   thread_local prometheus::Histogram& histogram = get_duration_histogram(
       "transaction_duration_seconds",
       "Time from a transaction's first statement until the session is idle again.");
-  histogram.Observe(static_cast<double>(std::max<int64_t>(microseconds, 0)) / 1e6);
+  const int64_t microseconds = std::max<int64_t>(end_time - start_time, 0);
+  histogram.Observe(static_cast<double>(microseconds) / 1e6);
+  loop.transaction_history.record_transaction(end_time / 1'000'000, microseconds);
 }
 
 }  // namespace
@@ -108,7 +122,7 @@ void SessionActivity::record_idle_state(BlockStatus status) {
   idle_status_ = status;
   state_change_time_ = read_clock();
   if (status == BlockStatus::kIdle && transaction_start_time_) {
-    record_transaction_duration(state_change_time_ - *transaction_start_time_);
+    record_transaction(session_.loop, *transaction_start_time_, state_change_time_);
     transaction_start_time_.reset();
   }
 }
@@ -128,6 +142,12 @@ void SessionActivity::describe_session(Response::Session& description) const {
   description.set_query(query_);
   description.set_snapshot(
       session_.transaction.get_distributed_transaction().get_shareable_snapshot());
+  for (const TransactionId id :
+       session_.transaction.get_distributed_transaction().list_transaction_ids()) {
+    description.add_transaction_ids(id);
+  }
+  for (size_t index = 0; index < session_.access_share_locks.get_lock_count(); ++index)
+    description.add_locked_table_oids(session_.access_share_locks.get_table_oid(index));
   description.set_start_time(start_time_);
   description.set_state_change_time(state_change_time_);
   if (transaction_start_time_) description.set_transaction_start_time(*transaction_start_time_);
@@ -140,6 +160,10 @@ void register_activity_handler(LoopContext& loop) {
     for (SessionActivity* activity : loop.sessions) {
       SessionContext& session = activity->get_session();
       if (request.process_id() != 0 && request.process_id() != session.process_id) continue;
+      if (request.requires_locks() && session.access_share_locks.get_lock_count() == 0 &&
+          session.transaction.get_distributed_transaction().list_transaction_ids().empty()) {
+        continue;
+      }
       activity->describe_session(*response.add_sessions());
       if (request.signal() == Request::TERMINATE) {
         if (activity->terminate_session) activity->terminate_session();
@@ -150,6 +174,12 @@ void register_activity_handler(LoopContext& loop) {
     }
     loop.rpc_node.send_response(caller, response);
   });
+}
+
+Task<Response> fetch_locking_sessions(LoopContext& loop) {
+  Request request;
+  request.set_requires_locks(true);
+  return fetch_sessions(loop, request);
 }
 
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot) {

@@ -3,9 +3,11 @@
 #include <absl/functional/any_invocable.h>
 
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 #include "pgwire/session.h"
@@ -13,11 +15,19 @@
 namespace tessera {
 
 namespace proto {
+class SessionActivityResponse;
 class SessionActivityResponse_Session;  // NOLINT(readability-identifier-naming)
 }  // namespace proto
 
 struct LoopContext;
 struct SessionContext;
+
+// The result of pg_blocking_pids for all waiting sessions, which one statement fetches only once.
+struct BlockerCache {
+  // SessionTransaction::get_statement_number.
+  uint64_t statement_number = 0;
+  std::map<int32_t, std::vector<int32_t>> blocking_process_ids;
+};
 
 // What pg_stat_activity shows of one session. It is listed in its loop while it exists.
 class SessionActivity {
@@ -35,6 +45,7 @@ class SessionActivity {
 
   // Makes the session close its connection once its statement, if any, has been canceled.
   absl::AnyInvocable<void()> terminate_session;
+  BlockerCache blocker_cache;
 
  private:
   [[nodiscard]] int64_t read_clock() const;
@@ -52,6 +63,9 @@ class SessionActivity {
 };
 
 void register_activity_handler(LoopContext& loop);
+
+// Returns the sessions that have a transaction id or a table lock, on the coordinators that answer.
+Task<proto::SessionActivityResponse> fetch_locking_sessions(LoopContext& loop);
 
 // Whether the session `process_id`, on any coordinator, has `snapshot` as its shareable snapshot.
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot);

@@ -9,6 +9,8 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/indexes/index_storage.h"
+#include "coordinator/monitoring/lock_views.h"
+#include "coordinator/monitoring/statistics_views.h"
 #include "coordinator/replica_check.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
@@ -298,6 +300,18 @@ Task<Value> signal_backend(Call call) {
       call.session, static_cast<int32_t>(call.arguments[0].get_integer()), kIsTermination));
 }
 
+Task<Value> list_blocking_process_ids(Call call) {
+  return find_blocking_process_ids(call.session,
+                                   static_cast<int32_t>(call.arguments[0].get_integer()));
+}
+
+Task<Value> reset_statistics(Call call) {
+  co_await reset_statement_statistics(
+      call.session, {call.arguments[0].get_integer(), call.arguments[1].get_integer(),
+                     call.arguments[2].get_integer()});
+  co_return make_void();
+}
+
 // Another session can have renamed the role.
 Task<Value> get_role_name(SessionContext& session, RoleIdentity identity) {
   if (identity.oid == kBootstrapRoleOid) co_return Value::from_string(identity.name);
@@ -461,6 +475,11 @@ FunctionTable::FunctionTable() {
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
   add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);
+  add_function("pg_blocking_pids", {kInt4}, kInt4Array, kVolatile, list_blocking_process_ids);
+  auto& reset = add_function("pg_stat_statements_reset", {kOid, kOid, kInt8}, kVoid, kVolatile,
+                             reset_statistics);
+  reset.argument_names = {"userid", "dbid", "queryid"};
+  reset.default_arguments.assign(3, Value::from_integer(0));
   add_function("current_user", {}, kName, kStable, get_current_user);
   add_function("session_user", {}, kName, kStable, get_session_user);
   add_function("current_database", {}, kName, kStable, get_database);

@@ -133,6 +133,14 @@ std::string parse_timeout(const SettingDefinition& definition, std::string_view 
   return format_quantity(microseconds, kTimeUnits);
 }
 
+std::string parse_slow_statement_duration(const SettingDefinition& definition,
+                                          std::string_view text, SettingValues& values) {
+  const int64_t microseconds = parse_quantity(definition, text, kTimeUnits, -1);
+  values.slow_statement_duration =
+      microseconds < 0 ? Duration::max() : std::chrono::microseconds(microseconds);
+  return microseconds < 0 ? "-1" : format_quantity(microseconds, kTimeUnits);
+}
+
 std::string parse_work_memory(const SettingDefinition& definition, std::string_view text,
                               SettingValues& values) {
   const int64_t byte_count = parse_quantity(definition, text, kMemoryUnits, 64);
@@ -408,6 +416,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"lc_time", "C", parse_default_word, "The locale of dates and times."},
     {"lock_timeout", "0", parse_timeout<&SettingValues::lock_timeout>,
      "The longest wait for one lock."},
+    {"log_min_duration_statement", "1s", parse_slow_statement_duration,
+     "The duration from which a statement is logged.", SettingDefinition::kSuperuser},
     {"max_connections", "20000", nullptr, "The most sessions of one coordinator."},
     {"max_identifier_length", "63", nullptr, "The longest name, in bytes."},
     {"max_index_keys", "32", nullptr, "The most columns in a key."},
@@ -505,10 +515,18 @@ std::shared_ptr<const SettingValues> create_default_settings(std::string_view us
   return values;
 }
 
+void authorize_setting_change(const SettingDefinition& definition, bool is_superuser) {
+  if ((definition.flags & SettingDefinition::kSuperuser) == 0 || is_superuser) return;
+  throw SqlError(SqlState::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
+                 definition.name);
+}
+
 std::pair<std::string, std::string_view> convert_to_base_unit(const SettingDefinition& definition,
                                                               std::string_view text) {
   const bool is_memory = definition.name.ends_with("_mem") || definition.name == "temp_file_limit";
-  if (!is_memory && !definition.name.ends_with("_timeout")) return {std::string(text), ""};
+  const bool is_time =
+      definition.name.ends_with("_timeout") || definition.name == "log_min_duration_statement";
+  if (!is_memory && !is_time) return {std::string(text), ""};
   const auto units =
       is_memory ? std::span<const Unit>(kMemoryUnits) : std::span<const Unit>(kTimeUnits);
   const Unit& unit = units[units.size() - 2];

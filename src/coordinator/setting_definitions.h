@@ -41,6 +41,8 @@ struct SettingValues {
   Duration statement_timeout{};
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
+  // log_min_duration_statement. Duration::max() if it is disabled.
+  Duration slow_statement_duration = Duration::max();
   size_t work_memory = kDefaultWorkMemory;
   // In bytes. Negative: no limit.
   int64_t temp_file_limit = -1;
@@ -67,6 +69,8 @@ struct SettingDefinition {
     kQuotedList = 4,
     // A mode of the current transaction. `parse_value` stores it in `default_modes`.
     kTransactionMode = 8,
+    // Only a superuser can change it.
+    kSuperuser = 16,
   };
 
   std::string_view name;
@@ -82,6 +86,8 @@ struct SettingDefinition {
 // Sorted by lowercase name.
 std::span<const SettingDefinition> get_setting_definitions();
 const SettingDefinition* find_setting_definition(std::string_view name);
+// Throws 42501 if the setting is reserved for superusers and `is_superuser` is false.
+void authorize_setting_change(const SettingDefinition& definition, bool is_superuser);
 
 std::shared_ptr<const SettingValues> create_default_settings(std::string_view user);
 

@@ -147,6 +147,8 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   } else if ((definition->flags & SettingDefinition::kTransactionMode) != 0) {
     change_transaction_mode(*definition, value.value_or(definition->default_text));
     return;
+  } else {
+    authorize_setting_change(*definition, get_current_role().is_superuser);
   }
 
   const auto copy_with_change = [&](const SettingValues& original) {

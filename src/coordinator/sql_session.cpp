@@ -339,6 +339,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   // Keeps the syntax tree alive if the statement is planned again or replaced.
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   context_.activity.record_statement(compiled->source->text);
+  StatementRun run{.start_time = context_.get_time(), .is_continuation = portal.has_started};
   const auto* copy = compiled->find_node<ast::CopyStatement>();
   if (auto& speculation = context_.transaction.get_speculation();
       speculation.has_candidates() && is_order_dependent_command(*compiled)) {
@@ -374,6 +375,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
           fmt::format("The result of its last statement was lost: {}.", error.message)));
     }
     if (progress.is_suspended) {
+      run.row_count = progress.row_count;
+      context_.loop.statement_recorder.record_run(context_, *portal.statement, run);
       context_.client.send_portal_suspended();
       co_return;
     }
@@ -389,6 +392,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     co_await block_.commit_transaction();
   }
   if (lost_result_error) throw SqlError(std::move(*lost_result_error));
+  run.row_count = tag.row_count.value_or(0);
+  context_.loop.statement_recorder.record_run(context_, *portal.statement, run);
   send_command_tag(tag);
 }
 

@@ -5,7 +5,7 @@
 namespace tessera {
 
 // The client of a session that the server runs for itself. It discards all messages.
-class NullClient final : public SessionClient {
+class NullClient : public SessionClient {
  public:
   void send_parameter_description(std::span<const uint32_t> /*type_oids*/) override {}
   void send_row_description(std::span<const FieldDescription> /*fields*/) override {}

@@ -57,15 +57,15 @@ std::string_view take_attribute(std::string_view& input, char name) {
 
 }  // namespace
 
-ScramVerifier derive_scram_verifier(std::string_view password, std::string salt) {
+ScramVerifier derive_scram_verifier(std::string_view password, std::string salt,
+                                    int iteration_count) {
   std::string salted_password(kDigestSize, '\0');
-  TESSERA_CHECK(
-      PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()), as_input(salt),
-                        static_cast<int>(salt.size()), kScramIterationCount, EVP_sha256(),
-                        kDigestSize, as_output(salted_password)) == 1,
-      "PKCS5_PBKDF2_HMAC failed");
+  TESSERA_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
+                                  as_input(salt), static_cast<int>(salt.size()), iteration_count,
+                                  EVP_sha256(), kDigestSize, as_output(salted_password)) == 1,
+                "PKCS5_PBKDF2_HMAC failed");
   return {std::move(salt), compute_sha256(compute_hmac(salted_password, "Client Key")),
-          compute_hmac(salted_password, "Server Key")};
+          compute_hmac(salted_password, "Server Key"), iteration_count};
 }
 
 ScramVerifier make_mock_verifier(std::string_view user, std::string_view secret) {

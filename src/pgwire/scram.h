@@ -19,7 +19,8 @@ struct ScramVerifier {
 };
 
 // `password` must be ASCII, which SASLprep leaves unchanged.
-ScramVerifier derive_scram_verifier(std::string_view password, std::string salt);
+ScramVerifier derive_scram_verifier(std::string_view password, std::string salt,
+                                    int iteration_count = kScramIterationCount);
 
 // Returns a verifier that matches no password. Its salt depends only on the arguments, so a client
 // cannot tell it from that of an existing `user`.

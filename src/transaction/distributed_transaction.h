@@ -117,6 +117,8 @@ class DistributedTransaction : public ShardDispatcher {
 
   // False implies that the transaction has locked and written nothing.
   [[nodiscard]] virtual bool has_transaction_id() const = 0;
+  // Returns the ids that this transaction and its group members have now.
+  [[nodiscard]] virtual std::vector<TransactionId> list_transaction_ids() const = 0;
   // Returns the id of the current transaction, assigning one if necessary.
   virtual Task<TransactionId> acquire_transaction_id() = 0;
   // Returns the id of the session's next transaction that takes a lock or fails. Transactions that

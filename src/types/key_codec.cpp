@@ -87,6 +87,33 @@ void append_array(const Value& value, std::string& key) {
   }
 }
 
+std::optional<int64_t> decode_integer(std::string_view& key) {
+  const auto tag = static_cast<uint8_t>(key.front());
+  const bool is_negative = tag < 0x80;
+  const size_t byte_count = is_negative ? 0x7F - tag : tag - 0x80;
+  if (byte_count > sizeof(int64_t) || byte_count >= key.size()) return std::nullopt;
+  uint64_t bits = is_negative ? ~uint64_t{0} : 0;
+  for (const char byte : key.substr(1, byte_count)) bits = bits << 8 | static_cast<uint8_t>(byte);
+  key.remove_prefix(1 + byte_count);
+  return static_cast<int64_t>(bits);
+}
+
+std::optional<std::string> decode_string(std::string_view& key) {
+  if (key.front() != kValueTag) return std::nullopt;
+  std::string bytes;
+  for (size_t index = 1; index + 1 < key.size(); ++index) {
+    if (key[index] != '\0') {
+      bytes += key[index];
+    } else if (key[++index] == '\xFF') {
+      bytes += '\0';
+    } else {
+      key.remove_prefix(index + 1);
+      return bytes;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void append_key_value(const Value& value, std::string& key, bool is_descending) {
@@ -125,6 +152,18 @@ void append_key_value(const Value& value, std::string& key, bool is_descending) 
     }
   }
   if (is_descending) invert_bytes(key, start_index);
+}
+
+std::optional<Value> decode_key_value(std::string_view& key, ValueKind kind) {
+  if (key.empty()) return std::nullopt;
+  if (kind == ValueKind::kBool || kind == ValueKind::kInteger) {
+    const std::optional<int64_t> number = decode_integer(key);
+    if (!number) return std::nullopt;
+    return kind == ValueKind::kBool ? Value::from_bool(*number != 0) : Value::from_integer(*number);
+  }
+  if (kind != ValueKind::kString && kind != ValueKind::kPaddedString) return std::nullopt;
+  const std::optional<std::string> bytes = decode_string(key);
+  return bytes ? std::optional(Value::from_parts(kind, *bytes)) : std::nullopt;
 }
 
 std::string get_prefix_successor(std::string_view prefix) {

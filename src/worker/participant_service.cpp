@@ -3,6 +3,7 @@
 #include "metadata/id_block_allocator.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
+#include "worker/monitoring_handlers.h"
 
 namespace tessera {
 namespace {
@@ -39,6 +40,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
           return rpc_node_.send_response(caller, query);
         rpc_node_.send_error(caller, SqlError(SqlState::kObjectInUse, "the connection is in use"));
       });
+  register_monitoring_handlers(rpc_node, shards_);
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
   rpc_node.get_loop().spawn_task(update_load_rates());
 }
@@ -84,6 +86,7 @@ Task<> ParticipantService::update_load_rates() {
     co_await loop.sleep_for(kLoadUpdateInterval);
     const TimePoint now = loop.get_time();
     for (const auto& [shard_id, primary] : shards_.get_primaries()) primary->load.update_rates(now);
+    shards_.get_environment().hot_keys.update_rates(now);
   }
 }
 
@@ -250,16 +253,6 @@ proto::ActivityResponse ParticipantService::list_activity() {
         prepared.set_shard_id(shard_id);
         prepared.set_age_microseconds((now - transaction->commit.get_prepare_time()) / 1us);
         prepared.set_has_coordinator(transaction->connection_id != 0);
-      }
-      for (const LockWaiter* waiter : transaction->requests.waiters) {
-        if (!waiter->is_linked()) continue;
-        for (const ShardTransaction* blocker : waiter->lock.find_blockers(*waiter)) {
-          auto& wait = *response.add_lock_waits();
-          wait.set_transaction_id(id);
-          wait.set_blocking_transaction_id(blocker->id);
-          wait.set_shard_id(shard_id);
-          wait.set_age_microseconds((now - waiter->start_time) / 1us);
-        }
       }
     }
   }

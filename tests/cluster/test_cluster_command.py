@@ -112,7 +112,7 @@ def test_start_recovers_from_kills_and_stop(cluster):
     cluster.signal_nodes(signal.SIGSTOP, "worker-1")
     cluster.stop_nodes()
     assert [(node["running"], node["pid"]) for node in cluster.get_nodes()] == [(False, None)] * 11
-    assert cluster.read_log("worker-1").endswith("stopped\n")
+    assert cluster.read_log("worker-1").endswith('"message":"stopped"}\n')
     cluster.run_command("start")
     assert increment_counters(cluster) == 3
 

@@ -87,7 +87,7 @@ def test_rolling_restart_under_writes(cluster: LocalCluster) -> None:
         for name in count_replicas(connection):
             cluster.signal_nodes(signal.SIGTERM, name)
             wait_until(lambda: name not in cluster.get_pids())
-            assert cluster.read_log(name).endswith("stopped\n")
+            assert cluster.read_log(name).endswith('"message":"stopped"}\n')
             cluster.start_nodes()
 
 

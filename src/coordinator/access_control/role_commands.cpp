@@ -165,9 +165,14 @@ Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatem
   }
   const SettingDefinition* definition = find_setting_definition(change.name);
   const std::string name(definition == nullptr ? change.name : definition->name);
+  const bool is_superuser = editor.get_actor().is_superuser();
+  if (definition != nullptr) authorize_setting_change(*definition, is_superuser);
   auto& settings = *role.mutable_settings();
   const auto is_replaced = [&](const Role::Setting& setting) {
-    return change.kind == kResetAll || setting.name() == name;
+    if (change.kind != kResetAll) return setting.name() == name;
+    const SettingDefinition* stored = find_setting_definition(setting.name());
+    return is_superuser || stored == nullptr ||
+           (stored->flags & SettingDefinition::kSuperuser) == 0;
   };
   settings.erase(std::remove_if(settings.begin(), settings.end(), is_replaced), settings.end());
   if (change.kind == kSetValue) {

@@ -38,6 +38,7 @@ class AccessShareLocks {
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
 
   [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
+  [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
   void release_locks(size_t kept_count = 0) { locks_.resize(kept_count); }
 
  private:

@@ -36,6 +36,11 @@ std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> nu
   return key;
 }
 
+std::pair<uint32_t, Row> decode_advisory_key(std::string_view key) {
+  const auto database_oid = static_cast<uint32_t>(decode_value(key).get_integer());
+  return {database_oid, decode_row(key)};
+}
+
 SqlError AdvisoryLocks::make_lost_lock_error() {
   return SqlError(SqlState::kAdminShutdown,
                   "terminating connection because a session-level advisory lock was lost")

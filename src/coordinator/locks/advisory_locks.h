@@ -53,5 +53,7 @@ Task<bool> request_advisory_lock(DistributedTransaction& transaction,
 
 // `numbers` are one bigint or two integers, which are separate key spaces.
 std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> numbers);
+// Returns those two arguments.
+std::pair<uint32_t, Row> decode_advisory_key(std::string_view key);
 
 }  // namespace tessera

@@ -104,15 +104,6 @@ Task<> write_prepared_transactions(SessionContext& session, SystemRows& rows) {
   }
 }
 
-Task<> write_lock_waits(SessionContext& session, SystemRows& rows) {
-  LoopContext& loop = session.loop;
-  const proto::ActivityResponse activity = co_await loop.transaction_driver->fetch_activity();
-  for (const auto& wait : activity.lock_waits()) {
-    rows.add_values({wait.transaction_id(), wait.blocking_transaction_id(), wait.shard_id(),
-                     make_age(wait.age_microseconds())});
-  }
-}
-
 }  // namespace
 
 void add_cluster_views(SystemTableList& list) {
@@ -138,9 +129,6 @@ void add_cluster_views(SystemTableList& list) {
                         "xact_id int8, shard_id int8, home_shard_id int8, age interval, "
                         "has_coordinator bool",
                         write_prepared_transactions);
-  list.add_session_view("tessera_lock_waits",
-                        "xact_id int8, blocking_xact_id int8, shard_id int8, age interval",
-                        write_lock_waits);
 }
 
 }  // namespace tessera

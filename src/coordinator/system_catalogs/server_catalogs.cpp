@@ -28,6 +28,11 @@ std::string_view get_setting_type(const SettingDefinition& definition) {
   return absl::SimpleAtoi(std::string(definition.default_text), &number) ? "integer" : "string";
 }
 
+std::string_view get_setting_context(const SettingDefinition& definition) {
+  if (definition.parse_value == nullptr) return "internal";
+  return (definition.flags & SettingDefinition::kSuperuser) != 0 ? "superuser" : "user";
+}
+
 Task<> write_settings(SessionContext& session, SystemRows& rows) {
   for (const SettingDefinition& definition : get_setting_definitions()) {
     const std::string text = session.settings.get_setting(definition.name);
@@ -38,7 +43,7 @@ Task<> write_settings(SessionContext& session, SystemRows& rows) {
                   {"setting", setting},
                   {"unit", make_optional_text(unit)},
                   {"short_desc", definition.description},
-                  {"context", definition.parse_value == nullptr ? "internal" : "user"},
+                  {"context", get_setting_context(definition)},
                   {"vartype", unit.empty() ? get_setting_type(definition) : "integer"},
                   {"source", text == definition.default_text ? "default" : "session"},
                   {"boot_val", default_setting},

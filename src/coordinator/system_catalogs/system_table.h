@@ -68,6 +68,9 @@ class SystemTableList {
 
 void add_cluster_views(SystemTableList& list);
 void add_activity_view(SystemTableList& list);
+void add_statistics_views(SystemTableList& list);
+void add_lock_views(SystemTableList& list);
+void add_hot_key_view(SystemTableList& list);
 void add_empty_catalogs(SystemTableList& list);
 void add_relation_catalogs(SystemTableList& list);
 void add_constraint_catalogs(SystemTableList& list);

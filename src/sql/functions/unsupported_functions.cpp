@@ -153,7 +153,7 @@ constexpr const char* kFunctionNames =
     "parse_ident path path_add path_add_pt path_contain_pt path_distance path_div_pt path_in "
     "path_inter path_length path_mul_pt path_n_eq path_n_ge path_n_gt path_n_le path_n_lt "
     "path_npoints path_out path_send path_sub_pt pclose pg_available_extension_versions "
-    "pg_available_extensions pg_backup_start pg_backup_stop pg_blocking_pids pg_client_encoding "
+    "pg_available_extensions pg_backup_start pg_backup_stop pg_client_encoding "
     "pg_collation_actual_version pg_collation_for pg_column_compression pg_column_is_updatable "
     "pg_column_size pg_conf_load_time pg_config pg_control_checkpoint pg_control_init "
     "pg_control_recovery pg_control_system pg_copy_logical_replication_slot "

@@ -7,6 +7,7 @@
 #include "sql/parser/comments.h"
 #include "sql/parser/new_stack.h"
 #include "sql/parser/raw_tree.h"
+#include "sql/parser/scanner.h"
 
 namespace tessera {
 namespace {
@@ -39,17 +40,6 @@ SqlState classify_grammar_error(std::string_view message) {
     if (message.find(fragment) != std::string_view::npos) return sqlstate;
   }
   return SqlState::kSyntaxError;
-}
-
-// Converts a one-based character position in UTF-8 `text` to a one-based byte position.
-int get_byte_position(std::string_view text, int character_position) {
-  if (character_position <= 0) return 0;
-  size_t offset = 0;
-  for (; offset < text.size(); ++offset) {
-    const bool starts_character = (text[offset] & 0xC0) != 0x80;
-    if (starts_character && --character_position == 0) break;
-  }
-  return static_cast<int>(offset) + 1;
 }
 
 ast::Statement convert_raw_statement(const RawStmt& raw_statement, std::string_view text) {

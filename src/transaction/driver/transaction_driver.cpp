@@ -74,6 +74,17 @@ class SessionTransaction final : public DistributedTransaction {
 
   [[nodiscard]] bool has_transaction_id() const override { return session_.transaction.id != 0; }
 
+  [[nodiscard]] std::vector<TransactionId> list_transaction_ids() const override {
+    std::vector<TransactionId> ids{session_.transaction.id};
+    if (session_.lock_group) {
+      for (const DriverSession* member : session_.lock_group->members) {
+        if (member != &session_) ids.push_back(member->transaction.id);
+      }
+    }
+    std::erase(ids, 0);
+    return ids;
+  }
+
   [[nodiscard]] TransactionId get_committed_id() const override {
     return session_.transaction.is_committed ? session_.transaction.id : 0;
   }

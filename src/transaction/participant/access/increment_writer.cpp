@@ -33,7 +33,7 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     RowEntry& entry = row->second;
     const LockModes held_modes = entry.lock.get_modes(transaction);
     const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
-    co_await locker_.acquire_lock(target, entry.lock, {kEscrowLock}, record_lock);
+    co_await locker_.acquire_lock(target, entry.lock, &row->first, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) co_return false;
     co_await load_escrow_row(target, row);
     const IncrementAction action = try_increment(target, row, decide_increment);

@@ -44,14 +44,20 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
         static_cast<LockModes>(get_mode_bit(policy.mode) & ~lock.get_modes(*target.transaction));
     target.transaction->locks.tentative_lock = {&lock, new_modes};
   }
-  co_await acquire_lock(target, lock, policy, record_lock);
+  co_await acquire_lock(target, lock, /*row_id=*/nullptr, policy, record_lock);
   target.transaction->locks.has_explicit_lock |= policy.mode > LockMode::kRowExclusive;
 }
 
-Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, LockPolicy policy,
-                                absl::FunctionRef<void()> on_grant, bool ignores_queue) {
+Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
+                                LockPolicy policy, absl::FunctionRef<void()> on_grant,
+                                bool ignores_queue) {
   ShardTransaction& transaction = *target.transaction;
   const LockModes held_modes = lock.get_modes(transaction);
+  if (row_id != nullptr && held_modes == 0) {
+    context_.environment.hot_keys.count_access(HotKeySampler::Access::kLock,
+                                               target.primary->get_shard_id(), row_id->first,
+                                               row_id->second);
+  }
   // Writers can have overtaken a tentative exclusive lock.
   const bool is_overtaken =
       (policy.mode == LockMode::kAccessExclusive || policy.mode == kWriteBlockingChangeLock) &&
@@ -70,6 +76,7 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, LockPol
   }
 
   LockWaiter waiter(transaction, lock, policy.mode, on_grant);
+  waiter.row_id = row_id;
   // A relation's queue stays in order, so that DDL is not starved.
   waiter.holds_other_locks =
       (context_.request.locking().holds_other_locks() || !transaction.locks.rows.empty()) &&
@@ -201,8 +208,8 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return nullptr;
     throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
   }
-  const bool is_locked =
-      co_await acquire_lock(target, row->second.lock, policy, record_lock, ignores_queue);
+  const bool is_locked = co_await acquire_lock(target, row->second.lock, &row->first, policy,
+                                               record_lock, ignores_queue);
   const auto& versions = row->second.provisional_versions;
   if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {

@@ -15,9 +15,10 @@ class Locker {
 
   Task<> lock_relation(const RequestTarget& target);
   // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
-  // was skipped.
-  Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, LockPolicy policy,
-                          absl::FunctionRef<void()> on_grant, bool ignores_queue = false);
+  // was skipped. `row_id` is null for a relation's lock.
+  Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
+                          LockPolicy policy, absl::FunctionRef<void()> on_grant,
+                          bool ignores_queue = false);
   // `waiter` is in a queue. Returns when it has been granted.
   Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter);
   // Waits for `other` as for a lock, which deadlock detection and lock_timeout cover.

@@ -61,6 +61,10 @@ Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange
   if (!range.is_single_key) {
     co_return co_await store.scan_rows(table, range, context_.get_snapshot(), max_row_count, rows);
   }
+  if (!context_.request.has_locking()) {
+    context_.environment.hot_keys.count_access(HotKeySampler::Access::kRead, primary.get_shard_id(),
+                                               relation_id_, range.start);
+  }
   const RowVersion version = co_await store.read_row(table, range.start, context_.get_snapshot());
   if (version.value) rows.append_row(range.start, *version.value);
   co_return std::nullopt;

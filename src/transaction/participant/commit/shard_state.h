@@ -12,6 +12,7 @@
 #include "transaction/participant/bulk/unpublished_relations.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/increment_merger.h"
+#include "transaction/participant/hot_key_sampler.h"
 #include "transaction/transaction_outcome.h"
 
 namespace tessera {
@@ -33,6 +34,7 @@ struct ShardEnvironment {
   // The chunks of large transactions that are in flight, on all shards.
   size_t chunk_count = 0;
   WaitQueue chunk_finished;
+  HotKeySampler hot_keys{loop.get_time()};
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation

@@ -5,7 +5,10 @@
 #include <boost/intrusive/list.hpp>
 
 #include <cstdint>
+#include <string>
+#include <utility>
 
+#include "common/ids.h"
 #include "common/lock_mode.h"
 #include "runtime/wait_queue.h"
 
@@ -29,6 +32,8 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   // Valid while this object is linked.
   Lock& lock;
   LockMode mode;
+  // The RowId of a row lock, valid like `lock`. Otherwise null.
+  const std::pair<RelationId, std::string>* row_id = nullptr;
   // Records a newly held lock in `transaction`, which can end before the waiter resumes.
   absl::FunctionRef<void()> on_grant;
   bool is_granted = false;

@@ -40,6 +40,7 @@ class LockTable {
   void release_relation_locks(ShardTransaction& transaction, size_t kept_count);
 
   RowTable& get_rows() { return rows_; }
+  [[nodiscard]] const auto& get_relation_locks() const { return relation_locks_; }
   HotRowSet& get_hot_rows() { return hot_rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);

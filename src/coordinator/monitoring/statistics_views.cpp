@@ -1,0 +1,182 @@
+#include "coordinator/monitoring/statistics_views.h"
+
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/catalog/invalidation.h"
+#include "coordinator/monitoring/monitoring.pb.h"
+#include "coordinator/session_context.h"
+#include "types/time_zone.h"
+
+namespace tessera {
+namespace {
+
+using proto::StatementStatisticsResponse;
+using proto::TransactionHistoryResponse;
+
+constexpr Duration kResponseTimeout = 2s;
+constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
+
+// Passes the response of each coordinator loop to `consume_response` as it arrives. Warns the
+// client of `caller` if a loop does not respond.
+template <typename Response, typename Request>
+Task<> query_coordinators(SessionContext& caller, Request request,
+                          absl::FunctionRef<void(const Response&)> consume_response) {
+  size_t failure_count = 0;
+  const auto query_loop = [&](RpcPeer& peer) -> Task<> {
+    const auto result = co_await peer.call_method<Response>(request, kResponseTimeout);
+    if (result.status == RpcStatus::kOk) {
+      consume_response(result.response);
+    } else {
+      ++failure_count;
+    }
+  };
+  co_await call_coordinators(caller.loop.rpc_node, caller.loop.cluster_view, query_loop);
+  if (failure_count == 0) co_return;
+  caller.send_notice(
+      NoticeSeverity::kWarning,
+      {SqlState::kWarning, "skipped {} coordinator threads that did not respond", failure_count});
+}
+
+StatementStatistics::Key decode_key(const proto::StatementKey& key) {
+  return {key.role_oid(), key.database_oid(), key.query_id()};
+}
+
+void encode_key(const StatementStatistics::Key& key, proto::StatementKey& message) {
+  message.set_role_oid(std::get<0>(key));
+  message.set_database_oid(std::get<1>(key));
+  message.set_query_id(std::get<2>(key));
+}
+
+StatementStatisticsResponse describe_statements(const StatementStatistics& statistics) {
+  StatementStatisticsResponse response;
+  for (const auto& [key, entry] : statistics.get_entries()) {
+    auto& statement = *response.add_statements();
+    encode_key(key, *statement.mutable_key());
+    statement.set_text(entry.text);
+    statement.set_call_count(entry.counters.call_count);
+    statement.set_row_count(entry.counters.row_count);
+    statement.set_total_time(entry.counters.total_time);
+    statement.set_squared_time_sum(entry.counters.squared_time_sum);
+    statement.set_min_time(entry.counters.min_time);
+    statement.set_max_time(entry.counters.max_time);
+  }
+  return response;
+}
+
+Task<> write_statements(SessionContext& caller, SystemRows& rows) {
+  const RoleRights rights = co_await caller.access.load_rights();
+  std::map<StatementStatistics::Key, StatementStatistics::Entry> entries;
+  const auto merge_response = [&](const StatementStatisticsResponse& response) {
+    for (const auto& statement : response.statements()) {
+      StatementStatistics::Entry& entry = entries[decode_key(statement.key())];
+      if (entry.text.empty()) entry.text = statement.text();
+      entry.counters.merge_counters({statement.call_count(), statement.row_count(),
+                                     statement.total_time(), statement.squared_time_sum(),
+                                     statement.min_time(), statement.max_time()});
+    }
+  };
+  co_await query_coordinators<StatementStatisticsResponse>(
+      caller, proto::StatementStatisticsRequest(), merge_response);
+  for (const auto& [key, entry] : entries) {
+    const auto& [role_oid, database_oid, query_id] = key;
+    const StatementCounters& counters = entry.counters;
+    rows.add_row(
+        {{"userid", role_oid},
+         {"dbid", database_oid},
+         {"query", "<insufficient privilege>"},
+         {"calls", counters.call_count},
+         {"total_exec_time", counters.total_time},
+         {"min_exec_time", counters.min_time},
+         {"max_exec_time", counters.max_time},
+         {"mean_exec_time", counters.total_time / static_cast<double>(counters.call_count)},
+         {"stddev_exec_time", counters.compute_standard_deviation()},
+         {"rows", counters.row_count}});
+    if (role_oid == rights.get_role_oid() || rights.has_rights_of(kReadAllStatsRoleOid))
+      rows.set_fields({{"queryid", query_id}, {"query", entry.text}});
+  }
+}
+
+int64_t read_current_second(const LoopContext& loop) {
+  const auto nanoseconds = static_cast<int64_t>(loop.event_loop.get_wall_time());
+  return convert_unix_nanoseconds_to_timestamp(nanoseconds) / kMicrosecondsPerSecond;
+}
+
+TransactionHistoryResponse describe_history(const LoopContext& loop) {
+  TransactionHistoryResponse response;
+  const int64_t current_second = read_current_second(loop);
+  for (uint32_t age = 1; age <= TransactionHistory::kSecondCount; ++age) {
+    const auto* histogram = loop.transaction_history.find_histogram(current_second - age);
+    if (histogram == nullptr) continue;
+    auto& second = *response.add_seconds();
+    second.set_age_seconds(age);
+    second.mutable_counts()->Assign(histogram->counts.begin(), histogram->counts.end());
+  }
+  return response;
+}
+
+Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
+  const int64_t current_second = read_current_second(caller.loop);
+  // By age in seconds.
+  std::vector<DurationHistogram> histograms(TransactionHistory::kSecondCount + 1);
+  const auto merge_response = [&](const TransactionHistoryResponse& response) {
+    for (const auto& second : response.seconds()) {
+      if (second.age_seconds() >= histograms.size()) continue;
+      auto& counts = histograms[second.age_seconds()].counts;
+      std::ranges::transform(counts, second.counts(), counts.begin(), std::plus());
+    }
+  };
+  co_await query_coordinators<TransactionHistoryResponse>(
+      caller, proto::TransactionHistoryRequest(), merge_response);
+  for (int64_t age = TransactionHistory::kSecondCount; age > 0; --age) {
+    const DurationHistogram& histogram = histograms[age];
+    const uint64_t count = histogram.count_transactions();
+    const auto estimate_quantile = [&](double fraction) {
+      if (count == 0) return Value();
+      return Value::from_float(std::round(histogram.estimate_quantile_microseconds(fraction)) /
+                               1e3);
+    };
+    rows.add_values({(current_second - age) * kMicrosecondsPerSecond, count, estimate_quantile(0.5),
+                     estimate_quantile(0.99)});
+  }
+}
+
+}  // namespace
+
+void register_statistics_handlers(LoopContext& loop) {
+  RpcNode& rpc_node = loop.rpc_node;
+  StatementStatistics& statistics = loop.statement_recorder.get_statistics();
+  rpc_node.register_handler<proto::StatementStatisticsRequest>(
+      [&](const proto::StatementStatisticsRequest& /*request*/, RpcCaller caller) {
+        rpc_node.send_response(caller, describe_statements(statistics));
+      });
+  rpc_node.register_handler<proto::StatementResetRequest>(
+      [&](const proto::StatementResetRequest& request, RpcCaller caller) {
+        statistics.remove_entries(decode_key(request.pattern()));
+        rpc_node.send_response(caller, StatementStatisticsResponse());
+      });
+  rpc_node.register_handler<proto::TransactionHistoryRequest>(
+      [&](const proto::TransactionHistoryRequest& /*request*/, RpcCaller caller) {
+        rpc_node.send_response(caller, describe_history(loop));
+      });
+}
+
+Task<> reset_statement_statistics(SessionContext& caller, StatementStatistics::Key pattern) {
+  (co_await caller.access.load_rights()).require_superuser("call pg_stat_statements_reset");
+  proto::StatementResetRequest request;
+  encode_key(pattern, *request.mutable_pattern());
+  const auto ignore_response = [](const StatementStatisticsResponse& /*response*/) {};
+  co_await query_coordinators<StatementStatisticsResponse>(caller, request, ignore_response);
+}
+
+void add_statistics_views(SystemTableList& list) {
+  list.add_session_view(
+      "pg_stat_statements",
+      "userid oid, dbid oid, toplevel bool=t, queryid int8, query text, calls int8, "
+      "total_exec_time float8, min_exec_time float8, max_exec_time float8, mean_exec_time float8, "
+      "stddev_exec_time float8, rows int8",
+      write_statements);
+  list.add_session_view("tessera_throughput",
+                        "started_at timestamptz, xact_count int8, p50_ms float8, p99_ms float8",
+                        write_throughput);
+}
+
+}  // namespace tessera
