@@ -38,6 +38,7 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
     status = {.suspicion_end_time = status.suspicion_end_time,
               .suspicion_backoff = status.suspicion_backoff};
   }
+  if (!status.heartbeat.is_disk_full()) status.disk_full_time = time_;
   status.heartbeat = heartbeat;
   status.connection_id = connection_id;
   status.heartbeat_time = time_;
@@ -95,8 +96,15 @@ bool NodeMonitor::is_stopping(const proto::ClusterNodeRecord& node) const {
   return status != nullptr && status->heartbeat.is_stopping();
 }
 
+bool NodeMonitor::is_disk_full(const proto::ClusterNodeRecord& node, Duration duration) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->heartbeat.is_disk_full() &&
+         status->heartbeat_time - status->disk_full_time >= duration;
+}
+
 bool NodeMonitor::accepts_primaries(const proto::ClusterNodeRecord& node) const {
-  return is_responsive(node) && !is_suspected(node) && !is_stopping(node);
+  return is_responsive(node) && !is_suspected(node) && !is_stopping(node) &&
+         !is_disk_full(node, 0s);
 }
 
 int NodeMonitor::get_move_capacity(const proto::ClusterNodeRecord& node) const {

@@ -48,6 +48,8 @@ class NodeMonitor {
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
+  // True if the worker has reported a full disk for at least `duration`.
+  [[nodiscard]] bool is_disk_full(const proto::ClusterNodeRecord& node, Duration duration) const;
   // True if `node` is responsive, and neither suspected nor stopping.
   [[nodiscard]] bool accepts_primaries(const proto::ClusterNodeRecord& node) const;
   // Returns the capacity of the node's MovePacer.
@@ -84,6 +86,8 @@ class NodeMonitor {
     // The start of the current series of heartbeats of a registered process that has no long gap.
     Duration reporting_start_time = Duration::max();
     bool has_exited = false;
+    // The first heartbeat of the current series that reports a full disk.
+    Duration disk_full_time{};
     Duration suspicion_end_time = Duration::min();
     // Extends the wait for the return of primaries after a suspicion.
     Duration suspicion_backoff{};

@@ -167,11 +167,22 @@ class StatePlanner {
     return next_.nodes.at(shard.primary()).incarnation() != shard.primary_incarnation();
   }
 
+  // True if the primary's disk is full, and a majority of the replicas could accept writes. It is
+  // replaced without a handover, for which it might have to write.
+  [[nodiscard]] bool can_avoid_full_disk(const proto::ClusterShardRecord& shard) const {
+    // Workers that share a disk report it at slightly different times.
+    constexpr Duration kFullDiskDelay = 2s;
+    if (!monitor_.is_disk_full(next_.nodes.at(shard.primary()), kFullDiskDelay)) return false;
+    const auto replicas = get_old_replicas(shard);
+    const auto has_space = [&](NodeId id) { return is_caught_up(id, shard, 0s); };
+    return std::ranges::count_if(replicas, has_space) * 2 > std::ssize(replicas);
+  }
+
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive();
     const bool is_primary_intact =
         is_primary_alive && !next_.nodes.at(shard.primary()).is_suspected() &&
-        !has_restarted_primary(shard) &&
+        !has_restarted_primary(shard) && !can_avoid_full_disk(shard) &&
         !monitor_.is_stalled(next_.nodes.at(shard.primary()), shard.id());
     const NodeId preferred = shard.replicas(0);
     if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();

@@ -18,7 +18,7 @@
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/shared_snapshots.h"
-#include "coordinator/system_catalogs/system_table.h"
+#include "coordinator/vacuum_runner.h"
 #include "sql/binder/type_binder.h"
 
 namespace tessera {
@@ -94,7 +94,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   const auto* vacuum = compiled.find_node<ast::VacuumStatement>();
   TESSERA_CHECK(vacuum != nullptr, "statement kind {} is not a command",
                 compiled.syntax->node.index());
-  co_await check_vacuum(*vacuum);
+  co_await run_vacuum(session_, block_, *vacuum);
   co_return vacuum->is_vacuum ? "VACUUM" : "ANALYZE";
 }
 
@@ -295,29 +295,6 @@ std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& state
   session_.settings.reset_all_settings();
   session_.sequence_values = {};
   return "DISCARD ALL";
-}
-
-// Storage reclaims old versions by itself and the planner uses no statistics, so there is nothing
-// to do but to validate the statement.
-Task<> UtilityRunner::check_vacuum(const ast::VacuumStatement& statement) {
-  constexpr std::string_view kCommonOptions[] = {"verbose", "skip_locked"};
-  constexpr std::string_view kVacuumOptions[] = {
-      "analyze",       "freeze",        "full",     "disable_page_skipping",
-      "index_cleanup", "process_toast", "truncate", "parallel"};
-  for (const ast::Option& option : statement.options) {
-    if (std::ranges::count(kCommonOptions, option.name) == 0 &&
-        !(statement.is_vacuum && std::ranges::count(kVacuumOptions, option.name) > 0)) {
-      throw SqlError(SqlState::kSyntaxError, R"(unrecognized {} option "{}")",
-                     statement.is_vacuum ? "VACUUM" : "ANALYZE", option.name);
-    }
-  }
-  if (statement.is_vacuum) block_.reject_inside_block("VACUUM");
-  for (const ast::TableName& table : statement.tables) {
-    if (is_system_table(table)) continue;
-    if (!co_await session_.catalog.find_relation(table, SessionCatalog::Source::kCatalog)) {
-      throw make_undefined_table_error(table);
-    }
-  }
 }
 
 }  // namespace tessera

@@ -36,7 +36,6 @@ class UtilityRunner {
   std::string_view deallocate_statement(const ast::DeallocateStatement& statement);
   std::string_view close_cursor(const ast::CloseStatement& statement);
   std::string_view discard_state(const ast::DiscardStatement& statement);
-  Task<> check_vacuum(const ast::VacuumStatement& statement);
 
   SessionContext& session_;
   StatementCompiler& compiler_;

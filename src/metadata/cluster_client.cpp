@@ -30,6 +30,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.mutable_unserved_shards()->Add(report.unserved_shards.begin(),
                                          report.unserved_shards.end());
   request.set_is_starting(request.is_starting() || report.is_starting);
+  request.set_is_disk_full(request.is_disk_full() || report.is_disk_full);
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));

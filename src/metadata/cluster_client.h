@@ -55,6 +55,8 @@ struct LoopReport {
   bool is_active = false;
   // Workers: how long a write to the log currently waits for its sync.
   Duration sync_delay{};
+  // Workers: the free disk space is below the reserve.
+  bool is_disk_full = false;
   // Workers: a statement is running here, which an exit would fail.
   bool has_running_statement = false;
 };

@@ -28,6 +28,9 @@ class Replica {
   // will start above `timestamp`. Check it after reading and before responding. Cheap. If it
   // is false, a renewal is requested.
   virtual bool has_lease(Timestamp timestamp) = 0;
+  // False if the disk of this primary is full, or if it has no majority without full disks. Entries
+  // are still accepted then, but only those that free space should be appended.
+  virtual bool has_disk_space() = 0;
   // Returns how long a new transaction must wait so that a move's target catches up; normally 0.
   virtual Duration get_write_delay() = 0;
   // The same for a transaction that will wait. Those resume one at a time, so commits never pause.

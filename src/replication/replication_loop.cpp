@@ -210,6 +210,7 @@ void ReplicationLoop::handle_tick() {
       request_ceiling(timestamp + kCeilingStep);
     }
   }
+  if (loop_index_ == 0) shared_log_.set_disk_full(get_store().is_disk_full());
   const bool is_removal_check_due = ++tick_count_ % kTicksPerRemovalCheck == 0;
   size_t pinned_byte_count = 0;
   for (ShardReplica* replica : replicas_) {
@@ -320,6 +321,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
     session.add_revocations(response);
     response.set_is_congested(memory_usage_.unapplied_byte_count > unapplied_limit_ &&
                               get_store().is_overloaded());
+    response.set_is_disk_full(get_store().is_disk_full());
     context_.rpc_node.send_response(caller, response);
   };
   if (request.timestamp_ceiling() == 0 && request.appends().empty() && request.fences().empty()) {
@@ -331,6 +333,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 void ReplicationLoop::fill_report(LoopReport& report) {
   if (!get_view().has_map()) return;
   report.is_active |= !is_idle(get_time());
+  report.is_disk_full = get_store().is_disk_full();
   report.sync_delay = log_writer_.sample_sync_delay(event_loop_);
   const ClusterMap& map = get_view().get_map();
   for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {

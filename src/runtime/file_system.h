@@ -37,7 +37,7 @@ class FileSystem {
   virtual void rename_file(const std::string& source_path, const std::string& target_path) = 0;
   virtual void remove_file(const std::string& path) = 0;
   virtual void sync_directory(const std::string& path) = 0;
-  // Returns the space that this process can still use, or 0 if it is unknown. It does not throw.
+  // Returns the space that this process can still use, or UINT64_MAX if that is unknown.
   virtual uint64_t get_free_byte_count() = 0;
 };
 

@@ -7,11 +7,13 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <filesystem>
 #include <system_error>
 #include <utility>
 
 #include "common/corruption_error.h"
+#include "runtime/disk_space_wait.h"
 
 namespace tessera {
 namespace {
@@ -25,7 +27,7 @@ auto run_system_call(std::string_view action, const fs::path& path, SystemCall s
     const auto result = system_call();
     if (result >= 0) return result;
     const int error_number = errno;
-    if (error_number == EINTR) continue;
+    if (error_number == EINTR || (action != "sync" && wait_for_disk_space(error_number))) continue;
     const std::system_error error(error_number, std::generic_category(),
                                   fmt::format("could not {} \"{}\"", action, path.native()));
     if (error_number == EIO) throw CorruptionError(error.what());
@@ -109,7 +111,9 @@ class PosixFileSystem : public FileSystem {
     return names;
   }
   void rename_file(const std::string& source_path, const std::string& target_path) override {
-    fs::rename(root_ / source_path, root_ / target_path);
+    const fs::path source = root_ / source_path;
+    const fs::path target = root_ / target_path;
+    run_system_call("rename", source, [&] { return ::rename(source.c_str(), target.c_str()); });
   }
   void remove_file(const std::string& path) override {
     const fs::path full_path = root_ / path;
@@ -119,7 +123,7 @@ class PosixFileSystem : public FileSystem {
   uint64_t get_free_byte_count() override {
     std::error_code error;
     const fs::space_info space = fs::space(root_, error);
-    return error ? 0 : space.available;
+    return error ? UINT64_MAX : space.available;
   }
 
  private:

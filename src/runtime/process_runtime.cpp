@@ -14,6 +14,7 @@
 
 #include "common/check.h"
 #include "runtime/asio_loop.h"
+#include "runtime/disk_space_wait.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tls_network.h"
 
@@ -86,6 +87,8 @@ class AsioRuntime : public ProcessRuntime {
     wait_for_signal();
     main_context_.run();
 
+    // A thread that waits for disk space would never be joined.
+    set_disk_space_wait_enabled(false);
     for (auto& loop : loops_) loop->request_stop();
     const ShutdownInterrupt interrupt;
     for (std::thread& thread : threads) thread.join();

@@ -39,6 +39,7 @@ struct EngineContext {
   // read that is at or above it after opening its cursor has seen every version that it needs.
   std::atomic<Timestamp> horizon = 0;
   SharedMemoryPool memory_pool;
+  std::atomic<bool> is_disk_full = false;
 };
 
 }  // namespace tessera

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
+#include "common/key_range.h"
 
 namespace tessera {
 
@@ -54,6 +58,13 @@ class KeyValueBatch {
   virtual void commit_batch() = 0;
 };
 
+struct ReclaimOptions {
+  // Younger files are left to the compactions that writes cause.
+  std::chrono::nanoseconds min_file_age{};
+  // Ascending, bounded ranges that are compacted however little garbage they have.
+  std::vector<KeyRange> rewritten_ranges;
+};
+
 // The sorted, durable map of one worker. It takes large sorted batches; MvccStore buffers writes
 // to form them. Thread-safe. An I/O error or corruption is thrown as std::runtime_error. Cursors
 // and batches must be destroyed before the store.
@@ -73,6 +84,11 @@ class KeyValueStore {
   virtual void discard_range(std::string_view start_key, std::string_view end_key) = 0;
   // Compacts all entries now. Blocks.
   virtual void compact_entries() = 0;
+  // Starts to compact the entries among which much is garbage. The result is the lowest horizon
+  // that would let another call free more, or kMaxTimestamp. Never blocks.
+  virtual std::future<Timestamp> reclaim_space(ReclaimOptions options) = 0;
+  // Returns the free disk space that a compaction can need. Never blocks.
+  [[nodiscard]] virtual uint64_t get_compaction_space() const { return 0; }
   // True while compactions are behind.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
   // True well before is_overloaded, while batches that can wait should.

@@ -12,6 +12,7 @@
 #include "storage/row_reader.h"
 #include "storage/shard_copy.h"
 #include "storage/shard_snapshot.h"
+#include "storage/space_manager.h"
 #include "storage/storage.pb.h"
 #include "storage/write_pipeline.h"
 
@@ -39,6 +40,7 @@ class BufferedMvccStore final : public MvccStore {
     assign_version_key(scratch_key_, table, key, commit_timestamp);
     row_reader_.record_write(table, key, commit_timestamp, value);
     pipeline_.get_active_buffer().write_entry(scratch_key_, value);
+    pipeline_.record_version(/*is_tombstone=*/!value);
     pipeline_.seal_if_full();
   }
 
@@ -84,6 +86,30 @@ class BufferedMvccStore final : public MvccStore {
 
   [[nodiscard]] bool is_overloaded() const override {
     return pipeline_.is_overloaded() || context_.key_value_store.is_overloaded();
+  }
+
+  [[nodiscard]] bool is_disk_full() const override { return context_.is_disk_full; }
+  // Thread-safe.
+  [[nodiscard]] size_t get_active_buffer_size() const { return pipeline_.get_active_size(); }
+
+  Task<Timestamp> reclaim_space() override {
+    if (pipeline_.count_bytes() > 0) co_await pipeline_.flush_writes();
+    co_return co_await tessera::reclaim_space(context_, loop_, {});
+  }
+
+  Task<> rewrite_rows(std::vector<ShardId> shard_ids,
+                      std::vector<RelationId> relation_ids) override {
+    std::ranges::sort(relation_ids);
+    relation_ids.erase(std::ranges::unique(relation_ids).begin(), relation_ids.end());
+    ReclaimOptions options;
+    for (const ShardId shard_id : shard_ids) {
+      for (const RelationId relation_id : relation_ids) {
+        const std::string prefix = make_table_prefix({relation_id, shard_id});
+        options.rewritten_ranges.push_back({prefix, get_prefix_end(prefix)});
+      }
+    }
+    co_await pipeline_.flush_writes();
+    co_await tessera::reclaim_space(context_, loop_, std::move(options));
   }
 
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override {
@@ -286,10 +312,17 @@ class BufferedStorageEngine final : public StorageEngine {
   }
 
   MvccStore& get_store(size_t loop_index) override { return *stores_.at(loop_index); }
+  void start_space_management(uint64_t log_reserve_size) override {
+    start_space_manager(context_, [this, log_reserve_size] {
+      uint64_t byte_count = log_reserve_size;
+      for (const auto& store : stores_) byte_count += store->get_active_buffer_size();
+      return byte_count;
+    });
+  }
 
  private:
   EngineContext context_;
-  std::vector<std::unique_ptr<MvccStore>> stores_;
+  std::vector<std::unique_ptr<BufferedMvccStore>> stores_;
 };
 
 }  // namespace

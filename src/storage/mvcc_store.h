@@ -94,6 +94,15 @@ class MvccStore {
   virtual Task<> flush_writes() = 0;
   // True while flushes or compactions are behind. Writers must then pause: the store never stalls.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // True while the free disk space is below a reserve. Writes still succeed, but callers must
+  // refuse new ones that free no space.
+  [[nodiscard]] virtual bool is_disk_full() const = 0;
+  // Does now what the engine does within minutes: compacts where much space is garbage. Returns the
+  // horizon that would let a later call free more, or kMaxTimestamp.
+  virtual Task<Timestamp> reclaim_space() = 0;
+  // Removes all garbage of the relations. `shard_ids` are ascending.
+  virtual Task<> rewrite_rows(std::vector<ShardId> shard_ids,
+                              std::vector<RelationId> relation_ids) = 0;
   // Allows the removal of versions that no snapshot at or above `horizon` can see. The horizon is
   // worker-wide, never decreases, is durable before it is used, and travels with a shard's copy.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
@@ -136,6 +145,9 @@ class StorageEngine {
  public:
   virtual ~StorageEngine() = default;
   virtual MvccStore& get_store(size_t loop_index) = 0;
+  // Starts to reclaim space in the background, and to measure the free space, of which the log can
+  // take `log_reserve_size` bytes at any time. Call it once, before the loops run.
+  virtual void start_space_management(uint64_t log_reserve_size) = 0;
 };
 
 inline constexpr size_t kUnlimitedMemorySize = SIZE_MAX / 2;

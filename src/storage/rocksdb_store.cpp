@@ -23,8 +23,10 @@
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/posix_file_system.h"
 #include "storage/engine_context.h"
+#include "storage/garbage_compactor.h"
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
+#include "storage/table_file_sample.h"
 #include "storage/version_filter.h"
 #include "storage/write_failure_file_system.h"
 #include "storage/writer_tag.h"
@@ -226,7 +228,10 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.avoid_unnecessary_blocking_io = true;
   // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
   options.write_buffer_size = 64 << 10;
-  options.max_compaction_bytes = uint64_t{4} << 30;
+  // Level 0 holds about twice the write buffers, and a compaction of another level about 12 files.
+  options.max_compaction_bytes = std::clamp<uint64_t>(
+      3 * store_options.write_buffer_budget, 12 * options.target_file_size_base, uint64_t{4} << 30);
+  options.table_properties_collector_factories = {create_table_file_sampler()};
   options.allow_fallocate = false;
   options.max_file_opening_threads = store_options.background_thread_count;
   options.max_manifest_file_size = 64 << 20;
@@ -263,10 +268,14 @@ class RocksDbStore final : public KeyValueStore {
     std::filesystem::remove_all(staging_directory_);
     std::filesystem::create_directory(staging_directory_);
     update_overload(*database_);
+    compactor_.emplace(*database_, *this, horizon_);
   }
 
   // Compaction filters read through database_.
-  ~RocksDbStore() override { rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true); }
+  ~RocksDbStore() override {
+    compactor_->request_stop();
+    rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);
+  }
 
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override {
     return std::make_unique<RocksDbCursor>(*database_, session_id_, options);
@@ -274,8 +283,8 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override {
     check_background_status();
     rocksdb::Options options = options_;
-    options.table_properties_collector_factories = {
-        create_writer_tagger(make_writer_tag(session_id_, writer_id))};
+    options.table_properties_collector_factories.push_back(
+        create_writer_tagger(make_writer_tag(session_id_, writer_id)));
     return std::make_unique<Batch>(*this, options);
   }
   void raise_garbage_collection_horizon(Timestamp horizon) override {
@@ -298,6 +307,16 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::CompactRangeOptions options;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
     check_status(database_->CompactRange(options, nullptr, nullptr), "compact RocksDB");
+  }
+  std::future<Timestamp> reclaim_space(ReclaimOptions options) override {
+    std::packaged_task<Timestamp()> task(
+        [this, options = std::move(options)] { return compactor_->reclaim_space(options); });
+    std::future<Timestamp> result = task.get_future();
+    reclaim_thread_.submit_callback(std::move(task));
+    return result;
+  }
+  [[nodiscard]] uint64_t get_compaction_space() const override {
+    return std::min<uint64_t>(stored_size_, options_.max_compaction_bytes);
   }
   // After a background error, the next batch must be attempted so that it reports the error.
   [[nodiscard]] bool is_overloaded() const override {
@@ -412,16 +431,7 @@ class RocksDbStore final : public KeyValueStore {
   // deleted entries until other writes push the tombstone down.
   void reclaim_range(const std::string& start_key, const std::string& end_key) {
     reclaim_thread_.submit_callback([this, start_key, end_key] {
-      rocksdb::CompactRangeOptions options;
-      options.exclusive_manual_compaction = false;
-      options.allow_write_stall = true;
-      options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kSkip;
-      const rocksdb::Slice start(start_key);
-      const rocksdb::Slice end(end_key);
-      const rocksdb::Status status = database_->CompactRange(options, &start, &end);
-      if (!status.ok() && !status.IsShutdownInProgress()) {
-        spdlog::warn("could not compact a deleted range: {}", status.ToString());
-      }
+      compactor_->compact_range({start_key, end_key}, rocksdb::BottommostLevelCompaction::kSkip);
     });
   }
 
@@ -433,6 +443,9 @@ class RocksDbStore final : public KeyValueStore {
     database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);
+    uint64_t stored_size = 0;
+    database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &stored_size);
+    stored_size_ = stored_size;
     get_gauge("store_level0_files", "Table files in RocksDB's level 0.")
         .Set(std::stod(level0_file_count));
     get_gauge("store_pending_compaction_bytes", "Bytes that compactions have yet to rewrite.")
@@ -456,13 +469,15 @@ class RocksDbStore final : public KeyValueStore {
   std::mutex overload_mutex_;
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<bool> has_backlog_ = false;
+  std::atomic<uint64_t> stored_size_ = 0;
   std::mutex background_status_mutex_;
   rocksdb::Status background_status_;
   std::atomic<bool> has_background_error_ = false;
   std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;
-  BlockingThreadPool reclaim_thread_{"reclaim", 1};
+  std::optional<GarbageCompactor> compactor_;
+  BlockingThreadPool reclaim_thread_{"reclaim", 1, ThreadPriority::kBackground};
 };
 
 }  // namespace

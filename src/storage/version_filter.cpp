@@ -4,6 +4,15 @@
 
 namespace tessera {
 
+bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key) {
+  const Timestamp timestamp = get_timestamp(version_key);
+  if (timestamp == 0) return false;
+  std::string older_key(remove_timestamp(version_key));
+  append_timestamp(older_key, timestamp - 1);
+  cursor.seek_key(older_key);
+  return cursor.is_valid() && cursor.get_key().starts_with(remove_timestamp(version_key));
+}
+
 bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   if (!is_version_key(key) || get_timestamp(key) > horizon_) return false;
   if (remove_timestamp(key) == shadowed_row_) return true;
@@ -16,13 +25,8 @@ bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
 }
 
 bool VersionFilter::has_older_version(std::string_view version_key) {
-  const Timestamp timestamp = get_timestamp(version_key);
-  if (timestamp == 0) return false;
   if (!cursor_) cursor_ = store_->open_cursor({.is_point_lookup = true});
-  std::string older_key(remove_timestamp(version_key));
-  append_timestamp(older_key, timestamp - 1);
-  cursor_->seek_key(older_key);
-  return cursor_->is_valid() && cursor_->get_key().starts_with(remove_timestamp(version_key));
+  return seek_older_version(*cursor_, version_key);
 }
 
 }  // namespace tessera

@@ -8,6 +8,10 @@
 
 namespace tessera {
 
+// Moves `cursor` to the version that precedes `version_key` in time. Returns false if there is
+// none.
+bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key);
+
 // Finds the row versions that no snapshot at or above a horizon can see. It is given any subset of
 // the store's entries in ascending key order, such as the input of one compaction.
 class VersionFilter {

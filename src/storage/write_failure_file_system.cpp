@@ -1,6 +1,13 @@
 #include "storage/write_failure_file_system.h"
 
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <cerrno>
 #include <utility>
+
+#include "runtime/disk_space_wait.h"
 
 namespace tessera {
 namespace {
@@ -12,13 +19,27 @@ using rocksdb::IOStatus;
 
 class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  ReportingFile(std::unique_ptr<rocksdb::FSWritableFile> file, const FailureHandler& handler)
-      : FSWritableFileOwnerWrapper(std::move(file)), handler_(handler) {}
+  // Owns `descriptor`, which refers to the same file.
+  ReportingFile(std::unique_ptr<rocksdb::FSWritableFile> file, int descriptor,
+                const FailureHandler& handler)
+      : FSWritableFileOwnerWrapper(std::move(file)), descriptor_(descriptor), handler_(handler) {}
+  ~ReportingFile() override { close(descriptor_); }
 
-  using FSWritableFileOwnerWrapper::Append;
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
+    // A failed Append cannot be repeated, because it can have written a part. It reports any other
+    // error, so a file system without fallocate works until it is full.
+    const auto size = static_cast<off_t>(data.size());
+    while (has_little_space() && fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, offset_, size) != 0 &&
+           (errno == EINTR || wait_for_disk_space(errno))) {
+    }
+    offset_ += size;
     return check_status(target()->Append(data, options, context));
+  }
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo& /*verification*/,
+                  IODebugContext* context) override {
+    return Append(data, options, context);
   }
   IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions& options,
                      IODebugContext* context) override {
@@ -32,13 +53,29 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  // Allocating every append would fragment the files.
+  [[nodiscard]] bool has_little_space() const {
+    constexpr uint64_t kMinFreeSize = uint64_t{4} << 30;
+    struct statvfs status{};
+    return fstatvfs(descriptor_, &status) == 0 && status.f_bavail * status.f_frsize < kMinFreeSize;
+  }
   [[nodiscard]] IOStatus check_status(IOStatus status) const {
     if (!status.ok()) handler_("could not write a RocksDB file: " + status.ToString());
     return status;
   }
 
+  const int descriptor_;
+  off_t offset_ = 0;
   const FailureHandler& handler_;
 };
+
+// Returns operation(), which is repeated while it fails for lack of space.
+template <typename Operation>
+IOStatus repeat_until_space(const Operation& operation) {
+  IOStatus status = operation();
+  while (status.IsNoSpace() && wait_for_disk_space(ENOSPC)) status = operation();
+  return status;
+}
 
 class ReportingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
@@ -50,9 +87,17 @@ class ReportingFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* context) override {
-    IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<ReportingFile>(std::move(*file), handler_);
+    IOStatus status =
+        repeat_until_space([&] { return target()->NewWritableFile(path, options, file, context); });
+    if (!status.ok()) return status;
+    const int descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+    *file = std::make_unique<ReportingFile>(std::move(*file), descriptor, handler_);
     return status;
+  }
+  IOStatus LinkFile(const std::string& source_path, const std::string& target_path,
+                    const IOOptions& options, IODebugContext* context) override {
+    return repeat_until_space(
+        [&] { return target()->LinkFile(source_path, target_path, options, context); });
   }
 
  private:

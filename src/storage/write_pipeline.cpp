@@ -18,8 +18,17 @@ constexpr Duration kMinReclaimInterval = 4s;
 constexpr Duration kMaxReclaimDelay = 5min;
 // A loop is idle if its buffer grows by less in kMinReclaimInterval.
 constexpr size_t kMaxIdleGrowth = size_t{64} << 10;
+// A loop is idle even while it takes a few writes per second, and should not flush for each one.
+constexpr Duration kIdleGarbageDelay = 45s;
 
 }  // namespace
+
+void write_engine_record(KeyValueBatch& batch, uint32_t writer_index, Timestamp horizon) {
+  proto::StorageEngineRecord record;
+  record.set_format_version(kStorageFormatVersion);
+  record.set_garbage_collection_horizon(horizon);
+  batch.write_entry(make_engine_record_key(writer_index), record.SerializeAsString());
+}
 
 WritePipeline::WritePipeline(EngineContext& context, size_t loop_index,
                              std::function<void()> on_commit)
@@ -34,6 +43,7 @@ WritePipeline::WritePipeline(EngineContext& context, size_t loop_index,
 void WritePipeline::seal_if_full() {
   const size_t size_limit = max_buffer_size_ * (is_overloaded() ? kOverloadSizeFactor : 1);
   if (active_buffer_->get_byte_count() >= size_limit) seal_active_buffer();
+  active_size_.store(active_buffer_->get_byte_count(), std::memory_order_relaxed);
 }
 
 Task<> WritePipeline::flush_writes() {
@@ -68,15 +78,23 @@ bool WritePipeline::can_be_bypassed(std::string_view prefix) const {
 void WritePipeline::record_deletion(uint64_t byte_count) {
   deleted_byte_count_ += byte_count;
   if (!deletion_time_) deletion_time_ = loop_.get_time();
+  start_reclaiming();
+}
+
+void WritePipeline::start_reclaiming() {
   if (!std::exchange(is_reclaiming_, true)) loop_.spawn_task(reclaim_space());
 }
 
 Task<> WritePipeline::reclaim_space() {
   co_await loop_.yield_thread();
   bool is_idle = false;
-  while (deletion_time_) {
-    const bool is_due = is_idle || 2 * deleted_byte_count_ > active_buffer_->get_byte_count() ||
-                        loop_.get_time() - *deletion_time_ >= kMaxReclaimDelay;
+  while (deletion_time_ || garbage_time_) {
+    const TimePoint now = loop_.get_time();
+    const bool is_due =
+        context_.is_disk_full ||
+        (deletion_time_ && (is_idle || 2 * deleted_byte_count_ > active_buffer_->get_byte_count() ||
+                            now - *deletion_time_ >= kMaxReclaimDelay)) ||
+        (garbage_time_ && now - *garbage_time_ >= (is_idle ? kIdleGarbageDelay : kMaxReclaimDelay));
     if (is_due && !context_.key_value_store.has_compaction_backlog()) co_await flush_writes();
     const uint64_t sealed_count = sealed_count_;
     const size_t byte_count = active_buffer_->get_byte_count();
@@ -90,6 +108,7 @@ Task<> WritePipeline::reclaim_space() {
 void WritePipeline::seal_active_buffer() {
   deleted_byte_count_ = 0;
   deletion_time_.reset();
+  garbage_time_.reset();
   active_buffer_->newer_buffer = std::make_shared<WriteBuffer>();
   active_buffer_ = active_buffer_->newer_buffer;
   if (sealed_count_++ == committed_count_) start_commit();
@@ -106,11 +125,8 @@ void WritePipeline::start_commit() {
 }
 
 void WritePipeline::commit_buffer(const WriteBuffer& buffer, Timestamp horizon) const {
-  proto::StorageEngineRecord record;
-  record.set_format_version(kStorageFormatVersion);
-  record.set_garbage_collection_horizon(horizon);
   const std::unique_ptr<KeyValueBatch> batch = context_.key_value_store.create_batch(loop_index_);
-  batch->write_entry(make_engine_record_key(loop_index_), record.SerializeAsString());
+  write_engine_record(*batch, loop_index_, horizon);
   buffer.fill_batch(*batch, horizon);
   batch->commit_batch();
   context_.key_value_store.raise_garbage_collection_horizon(horizon);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,6 +11,9 @@
 #include "storage/write_buffer.h"
 
 namespace tessera {
+
+// Adds the format version and `horizon` to `batch`, before any other entry.
+void write_engine_record(KeyValueBatch& batch, uint32_t writer_index, Timestamp horizon);
 
 // One event loop's chain of write buffers. The newest one takes writes. The others are sealed, and
 // are committed to the KeyValueStore on a background thread, oldest first and one batch each, so a
@@ -34,10 +38,23 @@ class WritePipeline {
   // The active buffer deletes `byte_count` bytes. To free the space, it is committed before it is
   // full if deletions outweigh its other contents, if the loop is idle, or after a few minutes.
   void record_deletion(uint64_t byte_count);
+  // The active buffer has a row version. If such versions can make much space obsolete, it is
+  // committed within a few minutes even if it does not fill, so that compactions see them.
+  void record_version(bool is_tombstone) {
+    if (!garbage_time_ && (is_tombstone || active_buffer_->get_byte_count() >= kMinGarbageSize)) {
+      garbage_time_ = loop_.get_time();
+      start_reclaiming();
+    }
+  }
+  // Returns about the size of the active buffer. Thread-safe.
+  [[nodiscard]] size_t get_active_size() const { return active_size_; }
   // True if a batch with keys that start with `prefix` may be committed ahead of the buffers.
   [[nodiscard]] bool can_be_bypassed(std::string_view prefix) const;
 
  private:
+  static constexpr size_t kMinGarbageSize = size_t{1} << 20;
+
+  void start_reclaiming();
   Task<> reclaim_space();
   void seal_active_buffer();
   void start_commit();
@@ -59,7 +76,9 @@ class WritePipeline {
   // What the active buffer deletes, and since when.
   std::optional<TimePoint> deletion_time_;
   uint64_t deleted_byte_count_ = 0;
+  std::optional<TimePoint> garbage_time_;
   bool is_reclaiming_ = false;
+  std::atomic<size_t> active_size_ = 0;
 };
 
 }  // namespace tessera

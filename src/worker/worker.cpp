@@ -5,6 +5,7 @@
 #include "sql/executor/spill/spill_storage.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
+#include "worker/vacuum_service.h"
 
 namespace tessera {
 namespace {
@@ -50,6 +51,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   parts.cluster_client =
       create_cluster_client(runtime, *parts.rpc_server, NodeRole::kWorker, options.node);
   parts.storage = create_storage_engine(runtime, key_value_store, options.transaction_memory_size);
+  parts.storage->start_space_management(options.replication.segment_size);
 
   std::vector<ReplicationLoopContext> loop_contexts;
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
@@ -60,6 +62,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_checksum_service(rpc_node, store, loop.clock);
+    register_vacuum_handler(rpc_node, cluster_view, store, loop.clock, index,
+                            runtime.get_loop_count());
     loop_contexts.push_back(
         {.rpc_node = rpc_node,
          .cluster_view = cluster_view,

@@ -161,6 +161,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   }
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   is_congested_ = response.is_congested();
+  is_disk_full_ = response.is_disk_full();
 
   auto rejection = response.rejections().begin();
   for (size_t index = 0; index < sent.appends.size(); ++index) {

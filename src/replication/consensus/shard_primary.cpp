@@ -249,6 +249,19 @@ bool ShardPrimary::has_majority(TimePoint now) const {
   return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
 }
 
+bool ShardPrimary::has_disk_space() const {
+  if (loop_.get_store().is_disk_full()) return false;
+  const auto is_full = [](const Follower& follower) {
+    return follower.is_member && follower.link != nullptr && follower.link->is_disk_full();
+  };
+  if (std::ranges::none_of(followers_, is_full)) return true;
+  const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {
+    return follower.is_member && follower.link != nullptr && !follower.link->is_peer_down() &&
+           !is_full(follower);
+  });
+  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
+}
+
 bool ShardPrimary::has_lease(Timestamp timestamp) {
   const TimePoint now = loop_.get_time();
   loop_.use_ceiling(timestamp, now);

@@ -49,6 +49,8 @@ class ShardPrimary {
   void handle_failure(const SentAppend& append);
 
   bool has_lease(Timestamp timestamp);
+  // See Replica::has_disk_space.
+  [[nodiscard]] bool has_disk_space() const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_served() const { return has_served_; }
   // Returns a bound on the timestamps served in this and all earlier epochs.

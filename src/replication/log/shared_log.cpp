@@ -31,6 +31,7 @@ constexpr size_t kTargetFrameSize = size_t{4} << 20;
 SharedLog::SharedLog(Runtime& runtime, const ReplicationOptions& options)
     : runtime_(runtime),
       checkpoint_interval_bytes_(options.checkpoint_interval_bytes),
+      segment_size_(options.segment_size),
       files_(runtime.get_file_system(), options, runtime.get_loop(0).generate_random(), recovered_),
       listeners_(runtime.get_loop_count()),
       timestamp_ceiling_(recovered_.timestamp_ceiling),
@@ -100,9 +101,8 @@ void SharedLog::start_maintenance(const SegmentFiles::WriteResult& result) {
   }
 
   bytes_since_checkpoint_ += result.byte_count;
-  if (bytes_since_checkpoint_ < checkpoint_interval_bytes_ || checkpoint_segment_number_ != 0) {
-    return;
-  }
+  const size_t interval_size = is_disk_full_ ? segment_size_ : checkpoint_interval_bytes_;
+  if (bytes_since_checkpoint_ < interval_size || checkpoint_segment_number_ != 0) return;
   // The segment of the frame just written stays, and with it the highest timestamp ceiling.
   bytes_since_checkpoint_ = 0;
   checkpoint_segment_number_ = result.segment_number;

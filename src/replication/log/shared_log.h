@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -39,6 +40,8 @@ class SharedLog {
   // Makes `records` and `timestamp_ceiling` durable, atomically. Call it on loop `loop_index`.
   void submit_batch(size_t loop_index, std::string records, Timestamp timestamp_ceiling);
   void finish_checkpoint(size_t loop_index);
+  // On a full disk, each segment starts a checkpoint, so that the log reuses its files.
+  void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
 
  private:
   struct Batch {
@@ -54,6 +57,8 @@ class SharedLog {
 
   Runtime& runtime_;
   const size_t checkpoint_interval_bytes_;
+  const size_t segment_size_;
+  std::atomic<bool> is_disk_full_ = false;
   RecoveredLog recovered_;
   SegmentFiles files_;
   std::vector<SharedLogListener*> listeners_;

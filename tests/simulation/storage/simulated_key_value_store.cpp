@@ -136,6 +136,14 @@ void SimulatedKeyValueStore::discard_range(std::string_view start_key, std::stri
 
 void SimulatedKeyValueStore::compact_entries() { compact_subset(100); }
 
+std::future<Timestamp> SimulatedKeyValueStore::reclaim_space(ReclaimOptions options) {
+  // The second pass removes the tombstones.
+  for (int count = 0; count < 2 && !options.rewritten_ranges.empty(); ++count) compact_entries();
+  std::promise<Timestamp> result;
+  result.set_value(kMaxTimestamp);
+  return result.get_future();
+}
+
 EntryMap& SimulatedKeyValueStore::get_mutable_entries() {
   if (entries_.use_count() > 1) entries_ = std::make_shared<EntryMap>(*entries_);
   return *entries_;

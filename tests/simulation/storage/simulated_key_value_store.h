@@ -30,6 +30,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   uint64_t estimate_size(std::string_view start_key, std::string_view end_key) override;
   void discard_range(std::string_view start_key, std::string_view end_key) override;
   void compact_entries() override;
+  // Only `rewritten_ranges` have an effect: they remove all garbage.
+  std::future<Timestamp> reclaim_space(ReclaimOptions options) override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
   [[nodiscard]] bool has_compaction_backlog() const override {
     return is_overloaded_ || has_backlog_;

@@ -30,8 +30,7 @@ class DiskSpillFile final : public SpillFile {
     const uint64_t offset = std::exchange(byte_count_, byte_count_ + data.size());
     if (quota_) charge_quota(data.size());
     co_await access_disk([&] {
-      const uint64_t free_byte_count = file_system_.get_free_byte_count();
-      if (free_byte_count != 0 && free_byte_count < kMinFreeByteCount) {
+      if (file_system_.get_free_byte_count() < kMinFreeByteCount) {
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                                 fmt::format("fewer than {} bytes are free", kMinFreeByteCount));
       }

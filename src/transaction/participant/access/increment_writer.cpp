@@ -106,6 +106,7 @@ bool IncrementWriter::buffer_increment(const RequestTarget& target, RowTable::it
       kMaxRowSize / 2) {
     return false;
   }
+  RequestContext::check_disk_space(target, relation_id);
   context_.count_written_bytes(target, 2 * row_size);
   if (!escrow->add_pending_increment(transaction.id, context_.request.command_id(), increment)) {
     return false;

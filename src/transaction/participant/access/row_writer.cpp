@@ -181,6 +181,7 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
     throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
                    row_size, kMaxRowSize);
   }
+  if (value) RequestContext::check_disk_space(target, relation_id);
   context_.count_written_bytes(target, row_size);
   // Nobody follows index entries.
   if (value && relation_id == context_.request.relation_id() &&

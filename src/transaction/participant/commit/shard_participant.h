@@ -62,6 +62,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   // Notified when a drain starts.
   WaitQueue& get_drain_queue() { return drain_started_; }
+  bool has_disk_space() { return replica_.has_disk_space(); }
   Duration get_write_delay() { return replica_.get_write_delay(); }
   Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 

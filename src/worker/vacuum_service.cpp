@@ -1,0 +1,56 @@
+#include "worker/vacuum_service.h"
+
+#include "replication/protocol_constants.h"
+#include "transaction/vacuum.pb.h"
+
+namespace tessera {
+namespace {
+
+// The horizon trails the oldest snapshot by 12 s. If it takes longer, a transaction needs the old
+// versions, which then stay, as they do in PostgreSQL.
+constexpr Duration kHorizonTimeout = 16s;
+// Followers learn of a commit with the primary's next tick at the latest.
+constexpr Duration kApplyDelay = 2 * kReplicationTickInterval;
+
+Task<> wait_for_horizon(EventLoop& loop, const MvccStore& store, Timestamp horizon) {
+  const TimePoint deadline = loop.get_time() + kHorizonTimeout;
+  while (store.get_garbage_collection_horizon() < horizon && loop.get_time() < deadline) {
+    co_await loop.sleep_for(kReplicationTickInterval);
+  }
+}
+
+Task<> run_vacuum(RpcNode& rpc_node, MvccStore& store, HybridClock& clock,
+                  proto::VacuumRequest request, std::vector<ShardId> shard_ids, RpcCaller caller) {
+  EventLoop& loop = rpc_node.get_loop();
+  co_await loop.sleep_for(kApplyDelay);
+  const Timestamp start_timestamp = clock.generate_timestamp();
+  if (request.is_full()) {
+    co_await wait_for_horizon(loop, store, start_timestamp);
+    co_await store.rewrite_rows(std::move(shard_ids),
+                                {request.relation_ids().begin(), request.relation_ids().end()});
+  } else if (co_await store.reclaim_space() != kMaxTimestamp) {
+    co_await wait_for_horizon(loop, store, start_timestamp);
+    co_await store.reclaim_space();
+  }
+  rpc_node.send_response(caller, proto::VacuumResponse());
+}
+
+}  // namespace
+
+void register_vacuum_handler(RpcNode& rpc_node, const ClusterView& cluster_view, MvccStore& store,
+                             HybridClock& clock, size_t loop_index, size_t loop_count) {
+  rpc_node.register_handler<proto::VacuumRequest>(
+      [&, loop_index, loop_count](proto::VacuumRequest request, RpcCaller caller) {
+        const size_t shard_count = cluster_view.has_map() ? cluster_view.get_shard_count() : 0;
+        std::vector<ShardId> shard_ids;
+        for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
+          if (get_owning_loop(shard_id, shard_count, loop_count) == loop_index) {
+            shard_ids.push_back(shard_id);
+          }
+        }
+        rpc_node.get_loop().spawn_task(
+            run_vacuum(rpc_node, store, clock, std::move(request), std::move(shard_ids), caller));
+      });
+}
+
+}  // namespace tessera

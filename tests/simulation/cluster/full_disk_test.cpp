@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+
+namespace tessera {
+namespace {
+
+class FullDisk : public testing::Test {
+ protected:
+  // Waits until the worker's peers and the controller have reacted.
+  void set_full(const std::vector<SimulatedProcess*>& workers, bool is_full) {
+    for (SimulatedProcess* worker : workers) {
+      worker->get_disk().set_free_byte_count(is_full ? 1 << 20 : uint64_t{1} << 40);
+    }
+    cluster_.simulator.run_for(10s);
+  }
+  std::string run_query(const std::string& text) { return cluster_.run_with_retries(text); }
+  void expect_only_deletions() {
+    EXPECT_EQ(run_query(make_deposit(account_)), "error 53100");
+    EXPECT_EQ(run_query(make_balance_query(account_)), "0");
+    EXPECT_EQ(run_query("WITH d AS (DELETE FROM accounts WHERE id > 31 RETURNING id) "
+                        "SELECT count(*) FROM d"),
+              "32");
+  }
+
+  ScenarioCluster cluster_;
+  const ScenarioCluster::Account& account_ = cluster_.accounts[0];
+};
+
+TEST_F(FullDisk, OnEveryReplicaRefusesWritesUntilSpaceIsFreed) {
+  const std::vector workers{account_.primary, account_.followers[0], account_.followers[1]};
+  set_full(workers, true);
+  expect_only_deletions();
+  EXPECT_EQ(run_query("VACUUM FULL accounts"), "");
+  set_full(workers, false);
+  run_query(make_deposit(account_));
+  EXPECT_EQ(run_query(make_balance_query(account_)), "1");
+  set_full(workers, true);
+  EXPECT_EQ(run_query("TRUNCATE accounts"), "");
+  EXPECT_EQ(run_query("DROP TABLE accounts"), "");
+}
+
+TEST_F(FullDisk, OnBothFollowersRefusesWrites) {
+  set_full(account_.followers, true);
+  expect_only_deletions();
+}
+
+TEST_F(FullDisk, OnOneReplicaStopsNothing) {
+  for (SimulatedProcess* worker : {account_.primary, account_.followers[0]}) {
+    set_full({worker}, true);
+    run_query(make_deposit(account_));
+    set_full({worker}, false);
+  }
+  EXPECT_EQ(run_query(make_balance_query(account_)), "2");
+}
+
+}  // namespace
+}  // namespace tessera

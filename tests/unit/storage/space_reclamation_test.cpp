@@ -1,0 +1,102 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "storage/key_format.h"
+#include "unit/storage/store_fixture.h"
+
+namespace tessera {
+namespace {
+
+constexpr TableShard kTable{.relation_id = 16384, .shard_id = 0};
+constexpr int kRowCount = 20'000;
+
+class SpaceReclamation : public testing::Test {
+ protected:
+  // Writes every `step`th row. The values are incompressible.
+  void write_rows(Timestamp timestamp, int step, bool is_deletion, TableShard table = kTable) {
+    for (int index = 0; index < kRowCount; index += step) {
+      std::string value(200, '\0');
+      for (char& byte : value) byte = static_cast<char>(random_());
+      fixture_.get_store().write_version(table, fmt::format("{:08}", index), timestamp,
+                                         is_deletion ? std::nullopt : std::optional(value));
+    }
+    fixture_.flush_writes();
+  }
+  void load_rows() {
+    write_rows(/*timestamp=*/10, /*step=*/1, /*is_deletion=*/false);
+    get_store().compact_entries();
+    loaded_size_ = get_size();
+  }
+  Timestamp reclaim_space(Timestamp horizon, ReclaimOptions options = {}) {
+    get_store().raise_garbage_collection_horizon(horizon);
+    return get_store().reclaim_space(std::move(options)).get();
+  }
+  KeyValueStore& get_store() { return fixture_.get_key_value_store(); }
+  double get_size() { return static_cast<double>(get_store().estimate_size("", kKeySpaceEnd)); }
+  size_t count_rows(Timestamp snapshot) { return fixture_.scan_rows(kTable, {}, snapshot).size(); }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  StoreFixture fixture_{StoreKind::kRocksDb, /*seed=*/0, size_t{64} << 20};
+  double loaded_size_ = 0;
+};
+
+TEST_F(SpaceReclamation, FreesDeletedRowsOnceNoSnapshotNeedsThem) {
+  load_rows();
+  write_rows(20, 1, /*is_deletion=*/true);
+  EXPECT_EQ(reclaim_space(19), 20);
+  EXPECT_EQ(count_rows(19), kRowCount);
+  fixture_.restart_process();
+  EXPECT_EQ(reclaim_space(20), kMaxTimestamp);
+  EXPECT_LT(get_size(), loaded_size_ / 10);
+  EXPECT_EQ(count_rows(20), 0);
+}
+
+TEST_F(SpaceReclamation, FreesOldVersionsInTheLastLevel) {
+  load_rows();
+  write_rows(20, 1, /*is_deletion=*/false);
+  get_store().compact_entries();
+  const RowList rows = fixture_.scan_rows(kTable, {}, 20);
+  ASSERT_GT(get_size(), 1.8 * loaded_size_);
+  reclaim_space(20);
+  EXPECT_LT(get_size(), 1.1 * loaded_size_);
+  EXPECT_EQ(fixture_.scan_rows(kTable, {}, 20), rows);
+}
+
+TEST_F(SpaceReclamation, FreesASmallDroppedTable) {
+  load_rows();
+  fixture_.get_store().drop_table(kTable);
+  fixture_.flush_writes();
+  reclaim_space(20);
+  EXPECT_LT(get_size(), loaded_size_ / 10);
+}
+
+TEST_F(SpaceReclamation, RewritesLittleGarbageOnlyOnRequest) {
+  load_rows();
+  write_rows(20, /*step=*/10, /*is_deletion=*/true);
+  reclaim_space(20);
+  EXPECT_GE(get_size(), loaded_size_);
+  const std::string prefix = make_table_prefix(kTable);
+  reclaim_space(20, {.rewritten_ranges = {{prefix, get_prefix_end(prefix)}}});
+  EXPECT_LT(get_size(), 0.91 * loaded_size_);
+  EXPECT_EQ(count_rows(20), kRowCount * 9 / 10);
+}
+
+TEST_F(SpaceReclamation, LeavesYoungFilesAlone) {
+  load_rows();
+  write_rows(20, 1, /*is_deletion=*/true);
+  reclaim_space(20, {.min_file_age = 1h});
+  EXPECT_GE(get_size(), loaded_size_);
+}
+
+TEST_F(SpaceReclamation, FlushesDeletionsOfAnIdleLoop) {
+  load_rows();
+  fixture_.get_store().write_version(kTable, "00000000", 20, std::nullopt);
+  fixture_.get_simulator().run_for(1min);
+  fixture_.restart_process();
+  EXPECT_EQ(count_rows(20), kRowCount - 1);
+}
+
+}  // namespace
+}  // namespace tessera
