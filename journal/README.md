@@ -66,7 +66,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [row-relocation](row-relocation.md) | An update of the distribution column moves the row. |
 | [sequences](sequences.md) | Coordinators reserve ranges of values. |
 | [catalog](catalog.md), [pg-catalog](pg-catalog.md) | Shards check descriptor versions, and system catalogs are computed. |
-| [stored-expressions](stored-expressions.md) | Views and defaults stay text, which DDL rewrites. |
+| [stored-expressions](stored-expressions.md) | Views and defaults are text with ids in place of names. |
 | [access-control](access-control.md) | Roles and privileges are catalog data. |
 
 ## Testing

@@ -10,7 +10,9 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
+// See RelationDescriptor::has_unbound_names.
+constexpr uint32_t kUnboundFormatVersion = 2;
 
 SqlError make_corruption_error(std::string_view cause) {
   return {SqlState::kDataCorrupted, "could not decode relation descriptor: {}", cause};
@@ -174,6 +176,17 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     stored_source.set_column_count(source.column_count);
     stored_source.mutable_used_columns()->Add(source.used_columns.begin(),
                                               source.used_columns.end());
+    stored_source.set_oid(source.oid);
+    encode_name(source.local_name, *stored_source.mutable_local_name());
+    for (const std::string& name : source.local_column_names)
+      stored_source.add_local_column_names(name);
+  }
+  for (const ObjectReference& reference : descriptor.references) {
+    auto& stored_reference = *stored.add_references();
+    stored_reference.set_oid(reference.oid);
+    encode_name(reference.entry, *stored_reference.mutable_entry());
+    stored_reference.set_enum_definition(encode_type_definition(reference.enum_type));
+    stored_reference.set_is_index(reference.is_index);
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
   stored.set_database_oid(descriptor.database_oid);
@@ -197,10 +210,23 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
 
 void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
   for (const auto& source : stored.view_sources()) {
+    const auto& local_name = source.has_local_name() ? source.local_name() : source.relation();
     descriptor.view_sources.push_back(
         {{source.relation().schema(), source.relation().name()},
          source.column_count(),
-         {source.used_columns().begin(), source.used_columns().end()}});
+         {source.used_columns().begin(), source.used_columns().end()},
+         source.oid(),
+         {local_name.schema(), local_name.name()},
+         {source.local_column_names().begin(), source.local_column_names().end()}});
+  }
+  for (const auto& reference : stored.references()) {
+    descriptor.references.push_back(
+        {reference.oid(),
+         {reference.entry().schema(), reference.entry().name()},
+         reference.enum_definition().empty()
+             ? TypeId::kNone
+             : decode_type_definition(reference.oid(), reference.enum_definition()),
+         reference.is_index()});
   }
   descriptor.kind = static_cast<RelationKind>(stored.kind());
   descriptor.database_oid = stored.database_oid();
@@ -217,9 +243,24 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
 
 }  // namespace
 
+std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
+  std::vector<std::string*> texts;
+  const auto add_text = [&](std::string& text) {
+    if (!text.empty()) texts.push_back(&text);
+  };
+  add_text(descriptor.view_query);
+  for (ColumnDescriptor& column : descriptor.columns) add_text(column.default_expression);
+  for (CheckConstraint& check : descriptor.check_constraints) add_text(check.expression);
+  for (IndexDescriptor& index : descriptor.indexes) {
+    for (IndexKey& key : index.keys) add_text(key.expression);
+    add_text(index.predicate);
+  }
+  return texts;
+}
+
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   proto::StoredRelation stored;
-  stored.set_format_version(kFormatVersion);
+  stored.set_format_version(descriptor.has_unbound_names ? kUnboundFormatVersion : kFormatVersion);
   stored.set_id(descriptor.id);
   stored.set_version(descriptor.version);
   stored.set_name(descriptor.name);
@@ -229,6 +270,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_type_oid(get_type_oid(column.type.id));
     stored_column.set_type_definition(encode_type_definition(column.type.id));
     stored_column.set_type_modifier(column.type.typmod);
+    stored_column.set_collation(static_cast<uint32_t>(column.type.collation));
     stored_column.set_is_not_null(column.is_not_null);
     stored_column.set_default_expression(column.default_expression);
     stored_column.set_is_escrow(column.is_escrow);
@@ -280,7 +322,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw make_corruption_error("malformed message");
   }
-  if (stored.format_version() != kFormatVersion) {
+  if (stored.format_version() != kFormatVersion &&
+      stored.format_version() != kUnboundFormatVersion) {
     throw make_corruption_error(
         fmt::format("format version is {}, expected {}", stored.format_version(), kFormatVersion));
   }
@@ -305,6 +348,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
          .is_dropped = column.is_dropped(),
          .is_generated = column.is_generated(),
          .comment = column.comment()});
+    descriptor.columns.back().type.collation = static_cast<Collation>(column.collation());
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));
@@ -330,6 +374,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.missing_values = decode_row(stored.missing_values());
   decode_entry_fields(stored, descriptor);
   decode_access_fields(stored, descriptor);
+  descriptor.has_unbound_names =
+      stored.format_version() == kUnboundFormatVersion && !list_stored_texts(descriptor).empty();
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id(), .is_reference = stored.is_reference()};

@@ -23,7 +23,7 @@ struct ColumnDescriptor {
   DataType type;
   // Also true for every column of the primary key.
   bool is_not_null = false;
-  // The DEFAULT expression as SQL text, or empty.
+  // The DEFAULT expression as stored text (sql/plan/stored_text.h), or empty.
   std::string default_expression;
   // Concurrent increments share the row's lock (docs/guide/escrow.md). Ignored for a key column.
   bool is_escrow = false;
@@ -40,7 +40,7 @@ struct ColumnDescriptor {
 
 struct CheckConstraint {
   std::string name;
-  // A boolean expression over the table's columns, as SQL text.
+  // A boolean expression over the table's columns, as stored text.
   std::string expression;
   uint32_t oid = 0;
   // False after NOT VALID.
@@ -62,7 +62,7 @@ enum class ConstraintTiming : uint8_t { kNotDeferrable = 0, kImmediate = 1, kDef
 struct IndexKey {
   // An index in RelationDescriptor::columns, unless the key is an expression.
   std::optional<uint32_t> column;
-  // SQL text, or empty.
+  // Stored text, or empty.
   std::string expression;
   bool is_descending = false;
   bool has_nulls_first = false;
@@ -95,7 +95,7 @@ struct IndexDescriptor {
   uint32_t oid = 0;
   std::string name;
   std::vector<IndexKey> keys;
-  // The WHERE clause of a partial index as SQL text, or empty.
+  // The WHERE clause of a partial index as stored text, or empty.
   std::string predicate;
   bool is_unique = false;
   // It implements a constraint of the same name.
@@ -190,14 +190,32 @@ struct SequenceDefinition {
   bool operator==(const SequenceDefinition&) const = default;
 };
 
-// A table or view that the query of a view names.
+// A relation in a FROM clause of a view. The names that it and its columns had when the view was
+// defined remain their names within the query, which therefore never changes.
 struct ViewSource {
+  // The current name, by which the entry is found.
   QualifiedName relation;
   // The size of its `columns` when the view was defined. The query does not see later columns.
   uint32_t column_count = 0;
   std::vector<uint32_t> used_columns;
+  uint32_t oid = 0;
+  QualifiedName local_name{};
+  // By column index. That of a column that had been dropped is empty.
+  std::vector<std::string> local_column_names{};
 
   bool operator==(const ViewSource&) const = default;
+};
+
+// A relation, index or enum whose OID is in stored text.
+struct ObjectReference {
+  uint32_t oid = 0;
+  // The current name of the relation, or of the index's table. Empty for an enum.
+  QualifiedName entry{};
+  // The current version of the enum.
+  TypeId enum_type = TypeId::kNone;
+  bool is_index = false;
+
+  bool operator==(const ObjectReference&) const = default;
 };
 
 // The numbers are stored. Only a table is on shards.
@@ -252,7 +270,7 @@ struct RelationDescriptor {
   std::vector<ForeignKey> foreign_keys;
   // The foreign keys to this table, its own included, in order of creation.
   std::vector<ReferencingKey> referencing_keys;
-  // If not empty, the relation is a view with this query as SQL text, and is on no shard.
+  // If not empty, the relation is a view with this query as stored text, and is on no shard.
   std::string view_query;
   std::vector<ViewSource> view_sources;
   RelationKind kind = RelationKind::kTable;
@@ -265,8 +283,8 @@ struct RelationDescriptor {
   std::string index_table;
   // The sequences, in the same schema, that have this table as their `owner_table`.
   std::vector<std::string> owned_sequences;
-  // The views that name this relation, or the tables whose defaults call this sequence. Names that
-  // no longer do so can remain. Shards do not check this list, so read it with the entry's lock.
+  // The entries that have this relation in `view_sources` or `references`. Names that no longer do
+  // can remain. Shards do not check this list, so read it with the entry's lock.
   std::vector<QualifiedName> dependents;
   RelationPersistence persistence = RelationPersistence::kPermanent;
   // WITH (name = value).
@@ -284,6 +302,10 @@ struct RelationDescriptor {
   // Incremented by a LOCK TABLE that could not wait for the readers on every coordinator. A
   // transaction that has used the table with a lower count cannot use it again.
   uint32_t lock_revocation_count = 0;
+  std::vector<ObjectReference> references{};
+  // The entry is from release 0.1 and has stored text, with names in place of placeholders. Its
+  // `view_sources` have no OIDs and local column names, and include enums.
+  bool has_unbound_names = false;
 
   bool operator==(const RelationDescriptor&) const = default;
 
@@ -304,6 +326,9 @@ struct RelationDescriptor {
     return std::nullopt;
   }
 };
+
+// Returns the view's query, or the table's expressions. None is empty.
+std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor);
 
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
 // Throws SqlError XX001 if `bytes` is malformed or has an unknown format version.

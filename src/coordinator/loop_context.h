@@ -35,6 +35,8 @@ struct CatalogState {
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
   NameScopeRegistry name_scopes;
+  // The OIDs of the databases that are known to have no entry with `has_unbound_names`.
+  std::set<uint32_t> upgraded_databases;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

@@ -126,9 +126,20 @@ std::optional<ShardId> find_selected_shard(const SessionContext& session, const 
   return find_copied_shard(*copy, compiled.relations, session.loop.cluster_view.get_shard_count());
 }
 
+// A read-only transaction permits such a statement.
+bool writes_only_temporary_tables(const CompiledStatement& compiled) {
+  bool has_write = false;
+  for (const RelationUse& use : compiled.relation_uses) {
+    if (use.privileges == kSelectPrivilege || use.relation->kind != RelationKind::kTable) continue;
+    if (use.relation->persistence != RelationPersistence::kTemporary) return false;
+    has_write = true;
+  }
+  return has_write;
+}
+
 void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
   const std::shared_ptr<const StatementPlan>& plan = portal.statement->compiled->plan;
-  if (plan->takes_locks) {
+  if (plan->takes_locks && !writes_only_temporary_tables(*portal.statement->compiled)) {
     session.transaction.check_writable(plan->command == CommandKind::kSelect
                                            ? "SELECT FOR UPDATE"
                                            : format_command(plan->command));

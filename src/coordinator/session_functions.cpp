@@ -35,8 +35,24 @@ using Implementation = Task<Value> (*)(Call call);
 
 Value make_void() { return Value::from_string(""); }
 
+Task<ast::TableName> parse_authorized_name(SessionContext& session, std::string_view text) {
+  ast::TableName name = parse_table_name(text);
+  if (!name.schema.empty())
+    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  co_return name;
+}
+
+bool takes_resolved_name(const SessionFunction& function) {
+  return get_session_functions()[function.id].takes_resolved_name;
+}
+
+Task<ast::TableName> parse_sequence_name(Call call) {
+  if (takes_resolved_name(call.function)) co_return parse_table_name(call.get_text(0));
+  co_return co_await parse_authorized_name(call.session, call.get_text(0));
+}
+
 Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
-  const ast::TableName table = parse_table_name(text);
+  const ast::TableName table = co_await parse_authorized_name(session, text);
   DescriptorPtr relation = co_await session.catalog.find_table(table);
   if (!relation) throw make_undefined_table_error(table);
   co_return relation;
@@ -79,31 +95,33 @@ Task<Value> create_distributed_table(Call call) {
   if (call.get_text(2) != "default" && call.get_text(2) != "none") {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
   }
-  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
-  co_await distribute_table(call.session, parse_table_name(call.get_text(0)),
-                            std::string(call.get_text(1)), colocated_table,
+  const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  co_await require_table_ownership(call.session, name);
+  co_await distribute_table(call.session, name, std::string(call.get_text(1)), colocated_table,
                             call.function.name.ends_with("_concurrently"));
   co_return make_void();
 }
 
 Task<Value> call_undistribute_table(Call call) {
   reject_statement_with_tables(call.session, "undistribute_table");
-  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
-  co_await undistribute_table(call.session, parse_table_name(call.get_text(0)));
+  const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  co_await require_table_ownership(call.session, name);
+  co_await undistribute_table(call.session, name);
   co_return make_void();
 }
 
 Task<Value> create_reference_table(Call call) {
   reject_statement_with_tables(call.session, "create_reference_table");
-  co_await require_table_ownership(call.session, parse_table_name(call.get_text(0)));
-  co_await mark_reference_table(call.session, parse_table_name(call.get_text(0)));
+  const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  co_await require_table_ownership(call.session, name);
+  co_await mark_reference_table(call.session, name);
   co_return make_void();
 }
 
 template <auto kCheckTable>
 Task<Value> run_table_check(Call call) {
   reject_statement_with_tables(call.session, call.function.name);
-  const ast::TableName name = parse_table_name(call.get_text(0));
+  const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
   const DescriptorPtr table =
       co_await call.session.catalog.find_table(name, SessionCatalog::Source::kCatalog);
   if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
@@ -229,12 +247,13 @@ Task<Value> change_setting(Call call) {
 }
 
 Task<Value> call_nextval(Call call) {
-  co_return Value::from_integer(co_await advance_sequence(call.session, call.get_text(0)));
+  co_return Value::from_integer(co_await advance_sequence(call.session, call.get_text(0),
+                                                          !takes_resolved_name(call.function)));
 }
 
 Task<Value> call_currval(Call call) {
   co_return Value::from_integer(
-      co_await get_current_sequence_value(call.session, parse_table_name(call.get_text(0))));
+      co_await get_current_sequence_value(call.session, co_await parse_sequence_name(call)));
 }
 
 Task<Value> call_lastval(Call call) {
@@ -242,7 +261,7 @@ Task<Value> call_lastval(Call call) {
 }
 
 Task<Value> call_setval(Call call) {
-  co_await set_sequence_value(call.session, parse_table_name(call.get_text(0)),
+  co_await set_sequence_value(call.session, co_await parse_sequence_name(call),
                               call.arguments[1].get_integer(), call.arguments[2].get_bool());
   co_return call.arguments[1];
 }
@@ -250,7 +269,7 @@ Task<Value> call_setval(Call call) {
 template <bool kRequiresCall>
 Task<Value> get_sequence_position(Call call) {
   const SequencePosition position =
-      co_await read_sequence_position(call.session, parse_table_name(call.get_text(0)));
+      co_await read_sequence_position(call.session, co_await parse_sequence_name(call));
   co_return position.is_called || !kRequiresCall ? Value::from_integer(position.last_value)
                                                  : Value();
 }
@@ -454,14 +473,19 @@ FunctionTable::FunctionTable() {
                run_admin_function<AdminRequest::REMOVE_NODE>)
       .argument_names = {"node_name"};
 
-  add_function("nextval", {kText}, kInt8, kVolatile, call_nextval);
-  add_function("currval", {kText}, kInt8, kVolatile, call_currval);
+  for (const bool is_resolved : {false, true}) {
+    const size_t first_index = definitions.size();
+    add_function("nextval", {kText}, kInt8, kVolatile, call_nextval);
+    add_function("currval", {kText}, kInt8, kVolatile, call_currval);
+    add_function("setval", {kText, kInt8, kBool}, kInt8, kVolatile, call_setval)
+        .default_arguments = {Value::from_bool(true)};
+    add_function("pg_sequence_last_value", {kText}, kInt8, kVolatile, get_sequence_position<true>);
+    add_function("tessera_sequence_position", {kText}, kInt8, kVolatile,
+                 get_sequence_position<false>);
+    for (auto& definition : std::span(definitions).subspan(first_index))
+      definition.takes_resolved_name = is_resolved;
+  }
   add_function("lastval", {}, kInt8, kVolatile, call_lastval);
-  add_function("setval", {kText, kInt8, kBool}, kInt8, kVolatile, call_setval).default_arguments = {
-      Value::from_bool(true)};
-  add_function("pg_sequence_last_value", {kText}, kInt8, kVolatile, get_sequence_position<true>);
-  add_function("tessera_sequence_position", {kText}, kInt8, kVolatile,
-               get_sequence_position<false>);
   add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);
 
   add_function("pg_sleep", {kFloat8}, kVoid, kVolatile, sleep_for_seconds);
@@ -501,7 +525,8 @@ std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments) {
   if (get_function_table().implementations[function.id] == call_nextval) {
-    const std::optional<int64_t> value = try_advance_sequence(session, arguments[0].get_string());
+    const std::optional<int64_t> value =
+        try_advance_sequence(session, arguments[0].get_string(), !takes_resolved_name(function));
     return value ? std::optional(Value::from_integer(*value)) : std::nullopt;
   }
   const std::span<const CatalogFunction> functions = get_catalog_functions();

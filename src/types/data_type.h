@@ -119,16 +119,33 @@ inline void check_value_size(Int128 byte_count) {
   report_large_value(static_cast<size_t>(byte_count));
 }
 
+// All collations sort by bytes. With "C", only ASCII characters are letters. An expression has the
+// highest value among its operands. The numbers are stored.
+enum class Collation : uint8_t {
+  kDefault = 0,
+  kC = 1,
+  kPosix = 2,
+  // The results of a COLLATE clause.
+  kExplicitDefault = 3,
+  kExplicitC = 4,
+};
+
+constexpr bool has_ascii_letters(Collation collation) {
+  return collation != Collation::kDefault && collation != Collation::kExplicitDefault;
+}
+
 // A type and its modifier, such as the length of varchar(n), in PostgreSQL's encoding.
 struct DataType {
   constexpr DataType() = default;
   // Implicit, because most types have no modifier.
   constexpr DataType(TypeId type_id, int32_t modifier = kNoTypmod)
       : id(type_id), typmod(modifier) {}
-  bool operator==(const DataType&) const = default;
+  // Ignores the collation, which affects no value.
+  bool operator==(const DataType& other) const { return id == other.id && typmod == other.typmod; }
 
   TypeId id = TypeId::kUnknown;
   int32_t typmod = kNoTypmod;
+  Collation collation = Collation::kDefault;
 };
 
 struct TypeInfo {
@@ -175,6 +192,16 @@ TypeId get_array_type(TypeId id);
 inline bool is_enum_type(TypeId id) { return get_type_info(id).category == TypeCategory::kEnum; }
 inline bool is_record_type(TypeId id) {
   return get_type_info(id).category == TypeCategory::kComposite;
+}
+inline bool is_collatable_type(TypeId id) {
+  return get_type_info(is_array_type(id) ? get_element_type(id) : id).category ==
+         TypeCategory::kString;
+}
+// Returns `type` as that of a result that is computed from a value of type `operand`.
+inline DataType inherit_collation(DataType type, DataType operand) {
+  if (operand.collation > type.collation && is_collatable_type(type.id))
+    type.collation = operand.collation;
+  return type;
 }
 // Whether `id` is regclass or a similar type, whose values are in types/oid_alias.h.
 bool is_oid_alias_type(TypeId id);

@@ -133,6 +133,8 @@ TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
 }  // namespace
 
 TypeId intern_record_type(std::vector<RecordField> fields) {
+  // Records that differ only in collations are one type.
+  for (RecordField& field : fields) field.type.collation = Collation::kDefault;
   std::string encoding;
   encode_integer(0, encoding);
   int depth = 1;

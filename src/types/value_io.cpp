@@ -68,8 +68,8 @@ int64_t parse_transaction_id(std::string_view text, TypeId type_id) {
   if (digits.empty() || *end != '\0') throw_invalid_syntax(get_type_info(type_id).name, text);
   if (type_id == kXid) return static_cast<uint32_t>(number);
   if (number > INT64_MAX)
-    throw SqlError(SqlState::kNumericValueOutOfRange, R"(value "{}" is out of range for type xid8)",
-                   text);
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(xid8 value "{}" is not supported, because it is 2^63 or more)", text);
   return static_cast<int64_t>(number);
 }
 

@@ -269,3 +269,60 @@ DROP ROLE clerk, auditor, trainees
 SELECT tablename, tableowner FROM pg_tables WHERE schemaname = 'shop' ORDER BY 1
 GRANT SELECT ON ALL TABLES IN SCHEMA shop TO readers
 GRANT USAGE ON orders_id_seq TO "Role Admin" WITH GRANT OPTION
+
+-- Names in strings, and information_schema
+CREATE ROLE visitor
+CREATE SCHEMA vault
+CREATE SCHEMA lobby
+GRANT USAGE, CREATE ON SCHEMA lobby TO visitor
+CREATE SEQUENCE vault.numbers
+CREATE TYPE vault.level AS ENUM ('low')
+CREATE TABLE vault.keys (id serial PRIMARY KEY CHECK (id > 0))
+GRANT ALL ON vault.numbers TO visitor
+CREATE TABLE lobby.tickets (id bigint PRIMARY KEY DEFAULT nextval('vault.numbers') CHECK (id > 0), key_id int REFERENCES vault.keys)
+CREATE TABLE lobby.notices (id int PRIMARY KEY REFERENCES lobby.tickets)
+CREATE VIEW lobby.next_number AS SELECT nextval('vault.numbers'), 'vault.keys'::regclass::text AS name
+CREATE VIEW lobby.private AS SELECT 1
+GRANT INSERT, SELECT ON lobby.tickets TO visitor
+GRANT SELECT ON lobby.notices, lobby.next_number TO visitor
+SET search_path = vault, lobby
+SET ROLE visitor
+CREATE TABLE own (id serial PRIMARY KEY CHECK (id > 0))
+INSERT INTO tickets DEFAULT VALUES RETURNING id
+TABLE next_number
+SELECT nextval('vault.numbers')
+SELECT nextval('vault.numbers'::text)
+SELECT nextval('numbers')
+SELECT currval('vault.numbers')
+SELECT setval('vault.numbers', 7)
+SELECT lastval()
+SELECT nextval(oid) FROM pg_class WHERE relname = 'numbers'
+SELECT 'vault.keys'::regclass
+SELECT 'keys'::regclass
+SELECT to_regclass('vault.keys')
+SELECT to_regclass('keys')
+SELECT 'vault.level'::regtype
+SELECT has_table_privilege('vault.keys', 'SELECT')
+SELECT pg_get_serial_sequence('vault.keys', 'id')
+SELECT pg_relation_size('vault.keys')
+SELECT current_schemas(false)::text
+CREATE VIEW denied AS SELECT nextval('vault.numbers')
+CREATE TABLE denied (id int DEFAULT nextval('vault.numbers'))
+SELECT schema_name::text FROM information_schema.schemata WHERE schema_name NOT LIKE 'pg_temp%' ORDER BY 1
+SELECT table_name::text FROM information_schema.tables WHERE table_schema IN ('vault', 'lobby') ORDER BY 1
+SELECT table_name::text, column_name::text FROM information_schema.columns WHERE table_schema IN ('vault', 'lobby') ORDER BY 1, 2
+SELECT table_name::text, view_definition FROM information_schema.views WHERE table_schema = 'lobby'
+SELECT sequence_name::text FROM information_schema.sequences ORDER BY 1
+SELECT table_name::text, constraint_type FROM information_schema.table_constraints WHERE table_schema IN ('vault', 'lobby') ORDER BY 1, 2
+SELECT check_clause FROM information_schema.check_constraints WHERE constraint_schema IN ('vault', 'lobby') ORDER BY 1
+SELECT constraint_name::text FROM information_schema.key_column_usage WHERE table_schema IN ('vault', 'lobby') ORDER BY 1
+SELECT constraint_name::text FROM information_schema.constraint_column_usage WHERE table_schema IN ('vault', 'lobby') ORDER BY 1
+SELECT constraint_name::text FROM information_schema.referential_constraints ORDER BY 1
+RESET ROLE
+CREATE VIEW lobby.own_keys WITH (security_invoker) AS TABLE vault.keys
+GRANT ALL ON lobby.own_keys TO visitor
+SET ROLE visitor
+BEGIN
+LOCK TABLE own_keys
+ROLLBACK
+RESET ROLE

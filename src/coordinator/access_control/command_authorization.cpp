@@ -143,7 +143,9 @@ class CommandAuthorizer {
     const std::vector<DescriptorPtr> relations =
         co_await session_.catalog.find_tables({&name, 1}, Source::kCatalog);
     for (const DescriptorPtr& view : relations) {
-      const RoleRights owner = co_await session_.access.load_rights(get_owner_oid(*view));
+      const RoleRights owner = co_await session_.access.load_rights(
+          has_view_option(*view, "security_invoker") ? rights_.get_role_oid()
+                                                     : get_owner_oid(*view));
       for (const DescriptorPtr& source : relations) {
         if (source->kind != RelationKind::kEnum &&
             std::ranges::count(view->view_sources, source->get_qualified_name(),

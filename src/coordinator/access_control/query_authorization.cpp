@@ -18,11 +18,6 @@ Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDe
                  planned.name);
 }
 
-bool has_view_option(const RelationDescriptor& view, const std::string& name) {
-  const auto option = view.options.find(name);
-  return option != view.options.end() && parse_boolean_word(option->second) == true;
-}
-
 Privileges get_required_privileges(const RelationUse& use) {
   const bool reads_column = use.column_reads && std::ranges::count(*use.column_reads, true) > 0;
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
@@ -50,6 +45,11 @@ Task<bool> can_write_rows(SessionContext& session, const RoleRights& rights, Des
 }
 
 }  // namespace
+
+bool has_view_option(const RelationDescriptor& view, const std::string& name) {
+  const auto option = view.options.find(name);
+  return option != view.options.end() && parse_boolean_word(option->second) == true;
+}
 
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
   const RoleRights caller = co_await session.access.load_rights();

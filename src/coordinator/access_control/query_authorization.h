@@ -36,4 +36,7 @@ Task<> run_hiding_row_values(SessionContext& session, Task<> task);
 
 Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence);
 
+// Whether the boolean option `name` is on.
+bool has_view_option(const RelationDescriptor& view, const std::string& name);
+
 }  // namespace tessera

@@ -1,7 +1,8 @@
 #include "coordinator/catalog/catalog_store.h"
 
 #include "coordinator/catalog/invalidation.h"
-#include "sql/binder/type_binder.h"
+#include "sql/plan/stored_text.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
@@ -215,11 +216,10 @@ uint64_t CatalogStore::allocate_version() {
   return loop_.id_allocator.allocate_unique_id() << kOnlineChangeBitCount;
 }
 
-Task<> CatalogStore::lock_column_enums(const RelationDescriptor& entry) {
-  std::set<TypeId> locked_types{TypeId::kNone};
-  for (const ColumnDescriptor& column : entry.columns) {
-    const TypeId type = find_base_enum(column.type.id);
-    if (column.is_dropped || !locked_types.insert(type).second) continue;
+Task<> CatalogStore::lock_used_enums(const RelationDescriptor& entry) {
+  std::set<TypeId> locked_types;
+  for (const TypeId type : list_used_enums(entry)) {
+    if (!locked_types.insert(type).second) continue;
     const EnumDefinition& definition = get_enum_definition(type);
     const CatalogKey key{entry.database_oid, definition.schema, definition.name};
     const DescriptorPtr current = co_await lock_entry(key);
@@ -241,7 +241,7 @@ Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
 
 Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
   if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
-  co_await lock_column_enums(entry);
+  co_await lock_used_enums(entry);
   if (entry.id == 0) {
     entry.id = loop_.id_allocator.allocate_unique_id();
     entry.version = 1;
@@ -255,6 +255,7 @@ Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
 Task<DescriptorPtr> CatalogStore::replace_entry(const RelationDescriptor& old_entry,
                                                 RelationDescriptor entry) {
   if (entry.kind != RelationKind::kTable) entry.version = allocate_version();
+  remove_unused_references(entry);
   co_await assign_oids(entry);
   DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(entry));
   co_await write_rows(&old_entry, stored);
@@ -309,7 +310,11 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
   has_unchecked_changes_ |= adds_name || entry.kind != RelationKind::kTable;
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
     name_changes_.new_names.push_back(entry.get_qualified_name());
-  if (old_entry == nullptr || (keeps_name && old_entry->view_query == entry.view_query)) return;
+  if (old_entry == nullptr || (keeps_name && old_entry->view_query == entry.view_query &&
+                               old_entry->view_sources == entry.view_sources &&
+                               old_entry->references == entry.references)) {
+    return;
+  }
   for (const ViewSource& source : old_entry->view_sources) {
     name_changes_.old_view_sources.push_back(
         {entry.database_oid, source.relation.schema, source.relation.name});

@@ -115,8 +115,8 @@ class CatalogStore {
  private:
   // Creates the first databases and schema, unless a coordinator has done so.
   Task<> initialize_catalog();
-  // Throws 40001 if the enum of a column has changed since the column was bound.
-  Task<> lock_column_enums(const RelationDescriptor& entry);
+  // Throws 40001 if an enum has changed since `entry` was bound.
+  Task<> lock_used_enums(const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
   void record_name_changes(const RelationDescriptor* old_entry,
                            const RelationDescriptor* new_entry);

@@ -295,7 +295,7 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
       continue;
     for (const ViewSource& view_source : descriptor->view_sources) {
       // An enum has no columns.
-      if (view_source.column_count == 0)
+      if (descriptor->has_unbound_names && view_source.column_count == 0)
         pending_names.push_back({view_source.relation.schema, view_source.relation.name, 0, true});
       pending_names.push_back(make_table_name(view_source.relation));
     }

@@ -2,58 +2,18 @@
 
 #include "coordinator/catalog/session_catalog.h"
 #include "sql/binder/deparser.h"
-#include "sql/binder/type_binder.h"
-#include "sql/binder/view_binder.h"
+#include "sql/binder/index_definition.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/binder/stored_text_writer.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 #include "types/defined_types.h"
 
 namespace tessera {
-namespace {
 
-bool is_column(const ast::Expression& expression, std::string_view name) {
-  return expression.kind == ast::ExpressionKind::kColumn && expression.text == name;
-}
-
-// Returns the column aliases that give the columns of `new_source` the names that those of
-// `old_source` had with `old_aliases`.
-std::vector<std::string> compute_column_aliases(const RelationDescriptor& old_source,
-                                                const RelationDescriptor& new_source,
-                                                std::span<const std::string> old_aliases,
-                                                uint32_t column_count) {
-  if (old_source.sequence) return {old_aliases.begin(), old_aliases.end()};
-  std::vector<std::string> aliases;
-  size_t required_count = 0;
-  size_t old_position = 0;
-  for (uint32_t index = 0; index < column_count && index < old_source.columns.size(); ++index) {
-    if (old_source.columns[index].is_dropped) continue;
-    const std::string& name = old_position < old_aliases.size() ? old_aliases[old_position]
-                                                                : old_source.columns[index].name;
-    ++old_position;
-    if (new_source.columns[index].is_dropped) continue;
-    aliases.push_back(name);
-    if (name != new_source.columns[index].name) required_count = aliases.size();
-  }
-  aliases.resize(required_count);
-  return aliases;
-}
-
-const std::string* find_relation_literal(const ast::Expression& node) {
-  const bool is_regclass_literal = node.kind == ast::ExpressionKind::kCast &&
-                                   node.type->name == "regclass" && !node.type->is_array &&
-                                   node.arguments[0].kind == ast::ExpressionKind::kString;
-  if (is_regclass_literal) return &node.arguments[0].text;
-  // nextval('name'::text) resolves the name at each call.
-  const std::string* name = find_sequence_argument(node);
-  return name != nullptr && node.arguments[0].kind == ast::ExpressionKind::kString ? name : nullptr;
-}
-
-}  // namespace
-
-std::vector<DescriptorPtr> list_column_enums(const RelationDescriptor& table) {
+std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
   std::vector<DescriptorPtr> entries;
-  for (const ColumnDescriptor& column : table.columns) {
-    const TypeId type = find_base_enum(column.type.id);
-    if (column.is_dropped || type == TypeId::kNone) continue;
+  for (const TypeId type : list_used_enums(table)) {
     const auto entry = std::make_shared<RelationDescriptor>();
     entry->kind = RelationKind::kEnum;
     entry->schema = get_enum_definition(type).schema;
@@ -62,71 +22,6 @@ std::vector<DescriptorPtr> list_column_enums(const RelationDescriptor& table) {
     entries.push_back(entry);
   }
   return entries;
-}
-
-bool mentions_column(const std::string& expression, std::string_view column_name) {
-  if (expression.empty()) return false;
-  bool is_mentioned = false;
-  format_expression(parse_expression(expression),
-                    {.replace_expression = [&](const ast::Expression& node) {
-                      is_mentioned |= is_column(node, column_name);
-                      return std::string();
-                    }});
-  return is_mentioned;
-}
-
-void rename_column_in_expressions(RelationDescriptor& table, std::string_view old_name,
-                                  const std::string& new_name) {
-  const std::string reference = format_name(new_name);
-  const auto rename_column = [&](std::string& text) {
-    if (text.empty()) return;
-    text = format_expression(parse_expression(text),
-                             {.replace_expression = [&](const ast::Expression& node) {
-                               return is_column(node, old_name) ? reference : "";
-                             }});
-  };
-  for (CheckConstraint& check : table.check_constraints) rename_column(check.expression);
-  for (ColumnDescriptor& column : table.columns) {
-    if (column.is_generated) rename_column(column.default_expression);
-  }
-  for (IndexDescriptor& index : table.indexes) {
-    for (IndexKey& key : index.keys) rename_column(key.expression);
-    rename_column(index.predicate);
-  }
-}
-
-void follow_source_change(RelationDescriptor& view, const RelationDescriptor& old_source,
-                          const RelationDescriptor& new_source) {
-  const auto source =
-      std::ranges::find(view.view_sources, old_source.get_qualified_name(), &ViewSource::relation);
-  source->relation = new_source.get_qualified_name();
-  const FormatHooks hooks{
-      .replace_expression =
-          [&](const ast::Expression& node) {
-            // A reference with a schema cannot refer to an alias.
-            if (get_column_schema(node) != old_source.schema || node.qualifier != old_source.name)
-              return std::string();
-            ast::Expression unqualified = node;
-            unqualified.arguments.clear();
-            return format_expression(unqualified);
-          },
-      .change_table =
-          [&](ast::FromItem& item) {
-            auto& name = std::get<ast::TableName>(item.source);
-            if (name.schema != old_source.schema || name.name != old_source.name) return;
-            name = {.schema = new_source.schema, .name = new_source.name};
-            item.column_aliases = compute_column_aliases(old_source, new_source,
-                                                         item.column_aliases, source->column_count);
-            if (item.alias.empty() &&
-                (name.name != old_source.name || !item.column_aliases.empty())) {
-              item.alias = old_source.name;
-            }
-          }};
-  view.view_query = format_query(parse_view_query(view), hooks);
-  const std::string old_name = format_qualified_name(old_source.get_qualified_name());
-  view.view_query = replace_relation_literals(view, [&](const std::string& name) {
-    return name == old_name ? format_qualified_name(new_source.get_qualified_name()) : name;
-  });
 }
 
 std::string format_stored_type(DataType type) {
@@ -142,39 +37,52 @@ std::string format_stored_type(DataType type) {
   return format_type_name(type);
 }
 
-void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
-                        std::string_view column_name, BindingContext context) {
-  // Stored literals must not depend on DateStyle or TimeZone.
-  context.format_context = {};
-  const std::vector<DescriptorPtr> enums = list_column_enums(old_table);
-  context.tables = enums;
-  const DeparseOptions options{.format_type = format_stored_type};
-  const auto add_casts = [&](std::string& text) {
-    if (!mentions_column(text, column_name)) return;
-    text = format_expression(
-        parse_expression(deparse_expression(context, old_table, text, options).text));
+ast::Expression parse_named_expression(const RelationDescriptor& table, std::string_view text) {
+  return parse_expression(expand_stored_text(table, text, [&](uint32_t oid) {
+    if (oid == table.oid) return format_qualified_name(table.get_qualified_name());
+    const auto reference = std::ranges::find(table.references, oid, &ObjectReference::oid);
+    // The entry of an index is its table's.
+    return reference == table.references.end() || reference->is_index
+               ? ""
+               : format_qualified_name(reference->entry);
+  }));
+}
+
+void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_table,
+                       const BindingContext& context,
+                       absl::FunctionRef<std::string(const std::string&)> convert) {
+  const auto rebind_text = [&](std::string& text, auto bind) {
+    const std::string converted = text.empty() ? "" : convert(text);
+    if (converted.empty()) return;
+    const ast::Expression expression = parse_expression(converted);
+    StatementState state(context);
+    bind(state, old_table, expression);
+    StoredTextWriter writer(state);
+    text = writer.write_expression(expression, old_table);
+    writer.add_references(table);
   };
-  for (CheckConstraint& check : table.check_constraints) add_casts(check.expression);
+  for (CheckConstraint& check : table.check_constraints) rebind_text(check.expression, bind_check);
   for (IndexDescriptor& index : table.indexes) {
     for (IndexKey& key : index.keys) {
-      add_casts(key.expression);
+      rebind_text(key.expression, bind_index_key);
       key.expression = remove_unneeded_quotes(key.expression);
     }
-    add_casts(index.predicate);
+    rebind_text(index.predicate, bind_index_predicate);
   }
 }
 
-std::string replace_relation_literals(
-    const RelationDescriptor& view,
-    absl::FunctionRef<std::string(const std::string&)> replace_name) {
-  // The formatter visits a first argument directly after its parent.
-  const std::string* literal = nullptr;
-  const auto replace_literal = [&](const ast::Expression& node) {
-    if (std::exchange(literal, find_relation_literal(node)) != &node.text) return std::string();
-    return format_expression(
-        {.kind = ast::ExpressionKind::kString, .text = replace_name(node.text)});
-  };
-  return format_query(parse_view_query(view), {.replace_expression = replace_literal});
+void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
+                        uint32_t column_index, BindingContext context) {
+  // Stored literals must not depend on DateStyle or TimeZone.
+  context.format_context = {};
+  const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
+  context.tables = enums;
+  const DeparseOptions options{.format_type = format_stored_type};
+  rebind_conditions(table, old_table, context, [&](const std::string& text) {
+    if (!mentions_column(text, column_index)) return std::string();
+    return deparse_expression(context, old_table, expand_stored_text(old_table, text), options)
+        .text;
+  });
 }
 
 }  // namespace tessera

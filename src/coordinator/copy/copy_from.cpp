@@ -144,7 +144,6 @@ class ClientRowSource final : public RowSource {
 }  // namespace
 
 Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatement& statement) {
-  session.transaction.check_writable("COPY FROM");
   // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
   DescriptorPtr tables[1];
   while (true) {
@@ -156,6 +155,9 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   std::vector<RelationUse> uses;
   const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
   co_await authorize_relation_uses(session, uses);
+  if (tables[0]->persistence != RelationPersistence::kTemporary ||
+      tables[0]->kind != RelationKind::kTable)
+    session.transaction.check_writable("COPY FROM");
   std::vector<std::string> column_names;
   column_names.reserve(copy.column_indexes.size());
   for (const uint32_t index : copy.column_indexes) {

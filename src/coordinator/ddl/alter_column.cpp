@@ -6,9 +6,11 @@
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
 #include "sql/functions/casts.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -40,12 +42,17 @@ bool is_plain_conversion(const ast::Expression& expression, const std::string& c
   return operand.kind == ast::ExpressionKind::kColumn && operand.text == column_name;
 }
 
-bool uses_column(const IndexDescriptor& index, uint32_t column_index, std::string_view name) {
-  return std::ranges::count(index.included_columns, column_index) > 0 ||
-         mentions_column(index.predicate, name) ||
+bool has_expression_on(const IndexDescriptor& index, uint32_t column_index) {
+  return mentions_column(index.predicate, column_index) ||
          std::ranges::any_of(index.keys, [&](const IndexKey& key) {
-           return key.column == column_index || mentions_column(key.expression, name);
+           return mentions_column(key.expression, column_index);
          });
+}
+
+bool uses_column(const IndexDescriptor& index, uint32_t column_index) {
+  return std::ranges::count(index.included_columns, column_index) > 0 ||
+         std::ranges::count(index.keys, std::optional(column_index), &IndexKey::column) > 0 ||
+         has_expression_on(index, column_index);
 }
 
 SqlError make_column_state_error(SqlState sqlstate, const RelationDescriptor& table,
@@ -53,28 +60,36 @@ SqlError make_column_state_error(SqlState sqlstate, const RelationDescriptor& ta
   return {sqlstate, R"(column "{}" of relation "{}" {})", column, table.name, state};
 }
 
-// Makes the default of `column` one of type `type`.
-void convert_default(ColumnDescriptor& column, DataType type, const BindingContext& context) {
-  if (column.default_expression.empty() || column.is_generated) return;
-  ast::Expression value = parse_expression(column.default_expression);
-  // The column no longer has the enum that the default is cast to.
-  if (const TypeId enum_type = find_base_enum(column.type.id);
-      enum_type != TypeId::kNone && enum_type != find_base_enum(type.id)) {
-    const TypeId scalar_type = is_array_type(type.id) ? get_element_type(type.id) : type.id;
-    if (get_type_info(scalar_type).category != TypeCategory::kString) {
-      throw SqlError(SqlState::kDatatypeMismatch,
-                     R"(default for column "{}" cannot be cast automatically to type {})",
-                     column.name, format_type_name(type.id));
-    }
-    if (value.kind == ast::ExpressionKind::kCast) value = ast::Expression(value.arguments[0]);
-  } else if (value.kind == ast::ExpressionKind::kString && type.id != column.type.id) {
-    // A literal has had the column's type.
-    value = parse_expression(fmt::format("CAST({} AS {})", column.default_expression,
-                                         format_stored_type(column.type.id)));
+// Keeps the value of the default of `column`, which is in `table` and is about to get `type`.
+void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, DataType type,
+                     const BindingContext& context) {
+  std::string& text = column.default_expression;
+  if (text.empty() || column.is_generated) return;
+  // A literal has had the column's type.
+  if (parse_stored_expression(table, text).kind == ast::ExpressionKind::kString &&
+      type.id != column.type.id)
+    text = fmt::format("CAST({} AS {})", text, format_stored_type(column.type.id));
+  StatementState state(context);
+  state.stored_table = &table;
+  try {
+    bind_default(state, {.name = column.name, .type = type}, parse_stored_expression(table, text));
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kDatatypeMismatch) throw;
+    throw SqlError(SqlState::kDatatypeMismatch,
+                   R"(default for column "{}" cannot be cast automatically to type {})",
+                   column.name, format_type_name(type.id));
   }
-  RelationDescriptor table{.columns = {{.name = column.name, .type = type}}};
-  bind_column_default(value, context, 0, table);
-  column.default_expression = table.columns[0].default_expression;
+}
+
+// Binds and stores the default of a column of `table`, and records what it depends on.
+Task<Volatility> store_default(SessionContext& session, const ast::Expression& value,
+                               uint32_t column_index, RelationDescriptor& table) {
+  const Volatility volatility =
+      bind_column_default(value, session.create_binding_context({}), column_index, table);
+  remove_unused_references(table);
+  co_await resolve_relation_placeholders(session, table);
+  co_await add_dependencies(session, table);
+  co_return volatility;
 }
 
 }  // namespace
@@ -95,8 +110,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
   Value missing_value;
   if (definition.default_value) {
     const Volatility volatility =
-        bind_column_default(*definition.default_value, context, index, table_);
-    co_await add_sequence_dependencies(session_, table_);
+        co_await store_default(session_, *definition.default_value, index, table_);
     if (volatility == Volatility::kVolatile || table_.columns[index].is_generated) {
       needs_rewrite_ = true;
       co_return;
@@ -130,15 +144,14 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
   DropCascade cascade(action.is_cascading);
   co_await drop_column_dependents(index, cascade);
   std::erase_if(table_.check_constraints, [&](const CheckConstraint& check) {
-    return mentions_column(check.expression, action.name);
+    return mentions_column(check.expression, index);
   });
-  const RelationDescriptor old_table = table_;
+  add_enum_reference(table_.columns[index].type.id, table_);
   // No name and no type may remain in use. Stored values decode without their type.
   table_.columns[index] = {.name = fmt::format("........pg.dropped.{}........", index + 1),
                            .type = TypeId::kInt4,
                            .is_dropped = true};
   if (index < table_.missing_values.size()) table_.missing_values[index] = Value();
-  co_await update_dependent_views(session_, old_table, table_);
   co_await drop_column_sequences(action.name, cascade);
   cascade.send_notice(session_);
 }
@@ -147,7 +160,7 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
   const std::string name = table_.columns[index].name;
   const std::string object = fmt::format("column {} of {}", name, describe_entry(table_));
   for (const ColumnDescriptor& column : std::vector(table_.columns)) {
-    if (!column.is_generated || !mentions_column(column.default_expression, name)) continue;
+    if (!column.is_generated || !mentions_column(column.default_expression, index)) continue;
     cascade.add_dependent(fmt::format("column {} of {}", column.name, describe_entry(table_)),
                           object);
     const ast::AlterAction action{.name = column.name, .is_cascading = true};
@@ -162,8 +175,7 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     co_await reload_table();
   }
   for (const IndexDescriptor& candidate : std::vector(table_.indexes)) {
-    if (uses_column(candidate, index, name))
-      co_await drop_index(candidate.name, cascade.is_cascading());
+    if (uses_column(candidate, index)) co_await drop_index(candidate.name, cascade.is_cascading());
   }
   if (std::ranges::count(table_.primary_key, index) > 0)
     co_await drop_primary_key(cascade.is_cascading());
@@ -184,8 +196,7 @@ Task<> TableAlteration::check_type_change(uint32_t index) {
                    table_.columns[index].name);
   }
   for (const ColumnDescriptor& other : table_.columns) {
-    if (other.is_generated &&
-        mentions_column(other.default_expression, table_.columns[index].name)) {
+    if (other.is_generated && mentions_column(other.default_expression, index)) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "cannot alter type of a column used by a generated column");
     }
@@ -218,23 +229,24 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
-  if (type.id != column.type.id) add_explicit_casts(table_, *stored_, column.name, context);
+  add_enum_reference(column.type.id, table_);
+  if (type.id != column.type.id) add_explicit_casts(table_, *stored_, index, context);
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);
   // The value of an index expression can depend on the type.
-  const bool is_in_index_expression = std::ranges::any_of(table_.indexes, [&](const auto& other) {
-    return uses_column(other, table_.columns.size(), column.name);
-  });
-  if (!keeps_values || !is_stored_alike(column.type, type) || is_in_index_expression) {
+  const bool is_in_index_expression = std::ranges::any_of(
+      table_.indexes, [&](const auto& other) { return has_expression_on(other, index); });
+  if (!keeps_values || !is_stored_alike(column.type, type) || is_in_index_expression ||
+      type.collation != column.type.collation) {
     needs_rewrite_ = true;
     new_values_[index] = conversion ? format_expression(*conversion) : format_name(column.name);
   } else if (type.id != column.type.id) {
     for (const CheckConstraint& check : table_.check_constraints) {
-      if (check.is_validated && mentions_column(check.expression, column.name))
+      if (check.is_validated && mentions_column(check.expression, index))
         add_check_test(check, /*is_enforced=*/false);
     }
   }
-  convert_default(column, type, context);
+  convert_default(table_, column, type, context);
   column.type = type;
   column.is_escrow &= is_integer_type(type.id) || type.id == TypeId::kNumeric;
   retyped_columns_.push_back(index);
@@ -260,9 +272,7 @@ Task<> TableAlteration::change_default(const ast::AlterAction& action) {
   ast::ColumnDefinition definition = action.column;
   co_await prepare_column_default(session_, table_, definition);
   if (!definition.default_value) co_return;
-  bind_column_default(*definition.default_value, session_.create_binding_context({}), index,
-                      table_);
-  co_await add_sequence_dependencies(session_, table_);
+  co_await store_default(session_, *definition.default_value, index, table_);
 }
 
 void TableAlteration::set_not_null(uint32_t index) {
@@ -310,8 +320,8 @@ Task<> TableAlteration::add_identity(const ast::AlterAction& action) {
                                                    : "already has a default value");
   }
   column.identity = convert_identity(definition.generation);
-  column.default_expression =
-      format_expression(definition.default_value.value_or(ast::Expression()));
+  if (definition.default_value)
+    co_await store_default(session_, *definition.default_value, index, table_);
 }
 
 Task<> TableAlteration::change_identity(const ast::AlterAction& action) {

@@ -8,6 +8,7 @@
 #include "coordinator/indexes/index_ddl.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 
@@ -81,8 +82,8 @@ void TableAlteration::add_check_test(const CheckConstraint& check, bool is_enfor
                  R"(check constraint "{}" of relation "{}" is violated by some row)", check.name,
                  table_.name);
   error.constraint_name = check.name;
-  row_tests_.push_back(
-      {fmt::format("({}) IS FALSE", check.expression), std::move(error), is_enforced});
+  row_tests_.push_back({fmt::format("({}) IS FALSE", expand_stored_text(table_, check.expression)),
+                        std::move(error), is_enforced});
 }
 
 Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {
@@ -125,6 +126,12 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
     cascade.send_notice(session_);
     co_await reload_table();
   }
+  if (!table_.dependents.empty()) {
+    co_await store_changes();
+    co_await drop_index_dependents(session_, stored_, table_.primary_key_oid,
+                                   table_.primary_key_name, is_cascading);
+    co_await reload_table();
+  }
   table_.primary_key.clear();
   table_.primary_key_name.clear();
   table_.primary_key_oid = 0;
@@ -137,6 +144,9 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
 
 Task<> TableAlteration::drop_index(std::string name, bool is_cascading) {
   co_await store_changes();
+  co_await drop_index_dependents(session_, stored_, find_index(table_, name)->oid, name,
+                                 is_cascading);
+  co_await reload_table();
   const auto position = static_cast<uint32_t>(find_index(table_, name) - table_.indexes.data());
   stored_ = co_await remove_table_index(session_, stored_, position);
   co_await drop_unindexed_foreign_keys(session_, stored_, "index " + name, is_cascading);

@@ -5,6 +5,7 @@
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "sql/binder/scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
 
@@ -198,6 +199,8 @@ Task<> TableAlteration::test_rows(const RowTest& test) {
 
 uint32_t TableAlteration::get_column_index(const std::string& name) const {
   if (const std::optional<uint32_t> index = table_.find_column(name)) return *index;
+  if (is_system_column_name(name))
+    throw SqlError(SqlState::kFeatureNotSupported, R"(cannot alter system column "{}")", name);
   throw make_undefined_column_error(table_, name);
 }
 

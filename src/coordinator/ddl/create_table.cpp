@@ -1,6 +1,7 @@
 #include "coordinator/ddl/create_table.h"
 
 #include "coordinator/access_control/query_authorization.h"
+#include "coordinator/ddl/catalog_upgrade.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_constraints.h"
@@ -43,8 +44,9 @@ void assign_storage(SessionContext& session, RelationDescriptor& table) {
 
 Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescriptor table,
                                        CommitAction commit_action) {
+  co_await resolve_relation_placeholders(session, table);
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
-  co_await add_sequence_dependencies(session, *stored);
+  co_await add_dependencies(session, *stored);
   if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
     session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] =
         commit_action;
@@ -103,6 +105,7 @@ Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor
 Task<> create_table(SessionContext& session, ast::CreateTableStatement statement) {
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement);
   if (!table) co_return;
+  co_await upgrade_catalog(session);
   const std::vector<LikeSource> like_sources = co_await expand_like_clauses(session, statement);
   for (ast::ColumnDefinition& column : statement.columns) {
     co_await prepare_column_default(session, *table, column);

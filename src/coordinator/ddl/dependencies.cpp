@@ -1,41 +1,139 @@
 #include "coordinator/ddl/dependencies.h"
 
+#include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/table_storage.h"
+#include "coordinator/system_catalogs/system_table.h"
+#include "sql/plan/stored_text.h"
+
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include "coordinator/catalog/stored_sql.h"
 
 namespace tessera {
+namespace {
 
-Task<> add_dependent(SessionContext& session, QualifiedName name, QualifiedName dependent) {
-  const DescriptorPtr entry = co_await session.catalog.lock_entry(session.catalog.make_key(name));
-  if (!entry) throw make_undefined_table_error(make_table_name(name));
-  if (std::ranges::count(entry->dependents, dependent) > 0) co_return;
-  RelationDescriptor changed = *entry;
-  changed.dependents.push_back(std::move(dependent));
-  co_await session.catalog.replace_entry(*entry, std::move(changed));
+std::set<QualifiedName> list_used_relations(const RelationDescriptor& entry) {
+  std::set<QualifiedName> names;
+  for (const ViewSource& source : entry.view_sources) names.insert(source.relation);
+  for (const ObjectReference& reference : entry.references) {
+    if (reference.enum_type == TypeId::kNone) names.insert(reference.entry);
+  }
+  return names;
 }
 
-Task<> remove_dependent(SessionContext& session, QualifiedName name, QualifiedName dependent) {
-  const DescriptorPtr entry = co_await session.catalog.lock_entry(session.catalog.make_key(name));
-  if (!entry) co_return;
-  RelationDescriptor changed = *entry;
-  if (std::erase(changed.dependents, dependent) == 0) co_return;
-  co_await session.catalog.replace_entry(*entry, std::move(changed));
+// Returns the relation that the literal `text` of `entry` means, and locks the entry that has its
+// dependents. Returns nothing for a number or a system catalog, whose meaning cannot change.
+Task<std::optional<ObjectReference>> resolve_relation_literal(SessionContext& session,
+                                                              RelationDescriptor& entry,
+                                                              std::string text) {
+  if (text == "-" || (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)))
+    co_return std::nullopt;
+  const ast::TableName name = parse_table_name(text);
+  if (is_system_table(name)) co_return std::nullopt;
+  SessionCatalog& catalog = session.catalog;
+  if (!name.schema.empty())
+    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  while (const DescriptorPtr found =
+             co_await catalog.find_relation(name, SessionCatalog::Source::kCatalog)) {
+    const ObjectReference reference = make_relation_reference(*found);
+    co_await catalog.lock_entry(catalog.make_key(reference.entry));
+    // The holder of the lock can have dropped or renamed it.
+    const DescriptorPtr current =
+        co_await catalog.find_relation(name, SessionCatalog::Source::kCatalog);
+    if (current && current->oid == found->oid && current->index_table == found->index_table)
+      co_return reference;
+  }
+  if (entry.kind == RelationKind::kTable && name.name == entry.name &&
+      (name.schema.empty() || name.schema == entry.schema)) {
+    if (entry.oid == 0) entry.oid = co_await catalog.allocate_oid();
+    co_return ObjectReference{entry.oid, entry.get_qualified_name()};
+  }
+  co_await catalog.check_schema(name);
+  throw make_undefined_table_error(name);
+}
+
+}  // namespace
+
+Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry) {
+  const auto is_unresolved = [](const Placeholder& placeholder) {
+    return placeholder.is_relation() && placeholder.id == 0;
+  };
+  std::map<std::string, uint32_t> oids;
+  for (std::string* text : list_stored_texts(entry)) {
+    for (const Placeholder& placeholder : list_placeholders(*text)) {
+      if (!is_unresolved(placeholder)) continue;
+      const std::optional<ObjectReference> reference =
+          co_await resolve_relation_literal(session, entry, placeholder.argument);
+      if (!reference) continue;
+      if (reference->is_index && placeholder.kind == Placeholder::Kind::kSequence)
+        throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)",
+                       placeholder.argument);
+      oids[placeholder.argument] = reference->oid;
+      add_relation_reference(*reference, entry);
+    }
+    *text = replace_placeholders(*text, [&](const Placeholder& placeholder) {
+      if (!is_unresolved(placeholder)) return format_placeholder(placeholder);
+      const auto oid = oids.find(placeholder.argument);
+      return oid != oids.end() ? format_placeholder({placeholder.kind, oid->second})
+                               : expand_stored_text(entry, format_placeholder(placeholder));
+    });
+  }
+}
+
+Task<> add_dependencies(SessionContext& session, const RelationDescriptor& entry) {
+  for (const QualifiedName& name : list_used_relations(entry)) {
+    const DescriptorPtr relation =
+        co_await session.catalog.lock_entry(session.catalog.make_key(name));
+    if (!relation) throw make_undefined_table_error(make_table_name(name));
+    if (std::ranges::count(relation->dependents, entry.get_qualified_name()) > 0) continue;
+    RelationDescriptor changed = *relation;
+    changed.dependents.push_back(entry.get_qualified_name());
+    co_await session.catalog.replace_entry(*relation, std::move(changed));
+  }
+}
+
+Task<> remove_dependencies(SessionContext& session, const RelationDescriptor& entry) {
+  for (const QualifiedName& name : list_used_relations(entry)) {
+    const DescriptorPtr relation =
+        co_await session.catalog.lock_entry(session.catalog.make_key(name));
+    if (!relation) continue;
+    RelationDescriptor changed = *relation;
+    if (std::erase(changed.dependents, entry.get_qualified_name()) > 0)
+      co_await session.catalog.replace_entry(*relation, std::move(changed));
+  }
+}
+
+void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
+                     const QualifiedName& new_name) {
+  for (ViewSource& source : entry.view_sources) {
+    if (source.relation == old_name) source.relation = new_name;
+  }
+  for (ObjectReference& reference : entry.references) {
+    if (reference.entry == old_name) reference.entry = new_name;
+  }
+}
+
+Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
+                                                 const RelationDescriptor& relation) {
+  std::vector<DescriptorPtr> entries;
+  for (const QualifiedName& name : relation.dependents) {
+    DescriptorPtr entry = co_await session.catalog.lock_entry(session.catalog.make_key(name));
+    if (entry && list_used_relations(*entry).contains(relation.get_qualified_name()))
+      entries.push_back(std::move(entry));
+  }
+  co_return entries;
 }
 
 Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
                                                       const RelationDescriptor& relation,
                                                       std::optional<uint32_t> column_index) {
-  std::vector<DescriptorPtr> views;
-  for (const QualifiedName& name : relation.dependents) {
-    DescriptorPtr view = co_await session.catalog.lock_entry(session.catalog.make_key(name));
-    if (!view) continue;
+  std::vector<DescriptorPtr> views = co_await lock_dependents(session, relation);
+  std::erase_if(views, [&](const DescriptorPtr& view) {
+    if (!column_index) return view->kind != RelationKind::kView;
     const auto source =
         std::ranges::find(view->view_sources, relation.get_qualified_name(), &ViewSource::relation);
-    if (source == view->view_sources.end()) continue;
-    if (!column_index || std::ranges::count(source->used_columns, *column_index) > 0) {
-      views.push_back(std::move(view));
-    }
-  }
+    return source == view->view_sources.end() ||
+           std::ranges::count(source->used_columns, *column_index) == 0;
+  });
   co_return views;
 }
 
@@ -48,13 +146,29 @@ Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
   co_return co_await session.catalog.lock_entries(schema.database_oid, is_content);
 }
 
-Task<> update_dependent_views(SessionContext& session, const RelationDescriptor& old_relation,
-                              const RelationDescriptor& new_relation) {
-  const std::vector<DescriptorPtr> views = co_await lock_dependent_views(session, old_relation);
-  for (const DescriptorPtr& view : views) {
-    RelationDescriptor changed = *view;
-    follow_source_change(changed, old_relation, new_relation);
-    co_await session.catalog.replace_entry(*view, std::move(changed));
+Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor& relation,
+                               std::optional<uint32_t> index_oid, std::string object,
+                               DropCascade& cascade) {
+  const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, relation);
+  for (const DescriptorPtr& table : tables) {
+    RelationDescriptor changed = *table;
+    for (ColumnDescriptor& column : changed.columns) {
+      const auto is_dropped = [&](const ObjectReference& reference) {
+        return (index_oid ? reference.oid == *index_oid
+                          : reference.entry == relation.get_qualified_name()) &&
+               mentions_object(column.default_expression, reference.oid);
+      };
+      if (std::ranges::none_of(table->references, is_dropped)) continue;
+      const std::string description =
+          fmt::format("column {} of {}", column.name, describe_entry(*table));
+      if (column.identity != ColumnIdentity::kNone) {
+        throw SqlError(SqlState::kDependentObjectsStillExist,
+                       "cannot drop {} because {} requires it", object, description);
+      }
+      cascade.add_dependent("default value for " + description, object);
+      column.default_expression.clear();
+    }
+    if (changed != *table) co_await store_table_version(session, table, std::move(changed));
   }
 }
 

@@ -5,9 +5,18 @@
 // The objects that depend on a relation: see RelationDescriptor::dependents.
 namespace tessera {
 
-// Records in the entry `name`, which must exist, that `dependent` uses it.
-Task<> add_dependent(SessionContext& session, QualifiedName name, QualifiedName dependent);
-Task<> remove_dependent(SessionContext& session, QualifiedName name, QualifiedName dependent);
+// Gives the unresolved placeholders of `entry` the OIDs of their relations, which it locks. Throws
+// 42P01 if one does not exist. A new table gets its OID if it names itself.
+Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry);
+// Add `entry` to, or remove it from, the dependents of the relations that it refers to.
+Task<> add_dependencies(SessionContext& session, const RelationDescriptor& entry);
+Task<> remove_dependencies(SessionContext& session, const RelationDescriptor& entry);
+// Changes the name by which `entry` finds a relation that it refers to.
+void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
+                     const QualifiedName& new_name);
+// Locks and returns the entries that refer to the locked `relation` or its indexes.
+Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
+                                                 const RelationDescriptor& relation);
 
 // Locks and returns the views that name the locked `relation`, or with `column_index` those that
 // use this column of it.
@@ -18,9 +27,6 @@ Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
 // which follow their tables.
 Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
                                                       const RelationDescriptor& schema);
-// Applies follow_source_change to the views that name `old_relation`, which has been replaced.
-Task<> update_dependent_views(SessionContext& session, const RelationDescriptor& old_relation,
-                              const RelationDescriptor& new_relation);
 
 // Applies CASCADE or RESTRICT to the dependents of the objects that one statement drops.
 class DropCascade {
@@ -37,5 +43,11 @@ class DropCascade {
   bool is_cascading_;
   std::vector<std::string> dependents_;
 };
+
+// Removes the defaults that name the locked `relation` or one of its indexes, or only `index_oid`.
+// `object` is as in DropCascade::add_dependent.
+Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor& relation,
+                               std::optional<uint32_t> index_oid, std::string object,
+                               DropCascade& cascade);
 
 }  // namespace tessera

@@ -6,6 +6,8 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "sql/functions/quoting.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -30,6 +32,8 @@ class DropList {
     for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       const DescriptorPtr entry = entries_[index];
       std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
+      if (entry->kind == RelationKind::kEnum)
+        dependents = co_await lock_enum_views(session_, *entry);
       if (entry->kind == RelationKind::kSchema)
         dependents = co_await lock_schema_contents(session_, *entry);
       for (const DescriptorPtr& dependent : dependents) {
@@ -51,17 +55,15 @@ class DropList {
     for (const DescriptorPtr& listed : entries_) {
       // Dropping a foreign key has changed its tables.
       const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
-      for (const ViewSource& source : entry->view_sources) {
-        if (keys_.contains({entry->database_oid, source.relation.schema, source.relation.name}))
-          continue;
-        co_await remove_dependent(session_, source.relation, entry->get_qualified_name());
-      }
-      if (entry->kind == RelationKind::kEnum)
-        co_await drop_enum_columns(session_, *entry, cascade_);
-      if (entry->sequence) co_await drop_sequence_uses(session_, *entry, cascade_);
+      if (entry->kind == RelationKind::kView) co_await remove_dependencies(session_, *entry);
+      if (entry->kind == RelationKind::kEnum) co_await drop_enum_uses(session_, *entry, cascade_);
+      if (entry->sequence) co_await update_sequence_owner(session_, *entry, nullptr);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);
     }
+    for (const DescriptorPtr& entry : entries_)
+      co_await drop_dependent_defaults(session_, *entry, std::nullopt, describe_entry(*entry),
+                                       cascade_);
   }
 
  private:
@@ -99,6 +101,20 @@ Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
   for (const DescriptorPtr& entry : entries) co_await list.add_entry(get_catalog_key(*entry));
   co_await list.add_dependents();
   co_await list.delete_entries();
+}
+
+Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint32_t index_oid,
+                             std::string index_name, bool is_cascading) {
+  const std::string object = "index " + quote_identifier(index_name);
+  DropCascade cascade(is_cascading);
+  std::vector<DescriptorPtr> views = co_await lock_dependent_views(session, *table);
+  std::erase_if(views, [&](const DescriptorPtr& view) {
+    return !mentions_object(view->view_query, index_oid);
+  });
+  for (const DescriptorPtr& view : views) cascade.add_dependent(describe_entry(*view), object);
+  co_await drop_entries(session, std::move(views), cascade);
+  co_await drop_dependent_defaults(session, *table, index_oid, object, cascade);
+  cascade.send_notice(session);
 }
 
 }  // namespace tessera

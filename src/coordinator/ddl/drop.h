@@ -13,4 +13,9 @@ Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement
 Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
                     DropCascade& cascade);
 
+// Drops the views and defaults that have a regclass constant of an index of the locked `table`,
+// whose entry can change.
+Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint32_t index_oid,
+                             std::string index_name, bool is_cascading);
+
 }  // namespace tessera

@@ -5,10 +5,9 @@
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
-#include "sql/binder/deparser.h"
+#include "coordinator/indexes/index_ddl.h"
 #include "sql/binder/type_binder.h"
-#include "sql/binder/view_binder.h"
-#include "sql/parser/parser.h"
+#include "sql/functions/quoting.h"
 
 namespace tessera {
 namespace {
@@ -62,80 +61,88 @@ bool has_enum_type(const ColumnDescriptor& column, TypeId enum_type) {
          get_type_oid(find_base_enum(column.type.id)) == get_type_oid(enum_type);
 }
 
-// Replaces one version of an enum by another in tables and views. In their SQL text, every literal
-// of the enum is within a cast.
-class EnumReplacement {
- public:
-  EnumReplacement(TypeId old_type, TypeId new_type) : old_type_(old_type), new_type_(new_type) {}
+bool uses_enum(const RelationDescriptor& relation, uint32_t oid) {
+  return std::ranges::count(list_used_enums(relation), oid, get_type_oid) > 0;
+}
 
-  [[nodiscard]] RelationDescriptor apply_to_relation(RelationDescriptor relation) const {
-    const FormatHooks hooks{
-        .replace_expression = [this](const ast::Expression& node) { return replace_cast(node); }};
-    const std::string type_name = format_name(get_enum_definition(old_type_).name);
-    if (relation.view_query.find(type_name) != std::string::npos)
-      relation.view_query = format_query(parse_view_query(relation), hooks);
-    if (std::ranges::none_of(relation.columns,
-                             [&](const auto& column) { return has_enum_type(column, old_type_); }))
-      return relation;
-    const auto replace_in_text = [&](std::string& text) {
-      if (!text.empty()) text = format_expression(parse_expression(text), hooks);
-    };
-    for (ColumnDescriptor& column : relation.columns) {
-      if (has_enum_type(column, old_type_))
-        column.type = select_type(new_type_, is_array_type(column.type.id));
-      replace_in_text(column.default_expression);
-    }
-    for (CheckConstraint& check : relation.check_constraints) replace_in_text(check.expression);
-    for (IndexDescriptor& index : relation.indexes) {
-      for (IndexKey& key : index.keys) {
-        replace_in_text(key.expression);
-        key.expression = remove_unneeded_quotes(key.expression);
-      }
-      replace_in_text(index.predicate);
-    }
-    return relation;
-  }
-
- private:
-  [[nodiscard]] std::string replace_cast(const ast::Expression& node) const {
-    if (node.kind != ast::ExpressionKind::kCast || !is_name_of_enum(*node.type, old_type_))
-      return "";
-    const TypeId type = select_type(new_type_, node.type->is_array);
-    ast::Expression operand = node.arguments[0];
-    if (operand.kind == ast::ExpressionKind::kString) {
-      operand.text = format_value(
-          parse_text_value(operand.text, select_type(old_type_, node.type->is_array), {}), type);
-    }
-    return format_enum_cast(format_expression(operand, {.replace_expression =
-                                                            [this](const ast::Expression& inner) {
-                                                              return replace_cast(inner);
-                                                            }}),
-                            type);
-  }
-
-  TypeId old_type_;
-  TypeId new_type_;
-};
-
-// DDL that names an enum locks its entry, so no table starts to use it in the meantime.
+// Gives the tables and views that use the enum its new version. DDL that names an enum locks its
+// entry, so none starts to use it in the meantime.
 Task<> replace_definition(SessionContext& session, DescriptorPtr entry, EnumDefinition definition) {
+  const TypeId type = intern_enum_type(std::move(definition));
   RelationDescriptor changed_entry = *entry;
-  changed_entry.enum_type = intern_enum_type(std::move(definition));
-  const EnumReplacement replacement(entry->enum_type, changed_entry.enum_type);
+  changed_entry.enum_type = type;
   co_await session.catalog.replace_entry(*entry, std::move(changed_entry));
-  const auto uses_enum = [&](const RelationDescriptor& relation) {
-    return replacement.apply_to_relation(relation) != relation;
+  const auto is_user = [&](const RelationDescriptor& relation) {
+    return uses_enum(relation, entry->oid);
   };
   const std::vector<DescriptorPtr> relations =
-      co_await session.catalog.lock_entries(entry->database_oid, uses_enum);
+      co_await session.catalog.lock_entries(entry->database_oid, is_user);
   for (const DescriptorPtr& relation : relations) {
-    RelationDescriptor changed = replacement.apply_to_relation(*relation);
+    RelationDescriptor changed = *relation;
+    for (ColumnDescriptor& column : changed.columns) {
+      if (has_enum_type(column, type))
+        column.type = select_type(type, is_array_type(column.type.id));
+    }
+    for (ObjectReference& reference : changed.references) {
+      if (reference.oid == entry->oid) reference.enum_type = type;
+    }
     if (relation->kind == RelationKind::kTable) {
       co_await store_table_version(session, relation, std::move(changed));
     } else {
       co_await session.catalog.replace_entry(*relation, std::move(changed));
     }
   }
+}
+
+// Returns the actions that drop the columns of `table` that have or compute the enum `entry`.
+std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
+                                                const RelationDescriptor& entry,
+                                                DropCascade& cascade) {
+  std::vector<ast::AlterAction> actions;
+  for (const ColumnDescriptor& column : table.columns) {
+    if (!has_enum_type(column, entry.enum_type) &&
+        !(column.is_generated && mentions_object(column.default_expression, entry.oid))) {
+      continue;
+    }
+    cascade.add_dependent(
+        fmt::format("column {} of {}", quote_identifier(column.name), describe_entry(table)),
+        describe_entry(entry));
+    // A generated column must precede the columns that it uses.
+    actions.insert(
+        column.is_generated ? actions.begin() : actions.end(),
+        {.kind = ast::AlterAction::Kind::kDropColumn, .name = column.name, .is_cascading = true});
+  }
+  return actions;
+}
+
+// Drops the defaults, checks and indexes of the locked `table` that name the enum `entry`.
+Task<> drop_enum_expressions(SessionContext& session, DescriptorPtr table,
+                             const RelationDescriptor& entry, DropCascade& cascade) {
+  const auto has_enum = [&](const std::string& text) { return mentions_object(text, entry.oid); };
+  const std::string object = describe_entry(entry);
+  for (uint32_t position = table->indexes.size(); position-- > 0;) {
+    const IndexDescriptor& index = table->indexes[position];
+    if (!has_enum(index.predicate) &&
+        std::ranges::none_of(index.keys, has_enum, &IndexKey::expression))
+      continue;
+    cascade.add_dependent("index " + quote_identifier(index.name), object);
+    table = co_await remove_table_index(session, table, position);
+  }
+  RelationDescriptor changed = *table;
+  for (ColumnDescriptor& column : changed.columns) {
+    if (!has_enum(column.default_expression)) continue;
+    cascade.add_dependent(
+        fmt::format("default value for column {} of {}", column.name, describe_entry(*table)),
+        object);
+    column.default_expression.clear();
+  }
+  std::erase_if(changed.check_constraints, [&](const CheckConstraint& check) {
+    if (!has_enum(check.expression)) return false;
+    cascade.add_dependent(fmt::format("constraint {} on {}", check.name, describe_entry(*table)),
+                          object);
+    return true;
+  });
+  if (changed != *table) co_await store_table_version(session, table, std::move(changed));
 }
 
 }  // namespace
@@ -204,29 +211,28 @@ Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry) {
   co_await replace_definition(session, std::move(entry), std::move(definition));
 }
 
-Task<> drop_enum_columns(SessionContext& session, const RelationDescriptor& entry,
-                         DropCascade& cascade) {
-  const auto has_enum_column = [&](const RelationDescriptor& table) {
-    return table.kind == RelationKind::kTable &&
-           std::ranges::any_of(table.columns, [&](const ColumnDescriptor& column) {
-             return has_enum_type(column, entry.enum_type);
-           });
+Task<std::vector<DescriptorPtr>> lock_enum_views(SessionContext& session,
+                                                 const RelationDescriptor& entry) {
+  const auto is_user = [&](const RelationDescriptor& view) {
+    return view.kind == RelationKind::kView && uses_enum(view, entry.oid);
+  };
+  co_return co_await session.catalog.lock_entries(entry.database_oid, is_user);
+}
+
+Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,
+                      DropCascade& cascade) {
+  const auto is_user = [&](const RelationDescriptor& table) {
+    return table.kind == RelationKind::kTable && uses_enum(table, entry.oid);
   };
   const std::vector<DescriptorPtr> tables =
-      co_await session.catalog.lock_entries(entry.database_oid, has_enum_column);
+      co_await session.catalog.lock_entries(entry.database_oid, is_user);
   for (const DescriptorPtr& listed : tables) {
     // Dropping the columns of an earlier table can have changed this one.
-    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
-    std::vector<ast::AlterAction> actions;
-    for (const ColumnDescriptor& column : table->columns) {
-      if (!has_enum_type(column, entry.enum_type)) continue;
-      cascade.add_dependent(
-          fmt::format("column {} of {}", quote_identifier(column.name), describe_entry(*table)),
-          describe_entry(entry));
-      actions.push_back(
-          {.kind = ast::AlterAction::Kind::kDropColumn, .name = column.name, .is_cascading = true});
-    }
+    DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    const std::vector<ast::AlterAction> actions = list_column_drops(*table, entry, cascade);
     co_await alter_table(session, table, actions);
+    table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    co_await drop_enum_expressions(session, table, entry, cascade);
   }
 }
 

@@ -16,8 +16,12 @@ Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
 
 // Completes a change of the name or the schema of the locked `entry`.
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry);
-// Drops the columns whose type is the locked `entry` or an array of it.
-Task<> drop_enum_columns(SessionContext& session, const RelationDescriptor& entry,
-                         DropCascade& cascade);
+// Locks and returns the views that use the locked `entry`.
+Task<std::vector<DescriptorPtr>> lock_enum_views(SessionContext& session,
+                                                 const RelationDescriptor& entry);
+// Drops the columns whose type is the locked `entry` or an array of it, and the expressions that
+// name it.
+Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,
+                      DropCascade& cascade);
 
 }  // namespace tessera

@@ -1,7 +1,6 @@
 #include "coordinator/ddl/rename.h"
 
 #include "catalog/table_indexes.h"
-#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/enums.h"
 #include "coordinator/ddl/namespaces.h"
 #include "coordinator/ddl/object_lookup.h"
@@ -31,16 +30,18 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   changed.schema = name.schema;
   changed.name = name.name;
   if (name == old_name) throw make_duplicate_entry_error(changed);
+  move_references(changed, old_name, name);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
-  co_await update_dependent_views(session, *entry, *moved);
-  std::set<QualifiedName> used_names = list_called_sequences(*entry);
-  for (const ViewSource& source : entry->view_sources) used_names.insert(source.relation);
-  for (const QualifiedName& used_name : used_names) {
-    co_await remove_dependent(session, used_name, old_name);
-    co_await add_dependent(session, used_name, name);
+  const std::vector<DescriptorPtr> dependents = co_await lock_dependents(session, *entry);
+  for (const DescriptorPtr& dependent : dependents) {
+    RelationDescriptor updated = *dependent;
+    move_references(updated, old_name, name);
+    co_await store_entry(session, dependent, std::move(updated));
   }
+  co_await remove_dependencies(session, *entry);
+  co_await add_dependencies(session, *moved);
   if (entry->kind == RelationKind::kEnum) co_await follow_enum_rename(session, moved);
-  if (entry->sequence) co_await follow_sequence_rename(session, *entry, *moved);
+  if (entry->sequence) co_await update_sequence_owner(session, *entry, moved.get());
   if (entry->kind == RelationKind::kTable)
     co_await rename_in_foreign_keys(session, moved, old_name);
   for (const DescriptorPtr& listed : sequences) {
@@ -103,9 +104,7 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   }
   RelationDescriptor changed = *entry;
   changed.columns[*index].name = new_name;
-  rename_column_in_expressions(changed, old_name, new_name);
-  const DescriptorPtr renamed = co_await store_entry(session, entry, std::move(changed));
-  co_await update_dependent_views(session, *entry, *renamed);
+  co_await store_entry(session, entry, std::move(changed));
   const std::vector<DescriptorPtr> sequences =
       co_await lock_owned_sequences(session, *entry, old_name);
   for (const DescriptorPtr& sequence : sequences) {

@@ -5,6 +5,7 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/role_commands.h"
 #include "coordinator/ddl/alter_table.h"
+#include "coordinator/ddl/catalog_upgrade.h"
 #include "coordinator/ddl/comment.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/drop.h"
@@ -118,6 +119,7 @@ class ChangeRunner {
 
   Task<std::string> run_command(std::string tag, Task<> command) {
     session_.transaction.check_writable(tag);
+    co_await upgrade_catalog(session_);
     co_await command;
     co_return tag;
   }

@@ -1,7 +1,9 @@
 #include "coordinator/ddl/table_like.h"
 
 #include <absl/strings/str_join.h>
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/defined_types.h"
@@ -11,16 +13,19 @@ namespace {
 
 using Generation = ast::ColumnDefinition::Generation;
 
-// Also locks an enum, as if the statement had named it.
-Task<ast::TypeName> make_type_name(SessionContext& session, DataType type) {
+ast::TypeName make_type_name(DataType type) {
   const TypeId enum_type = find_base_enum(type.id);
-  if (enum_type == TypeId::kNone)
-    co_return *parse_expression("NULL::" + format_type_name(type)).type;
+  if (enum_type == TypeId::kNone) return *parse_expression("NULL::" + format_type_name(type)).type;
   const EnumDefinition& definition = get_enum_definition(enum_type);
-  const ast::TableName name{.schema = definition.schema, .name = definition.name, .is_type = true};
-  co_await session.catalog.lock_definition_types({&name, 1});
-  co_return ast::TypeName{
-      .name = name.name, .is_array = type.id != enum_type, .schema = name.schema};
+  return {.name = definition.name, .is_array = type.id != enum_type, .schema = definition.schema};
+}
+
+// Locks the enums of `table`, as if the statement had named them.
+Task<> lock_enums(SessionContext& session, const RelationDescriptor& table) {
+  std::vector<ast::TableName> names;
+  for (const DescriptorPtr& entry : list_enum_entries(table))
+    names.push_back({.schema = entry->schema, .name = entry->name, .is_type = true});
+  co_await session.catalog.lock_definition_types(names);
 }
 
 std::vector<ast::Option> list_sequence_options(const SequenceDefinition& sequence) {
@@ -35,9 +40,10 @@ std::vector<ast::Option> list_sequence_options(const SequenceDefinition& sequenc
 Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSource& source,
                                         const ColumnDescriptor& column) {
   const ast::LikeClause& clause = source.clause;
-  ast::TypeName type = co_await make_type_name(session, column.type);
-  ast::ColumnDefinition copy{
-      .name = {column.name}, .type = std::move(type), .is_not_null = column.is_not_null};
+  ast::ColumnDefinition copy{.name = {column.name},
+                             .type = make_type_name(column.type),
+                             .is_not_null = column.is_not_null};
+  copy.collation = get_collation_name(column.type.collation);
   if (column.identity != ColumnIdentity::kNone) {
     if (!clause.includes_identity) co_return copy;
     copy.generation = column.identity == ColumnIdentity::kAlways ? Generation::kIdentityAlways
@@ -48,17 +54,25 @@ Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSourc
       copy.sequence_options = list_sequence_options(get_sequence(*sequence));
   } else if (!column.default_expression.empty() &&
              (column.is_generated ? clause.includes_generated : clause.includes_defaults)) {
-    copy.default_value = parse_expression(column.default_expression);
+    copy.default_value = parse_named_expression(*source.table, column.default_expression);
     if (column.is_generated) copy.generation = Generation::kStored;
   }
   co_return copy;
+}
+
+void reject_whole_row(std::string_view text) {
+  if (std::ranges::count(list_placeholders(text), Placeholder::Kind::kTable, &Placeholder::kind) >
+      0)
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot convert whole-row table reference");
 }
 
 void copy_constraints(const LikeSource& source, ast::CreateTableStatement& statement) {
   ast::TableConstraints& constraints = statement.constraints;
   if (source.clause.includes_checks) {
     for (const CheckConstraint& check : source.table->check_constraints) {
-      constraints.checks.push_back({check.name, parse_expression(check.expression)});
+      reject_whole_row(check.expression);
+      constraints.checks.push_back(
+          {check.name, parse_named_expression(*source.table, check.expression)});
     }
   }
   if (!source.clause.includes_indexes || source.table->primary_key.empty()) return;
@@ -101,6 +115,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
         entry && entry->sequence)
       throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
                      entry->name);
+    co_await lock_enums(session, *source.table);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;
       ast::ColumnDefinition copy = co_await copy_column(session, source, column);
@@ -134,11 +149,22 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     table.primary_key_oid =
         co_await copy_comments(session, source, source.table->primary_key_oid, table);
   }
+  const auto map_columns = [&](std::string& text) {
+    reject_whole_row(text);
+    text = replace_placeholders(text, [&](Placeholder placeholder) {
+      if (placeholder.kind == Placeholder::Kind::kColumn)
+        placeholder.id = map_column(placeholder.id);
+      return format_placeholder(placeholder);
+    });
+  };
+  for (const TypeId type : list_used_enums(*source.table)) add_enum_reference(type, table);
   for (IndexDescriptor index : source.table->indexes) {
+    map_columns(index.predicate);
     std::vector<std::string> key_names;
     for (IndexKey& key : index.keys) {
       key_names.push_back(key.column ? columns[*key.column].name : "expr");
       if (key.column) key.column = map_column(*key.column);
+      map_columns(key.expression);
     }
     for (uint32_t& column : index.included_columns) {
       key_names.push_back(columns[column].name);
@@ -153,6 +179,7 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     index.state = IndexState::kValid;
     table.indexes.push_back(std::move(index));
   }
+  remove_unused_references(table);
 }
 
 }  // namespace tessera

@@ -1,5 +1,6 @@
 #include "coordinator/ddl/table_options.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include "coordinator/setting_definitions.h"
 #include "sql/plan/speculative_update.h"
@@ -48,12 +49,15 @@ void validate_relation_option(std::string_view name, const std::string& value, R
   if (is_table ? std::ranges::count(kBooleanOptions, base_name) > 0
                : std::ranges::count(kViewOptions, name) > 0) {
     is_valid = parse_boolean_word(value).has_value();
+  } else if (is_table && base_name == "vacuum_index_cleanup") {
+    is_valid = absl::EqualsIgnoreCase(value, "auto") || parse_boolean_word(value).has_value();
   } else if (is_table && name == "fillfactor") {
     is_valid = absl::SimpleAtod(value, &number) && number >= 10 && number <= 100;
   } else if (is_table && std::ranges::any_of(kNumericPrefixes, [&](std::string_view prefix) {
                return base_name.starts_with(prefix);
              })) {
-    is_valid = absl::SimpleAtod(value, &number);
+    is_valid = absl::SimpleAtod(value, &number) &&
+               (!name.ends_with("_scale_factor") || (number >= 0 && number <= 100));
   } else {
     throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")", name);
   }
@@ -69,12 +73,23 @@ void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
                             RelationDescriptor& relation) {
   for (const ast::Option& option : options) {
     if (is_reset) {
+      if (option.value)
+        throw SqlError(SqlState::kSyntaxError, "RESET must not include values for parameters");
       relation.options.erase(option.name);
       continue;
     }
     const std::string value = option.value.value_or("true");
-    if (option.name == "oids" && parse_boolean_word(value) == false) continue;
+    if (option.name == "oids") {
+      if (parse_boolean_word(value) == false) continue;
+      throw SqlError(SqlState::kFeatureNotSupported, "tables declared WITH OIDS are not supported");
+    }
+    if (std::ranges::count(options, option.name, &ast::Option::name) > 1) {
+      throw SqlError(SqlState::kInvalidParameterValue, R"(parameter "{}" specified more than once)",
+                     option.name);
+    }
     validate_relation_option(option.name, value, relation.kind);
+    // No table has a TOAST table.
+    if (option.name.starts_with("toast.")) continue;
     // The planner reads this option, so it is stored in one spelling.
     relation.options[option.name] = option.name == kSpeculationOptionName
                                         ? fmt::format("{}", parse_boolean_word(value) == true)

@@ -104,7 +104,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
   std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
   for (size_t index = 0; index < table_count; ++index) {
     if (tables[index])
-      std::ranges::copy(list_column_enums(*tables[index]), std::back_inserter(tables));
+      std::ranges::copy(list_enum_entries(*tables[index]), std::back_inserter(tables));
   }
   try {
     co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),

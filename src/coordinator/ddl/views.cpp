@@ -1,6 +1,5 @@
 #include "coordinator/ddl/views.h"
 
-#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_options.h"
@@ -24,6 +23,11 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
                      R"(cannot change name of view column "{}" to "{}")", old_column.name,
                      column.name);
     }
+    if (has_ascii_letters(column.type.collation) != has_ascii_letters(old_column.type.collation) &&
+        column.type == old_column.type) {
+      throw SqlError(SqlState::kInvalidTableDefinition,
+                     R"(cannot change collation of view column "{}")", column.name);
+    }
     if (column.type != old_column.type) {
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change data type of view column "{}" from {} to {})", column.name,
@@ -41,38 +45,11 @@ Task<> replace_view(SessionContext& session, const RelationDescriptor& old_view,
                          view.columns.end());
   changed.view_query = std::move(view.view_query);
   changed.view_sources = std::move(view.view_sources);
+  changed.references = std::move(view.references);
+  changed.has_unbound_names = false;
   changed.options = std::move(view.options);
   co_await session.catalog.replace_entry(old_view, std::move(changed));
-  for (const ViewSource& source : old_view.view_sources) {
-    co_await remove_dependent(session, source.relation, old_view.get_qualified_name());
-  }
-}
-
-// Qualifies the literals of `view` that name relations, and makes those relations its sources.
-Task<> bind_relation_literals(SessionContext& session, RelationDescriptor& view) {
-  std::map<std::string, std::string> qualified_names;
-  replace_relation_literals(view,
-                            [&](const std::string& name) { return qualified_names[name] = name; });
-  for (auto& [literal, qualified_name] : qualified_names) {
-    const ast::TableName name = parse_table_name(literal);
-    if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
-    const DescriptorPtr relation = co_await session.catalog.lock_relation(name);
-    if (!relation) throw make_undefined_table_error(name);
-    const QualifiedName source = relation->get_qualified_name();
-    qualified_name = format_qualified_name(source);
-    // An index has no list of dependents, so the literal could not follow a rename.
-    if (relation->kind == RelationKind::kIndex) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"(a view with a regclass constant of index "{}" is not supported)",
-                     relation->name)
-          .with_hint("Cast the name to text first, so that each query resolves it.");
-    }
-    if (std::ranges::count(view.view_sources, source, &ViewSource::relation) == 0) {
-      view.view_sources.push_back({.relation = source});
-    }
-  }
-  view.view_query = replace_relation_literals(
-      view, [&](const std::string& name) { return qualified_names.at(name); });
+  co_await remove_dependencies(session, old_view);
 }
 
 }  // namespace
@@ -86,13 +63,14 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
     const DescriptorPtr source = co_await session.catalog.lock_relation(name);
     is_temporary |= source && source->persistence == RelationPersistence::kTemporary;
   }
+  co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
   const std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
       statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
   bind_view_definition(*statement.query, statement.column_names,
                        session.create_binding_context(tables), view);
-  co_await bind_relation_literals(session, view);
+  co_await resolve_relation_placeholders(session, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {
     session.send_notice(
@@ -106,9 +84,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   } else {
     co_await session.catalog.insert_entry(view);
   }
-  for (const ViewSource& source : view.view_sources) {
-    co_await add_dependent(session, source.relation, view.get_qualified_name());
-  }
+  co_await add_dependencies(session, view);
 }
 
 }  // namespace tessera

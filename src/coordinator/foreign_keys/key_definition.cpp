@@ -8,6 +8,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/scope.h"
 #include "sql/functions/casts.h"
 
 namespace tessera {
@@ -20,6 +21,9 @@ std::vector<uint32_t> resolve_columns(const RelationDescriptor& table,
   std::vector<uint32_t> columns;
   for (const std::string& name : names) {
     const std::optional<uint32_t> index = table.find_column(name);
+    if (!index && is_system_column_name(name))
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "system columns cannot be used in foreign keys");
     if (!index) {
       throw SqlError(SqlState::kUndefinedColumn,
                      R"(column "{}" referenced in foreign key constraint does not exist)", name);

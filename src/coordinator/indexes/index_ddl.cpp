@@ -4,6 +4,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/ddl/create_table.h"
+#include "coordinator/ddl/drop.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/indexes/concurrent_index_ddl.h"
@@ -96,6 +97,12 @@ Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::strin
     throw SqlError(SqlState::kDependentObjectsStillExist,
                    "cannot drop index {} because a constraint requires it", name)
         .with_hint("Drop the constraint instead.");
+  }
+  if (!locked.table->dependents.empty()) {
+    co_await drop_index_dependents(session, locked.table, locked.index->oid, name,
+                                   statement.is_cascading);
+    const ast::TableName qualified_name{locked.table->schema, name};
+    locked = co_await lock_index(session, qualified_name);
   }
   if (statement.is_concurrent) {
     co_await remove_index_concurrently(session, locked.table, *locked.index);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/session_context.h"
 #include "sql/parser/ast_schema_change.h"
@@ -23,24 +22,17 @@ Task<> change_column_sequence(SessionContext& session, const RelationDescriptor&
                               std::string column_name, std::span<const ast::Option> options);
 
 // sequence_uses.cpp
-// Calls create_column_sequence for a serial or identity column. Otherwise qualifies the names of
-// the sequences that the default calls.
+// Calls create_column_sequence for a serial or identity column.
 Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table,
                               ast::ColumnDefinition& column);
-// Returns the sequences that the defaults of `table` name with a literal.
-std::set<QualifiedName> list_called_sequences(const RelationDescriptor& table);
-// Records `table` as a dependent of those, which must exist.
-Task<> add_sequence_dependencies(SessionContext& session, const RelationDescriptor& table);
 // Locks and returns the sequences that belong to `table`, or only to its column `column_name`.
 Task<std::vector<DescriptorPtr>> lock_owned_sequences(SessionContext& session,
                                                       const RelationDescriptor& table,
                                                       std::string column_name = {});
-// Removes the locked `sequence` from its owner and from the defaults that call it.
-Task<> drop_sequence_uses(SessionContext& session, const RelationDescriptor& sequence,
-                          DropCascade& cascade);
-// Gives it its new name in those places.
-Task<> follow_sequence_rename(SessionContext& session, const RelationDescriptor& old_sequence,
-                              const RelationDescriptor& new_sequence);
+// Replaces the locked `old_sequence` in the `owned_sequences` of its owner with `new_sequence`,
+// which is null if it is dropped.
+Task<> update_sequence_owner(SessionContext& session, const RelationDescriptor& old_sequence,
+                             const RelationDescriptor* new_sequence);
 // Returns the quoted and qualified name of the sequence that belongs to a column.
 Task<std::optional<std::string>> find_owned_sequence(SessionContext& session,
                                                      const RelationDescriptor& table,

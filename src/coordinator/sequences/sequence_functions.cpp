@@ -33,6 +33,12 @@ struct Sequence {
   const SequenceDefinition* definition = nullptr;
 };
 
+void check_writable(const SessionContext& session, const RelationDescriptor& sequence,
+                    std::string_view function) {
+  if (sequence.persistence != RelationPersistence::kTemporary)
+    session.transaction.check_writable(function);
+}
+
 Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& name,
                                 Source source) {
   DescriptorPtr relation = co_await session.catalog.find_relation(name, source);
@@ -168,27 +174,30 @@ int64_t take_value(SessionSequenceValues& values) {
 
 }  // namespace
 
-std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text) {
+std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text,
+                                            bool checks_schema) {
   const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
-  if (!resolved.range || resolved.text != text ||
+  if (!resolved.range || resolved.text != text || (checks_schema && !resolved.is_schema_checked) ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval) {
     return std::nullopt;
   }
-  session.transaction.check_writable("nextval()");
+  check_writable(session, *resolved.sequence, "nextval()");
   return take_value(session.sequence_values);
 }
 
-Task<int64_t> advance_sequence(SessionContext& session, std::string_view text) {
+Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, bool checks_schema) {
   const ast::TableName name = parse_table_name(text);
   const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
   const TimePoint oldest_verification_time = session.get_time() - kVerificationInterval;
+  if (checks_schema && !name.schema.empty())
+    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
   while (true) {
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
-    session.transaction.check_writable("nextval()");
+    check_writable(session, *sequence.relation, "nextval()");
     co_await authorize_nextval(session, sequence.relation);
     const RelationId id = sequence.relation->id;
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
@@ -214,7 +223,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text) {
       }
     }
     SessionSequenceValues& values = session.sequence_values;
-    values.resolved_name = {std::string(text), stamp, sequence.relation, range};
+    values.resolved_name = {std::string(text), stamp, sequence.relation, range, checks_schema};
     const int64_t value = take_value(values);
     values.last_name = sequence.relation->get_qualified_name();
     co_return value;
@@ -279,7 +288,7 @@ Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t 
                           bool is_called) {
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
-  session.transaction.check_writable("setval()");
+  check_writable(session, *sequence.relation, "setval()");
   const SequenceDefinition& definition = *sequence.definition;
   if (value < definition.min_value || value > definition.max_value) {
     throw SqlError(SqlState::kNumericValueOutOfRange,

@@ -50,6 +50,7 @@ struct SessionSequenceValues {
     std::array<uint64_t, 3> catalog_stamp{};
     std::shared_ptr<const RelationDescriptor> sequence;
     std::shared_ptr<SequenceRange> range;
+    bool is_schema_checked = false;
   };
   ResolvedName resolved_name;
   // Null unless the running statement can be replayed.

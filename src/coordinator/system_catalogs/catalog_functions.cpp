@@ -38,7 +38,9 @@ SystemValue find_named_object(const CatalogCall& call) {
     return resolve_oid_alias(call.catalog, type, make_oid_alias(call.get_object_oid(0, type)));
   } catch (const SqlError& error) {
     const SqlState state = error.sqlstate;
-    if (state == SqlState::kSyntaxError || state == SqlState::kInvalidName) throw;
+    if (state == SqlState::kSyntaxError || state == SqlState::kInvalidName ||
+        state == SqlState::kInsufficientPrivilege)
+      throw;
     return {};
   }
 }

@@ -14,10 +14,12 @@ CatalogReader::CatalogReader(const SessionContext& session,
     : session_(session),
       snapshot_(std::move(snapshot)),
       roles_(std::move(roles)),
-      database_(std::move(database)) {
+      database_(std::move(database)),
+      current_rights_(compute_rights(get_current_role_oid())) {
   for (const std::string& name : session.catalog.get_search_path()) {
     const SchemaObject* schema = snapshot_->find_schema(name);
-    if (schema != nullptr && !absl::c_linear_search(search_path_, schema->name)) {
+    if (schema != nullptr && can_use_schema(*schema) &&
+        !absl::c_linear_search(search_path_, schema->name)) {
       search_path_.push_back(schema->name);
     }
   }
@@ -31,6 +33,11 @@ std::string_view CatalogReader::get_role_name(uint32_t oid) const {
 
 uint32_t CatalogReader::get_current_role_oid() const {
   return session_.settings.get_current_role().oid;
+}
+
+bool CatalogReader::can_use_schema(const SchemaObject& schema) const {
+  return schema.descriptor == nullptr || is_temporary_schema(schema.name) ||
+         (current_rights_.get_privileges(*schema.descriptor) & kUsagePrivilege) != 0;
 }
 
 std::string_view CatalogReader::get_database_name() const {

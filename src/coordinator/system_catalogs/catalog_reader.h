@@ -30,6 +30,9 @@ class CatalogReader {
   [[nodiscard]] RoleRights compute_rights(uint32_t role_oid) const {
     return {*roles_, role_oid, get_owner_oid(*database_)};
   }
+  [[nodiscard]] const RoleRights& get_current_rights() const { return current_rights_; }
+  // Whether the current role has the USAGE privilege.
+  [[nodiscard]] bool can_use_schema(const SchemaObject& schema) const;
   [[nodiscard]] std::string_view get_database_name() const;
   // The existing schemas of search_path. `includes_implicit` adds pg_catalog if it is not listed.
   [[nodiscard]] std::vector<std::string_view> list_schemas(bool includes_implicit) const;
@@ -59,6 +62,7 @@ class CatalogReader {
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   std::shared_ptr<const RoleDirectory> roles_;
   DescriptorPtr database_;
+  RoleRights current_rights_;
   std::vector<std::string_view> search_path_;
   bool has_implicit_schema_ = false;
 };

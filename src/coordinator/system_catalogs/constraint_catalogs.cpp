@@ -26,9 +26,9 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
   Row options;
   ExpressionTree expressions;
   for (const IndexKey& key : index.keys) {
-    const TypeInfo& type = get_type_info(attributes[options.size()].type.id);
+    const DataType type = attributes[options.size()].type;
     column_numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
-    collations.push_back(Value::from_integer(get_type_properties(type).collation_oid));
+    collations.push_back(Value::from_integer(get_collation_oid(type)));
     options.push_back(Value::from_integer((key.is_descending ? kDescendingOption : 0) |
                                           (key.has_nulls_first ? kNullsFirstOption : 0)));
     if (!key.column) expressions.expressions.push_back(key.expression);

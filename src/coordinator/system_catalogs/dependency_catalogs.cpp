@@ -3,6 +3,7 @@
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -42,9 +43,7 @@ class DependencyWriter {
       const ColumnDescriptor& definition = table->descriptor->columns[column];
       const ObjectAddress address{kDefaultCatalogOid, oid};
       add_columns(address, table->oid, {column}, definition.is_generated ? kInternal : kAutomatic);
-      for (const auto* sequence : list_used_sequences(catalog_, definition.default_expression)) {
-        add_row(address, get_address(*sequence), kNormal);
-      }
+      add_named_objects(address, *table->descriptor, definition.default_expression);
     }
   }
 
@@ -60,6 +59,16 @@ class DependencyWriter {
     if (columns.empty()) add_row(dependent, {kRelationCatalogOid, relation_oid}, kind);
     for (const uint32_t column : columns) {
       add_row(dependent, {kRelationCatalogOid, relation_oid, column + 1}, kind);
+    }
+  }
+
+  void add_named_objects(ObjectAddress dependent, const RelationDescriptor& owner,
+                         std::string_view text) {
+    for (const RelationObject* relation : list_named_relations(catalog_, owner, text))
+      add_row(dependent, get_address(*relation), kNormal);
+    for (const ObjectReference& reference : owner.references) {
+      if (reference.enum_type != TypeId::kNone && mentions_object(text, reference.oid))
+        add_row(dependent, {kTypeCatalogOid, reference.oid}, kNormal);
     }
   }
 
@@ -92,6 +101,7 @@ class DependencyWriter {
   void add_view(const RelationObject& view) {
     const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
     add_row(rule, get_address(view), kInternal);
+    add_named_objects(rule, *view.descriptor, view.descriptor->view_query);
     BindingContext context = catalog_.create_binding_context();
     context.tables = objects_.get_entries();
     for (const ViewSource& source : view.descriptor->view_sources) {
@@ -107,6 +117,8 @@ class DependencyWriter {
   void add_constraint(const ConstraintObject& constraint) {
     const ObjectAddress address{kConstraintCatalogOid, constraint.oid};
     add_columns(address, constraint.table->oid, list_constraint_columns(constraint), kAutomatic);
+    if (constraint.check != nullptr)
+      add_named_objects(address, *constraint.table->descriptor, constraint.check->expression);
     if (constraint.foreign_key == nullptr) return;
     add_columns(address, constraint.referenced_table->oid,
                 constraint.foreign_key->referenced_columns, kNormal);

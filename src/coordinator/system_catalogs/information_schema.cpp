@@ -1,6 +1,7 @@
 // The views of the SQL standard. Their columns have the base types of PostgreSQL's domains.
 
 #include "coordinator/system_catalogs/object_definitions.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/modification_target.h"
 #include "types/typmod.h"
 
@@ -10,7 +11,23 @@ namespace {
 using Kind = RelationObject::Kind;
 using ConstraintKind = ConstraintObject::Kind;
 
+constexpr Privileges kAnyPrivilege = std::numeric_limits<Privileges>::max();
+constexpr Privileges kNonSelectPrivileges = kAnyPrivilege ^ kSelectPrivilege;
+constexpr Privileges kColumnPrivileges =
+    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege;
+
 const char* format_flag(bool flag) { return flag ? "YES" : "NO"; }
+
+bool is_owned(const CatalogReader& catalog, const RelationObject& relation) {
+  return catalog.get_current_rights().has_rights_of(get_owner_oid(*relation.descriptor));
+}
+
+// Whether the current role owns `relation`, or has one of `privileges` on it.
+bool is_accessible(const CatalogReader& catalog, const RelationObject& relation,
+                   Privileges privileges) {
+  return is_owned(catalog, relation) ||
+         (catalog.get_current_rights().get_privileges(*relation.descriptor) & privileges) != 0;
+}
 
 // Starts a row whose first columns are a catalog, a schema and a name.
 void add_named_row(const CatalogReader& catalog, const SchemaObject& schema, std::string_view name,
@@ -52,6 +69,11 @@ bool is_insertable(const std::optional<std::vector<bool>>& updatable_columns) {
 
 void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, schema] : catalog.get_objects().schemas) {
+    const RoleRights& rights = catalog.get_current_rights();
+    if (schema.descriptor != nullptr && !rights.has_rights_of(schema.get_owner_oid()) &&
+        rights.get_privileges(*schema.descriptor) == 0) {
+      continue;
+    }
     rows.add_values(
         {catalog.get_database_name(), schema.name, catalog.get_role_name(schema.get_owner_oid())});
   }
@@ -59,7 +81,7 @@ void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_tables(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (!table.has_rows()) continue;
+    if (!table.has_rows() || !is_accessible(catalog, table, kAnyPrivilege)) continue;
     const bool is_temporary = table.descriptor->persistence == RelationPersistence::kTemporary;
     add_named_row(catalog, *table.schema, table.name, rows);
     rows.set_fields({{"table_type", is_temporary                ? "LOCAL TEMPORARY"
@@ -72,13 +94,12 @@ void write_tables(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
-    if (view.kind != Kind::kView) continue;
+    if (view.kind != Kind::kView || !is_accessible(catalog, view, kAnyPrivilege)) continue;
     add_named_row(catalog, *view.schema, view.name, rows);
     if (view.is_system()) continue;
     const char* flag = format_flag(is_insertable(list_updatable_columns(catalog, view)));
-    rows.set_fields({{"view_definition", format_view(catalog, view)},
-                     {"is_updatable", flag},
-                     {"is_insertable_into", flag}});
+    if (is_owned(catalog, view)) rows.set_fields({{"view_definition", format_view(catalog, view)}});
+    rows.set_fields({{"is_updatable", flag}, {"is_insertable_into", flag}});
   }
 }
 
@@ -110,6 +131,11 @@ void set_column_type(const CatalogReader& catalog, DataType type, SystemRows& ro
                    {"udt_catalog", catalog.get_database_name()},
                    {"udt_schema", object == nullptr ? kSystemSchemaName : object->schema->name},
                    {"udt_name", object == nullptr ? info.name : object->name}});
+  if (has_ascii_letters(type.collation)) {
+    rows.set_fields({{"collation_catalog", catalog.get_database_name()},
+                     {"collation_schema", kSystemSchemaName},
+                     {"collation_name", get_collation_name(type.collation)}});
+  }
   set_numeric_precision(type, rows);
   if (info.category == TypeCategory::kString && has_typmod) {
     const int length = type.typmod - kTypmodOffset;
@@ -150,7 +176,9 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
 
 void write_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (!table.has_rows() || !rows.needs_relation(oid, table.name)) continue;
+    if (!table.has_rows() || !rows.needs_relation(oid, table.name) ||
+        !is_accessible(catalog, table, kColumnPrivileges))
+      continue;
     const auto updatable_columns = list_updatable_columns(catalog, table);
     for (uint32_t index = 0; index < table.count_columns(); ++index) {
       const ColumnDescriptor& column = table.descriptor->columns[index];
@@ -171,7 +199,7 @@ void write_columns(const CatalogReader& catalog, SystemRows& rows) {
 void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const auto& sequence = relation.descriptor->sequence;
-    if (!sequence) continue;
+    if (!sequence || !is_accessible(catalog, relation, kAnyPrivilege)) continue;
     if (const auto* table = catalog.find_relation(relation.schema->name, sequence->owner_table)) {
       const std::optional<uint32_t> column = table->descriptor->find_column(sequence->owner_column);
       if (column && table->descriptor->columns[*column].identity != ColumnIdentity::kNone) continue;
@@ -188,11 +216,14 @@ void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
 }
 
 // The standard counts NOT NULL as a check constraint. Adds a row for each, which `finish_row` gets.
+// `privileges` is as in is_accessible.
 void write_not_null_constraints(
-    const CatalogReader& catalog, SystemRows& rows,
+    const CatalogReader& catalog, SystemRows& rows, Privileges privileges,
     absl::FunctionRef<void(const RelationObject&, const ColumnDescriptor&)> finish_row) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (table.kind != Kind::kTable || table.is_system()) continue;
+    if (table.kind != Kind::kTable || table.is_system() ||
+        !is_accessible(catalog, table, privileges))
+      continue;
     for (uint32_t index = 0; index < table.count_columns(); ++index) {
       const ColumnDescriptor& column = table.descriptor->columns[index];
       if (!column.is_not_null || column.is_dropped) continue;
@@ -205,6 +236,7 @@ void write_not_null_constraints(
 
 void write_table_constraints(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
+    if (!is_accessible(catalog, *constraint.table, kNonSelectPrivileges)) continue;
     add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
     set_table_name(catalog, *constraint.table, rows);
     const ConstraintTiming timing = constraint.get_timing();
@@ -218,7 +250,7 @@ void write_table_constraints(const CatalogReader& catalog, SystemRows& rows) {
           {{"constraint_type", constraint.foreign_key == nullptr ? "PRIMARY KEY" : "FOREIGN KEY"}});
     }
   }
-  write_not_null_constraints(catalog, rows,
+  write_not_null_constraints(catalog, rows, kNonSelectPrivileges,
                              [&](const RelationObject& table, const auto& /*column*/) {
                                set_table_name(catalog, table, rows);
                              });
@@ -226,12 +258,12 @@ void write_table_constraints(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_check_constraints(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
-    if (constraint.check == nullptr) continue;
+    if (constraint.check == nullptr || !is_owned(catalog, *constraint.table)) continue;
     add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
     rows.set_fields({{"check_clause", format_constraint(catalog, constraint, /*is_pretty=*/false)
                                           .substr(std::string_view("CHECK ").size())}});
   }
-  write_not_null_constraints(catalog, rows,
+  write_not_null_constraints(catalog, rows, /*privileges=*/0,
                              [&](const auto& /*table*/, const ColumnDescriptor& column) {
                                rows.set_fields({{"check_clause", column.name + " IS NOT NULL"}});
                              });
@@ -239,7 +271,9 @@ void write_check_constraints(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_key_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
-    if (constraint.check != nullptr) continue;
+    if (constraint.check != nullptr ||
+        !is_accessible(catalog, *constraint.table, kColumnPrivileges))
+      continue;
     const std::vector<uint32_t> columns = list_constraint_columns(constraint);
     for (size_t index = 0; index < columns.size(); ++index) {
       add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
@@ -258,6 +292,7 @@ void write_constraint_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
     const ForeignKey* key = constraint.foreign_key;
     const RelationObject& table = key == nullptr ? *constraint.table : *constraint.referenced_table;
+    if (!is_owned(catalog, table)) continue;
     for (const uint32_t column :
          key == nullptr ? list_constraint_columns(constraint) : key->referenced_columns) {
       rows.add_values({catalog.get_database_name(), table.schema->name, table.name,
@@ -270,7 +305,8 @@ void write_constraint_columns(const CatalogReader& catalog, SystemRows& rows) {
 void write_referential_constraints(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
     const ForeignKey* key = constraint.foreign_key;
-    if (key == nullptr) continue;
+    if (key == nullptr || !is_accessible(catalog, *constraint.table, kNonSelectPrivileges))
+      continue;
     add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
     rows.set_fields({{"match_option", key->is_match_full ? "FULL" : "NONE"},
                      {"update_rule", format_referential_action(key->on_update)},

@@ -5,14 +5,12 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-#include <numeric>
-
 #include "coordinator/catalog/session_catalog.h"
 #include "sql/binder/deparser.h"
-#include "sql/binder/select_binder.h"
-#include "sql/binder/view_binder.h"
+#include "sql/binder/stored_expressions.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -37,7 +35,8 @@ DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDesc
             const RelationObject* relation = find_named_relation(catalog, name);
             return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
           }};
-  return deparse_expression(catalog.create_binding_context(), table, text, options);
+  return deparse_expression(catalog.create_binding_context(), table,
+                            expand_definition(catalog, table, text), options);
 }
 
 std::string format_columns(const RelationDescriptor& table, std::span<const uint32_t> columns) {
@@ -120,120 +119,6 @@ void collect_columns(const RelationDescriptor& table, const ast::Expression& exp
   for (const auto& argument : expression.arguments) collect_columns(table, argument, columns);
 }
 
-void collect_sequences(const CatalogReader& catalog, const ast::Expression& expression,
-                       std::vector<const RelationObject*>& sequences) {
-  if (const std::string* name = find_sequence_argument(expression)) {
-    if (const auto* sequence = find_named_relation(catalog, *name)) sequences.push_back(sequence);
-  }
-  for (const auto& argument : expression.arguments) collect_sequences(catalog, argument, sequences);
-}
-
-// Returns the query of `view` with unique aliases for the columns that its sources have gained
-// since its definition, where they could capture a column reference or extend a NATURAL JOIN.
-std::string format_view_query(const CatalogReader& catalog, const RelationDescriptor& view) {
-  const auto contains_text = [&](const std::string& text) {
-    return view.view_query.find(text) != std::string::npos;
-  };
-  int alias_count = 0;
-  const auto add_aliases = [&](ast::FromItem& item) {
-    const auto& name = std::get<ast::TableName>(item.source);
-    const auto source = std::ranges::find(view.view_sources, QualifiedName{name.schema, name.name},
-                                          &ViewSource::relation);
-    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    if (source == view.view_sources.end() || relation == nullptr) return;
-    const RelationDescriptor& table = *relation->descriptor;
-    std::vector<std::string> aliases;
-    for (uint32_t index = 0; index < table.columns.size(); ++index) {
-      const ColumnDescriptor& column = table.columns[index];
-      if (column.is_dropped) continue;
-      aliases.push_back(aliases.size() < item.column_aliases.size()
-                            ? item.column_aliases[aliases.size()]
-                            : column.name);
-      if (index < source->column_count) continue;
-      if (!contains_text(" NATURAL ") && !contains_text(format_name(column.name))) continue;
-      std::string& alias = aliases.back();
-      while (table.find_column(alias) || contains_text(format_name(alias))) {
-        alias = fmt::format("unused_column_{}", ++alias_count);
-      }
-      item.column_aliases = aliases;
-      if (item.alias.empty()) item.alias = name.name;
-    }
-  };
-  return remove_unneeded_quotes(
-      format_query(parse_view_query(view), {.change_table = add_aliases}));
-}
-
-// Returns the tables that `query` can have whole-row references to.
-std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query) {
-  std::set<std::string> names;
-  const auto add_name = [&](const ast::Expression& node) {
-    if (node.kind == ast::ExpressionKind::kStar) names.insert(node.qualifier);
-    if (node.kind == ast::ExpressionKind::kColumn && node.qualifier.empty())
-      names.insert(node.text);
-    return std::string();
-  };
-  format_query(query, {.replace_expression = add_name});
-  std::set<QualifiedName> tables;
-  const auto add_table = [&](const ast::FromItem& item) {
-    const auto& name = std::get<ast::TableName>(item.source);
-    if (names.contains(item.alias.empty() ? name.name : item.alias))
-      tables.insert({name.schema, name.name});
-  };
-  format_query(query, {.change_table = add_table});
-  return tables;
-}
-
-// Returns `text`, the query of `view`, with a subquery for each source whose later columns would
-// get a join's column alias, or be part of a `*` that ambiguous names have kept from being
-// expanded.
-std::string hide_added_columns(const CatalogReader& catalog, const BindingContext& context,
-                               const RelationDescriptor& view, const std::string& text) {
-  const ast::SelectStatement query = parse_view_query({.view_query = text});
-  ViewRecorder recorder;
-  StatementState state(context);
-  state.view_recorder = &recorder;
-  state.adds_presence_markers = true;
-  try {
-    bind_select(state, query, nullptr);
-  } catch (const SqlError& error) {
-    // An added column gives these errors in a set operation, after its use has been recorded.
-    if (error.sqlstate != SqlState::kSyntaxError && error.sqlstate != SqlState::kDatatypeMismatch)
-      return text;
-  }
-  // A whole row includes added columns.
-  const std::set<QualifiedName> whole_row_tables = list_whole_row_tables(query);
-  // The formatter visits the table of a new subquery next.
-  bool is_in_new_subquery = false;
-  const auto add_subquery = [&](ast::FromItem& item) {
-    if (std::exchange(is_in_new_subquery, false)) return;
-    const auto& table_name = std::get<ast::TableName>(item.source);
-    const QualifiedName name{table_name.schema, table_name.name};
-    const auto source = std::ranges::find(view.view_sources, name, &ViewSource::relation);
-    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    if (source == view.view_sources.end() || relation == nullptr || whole_row_tables.contains(name))
-      return;
-    const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
-    const std::deque<bool>& uses = recorder.column_uses[name];
-    std::vector<std::string> visible_names;
-    bool uses_added_column = false;
-    for (size_t index = 0; index < std::min(columns.size(), uses.size()); ++index) {
-      if (index >= source->column_count) {
-        uses_added_column |= uses[index];
-      } else if (!columns[index].is_dropped) {
-        visible_names.push_back(format_name(columns[index].name));
-      }
-    }
-    if (!uses_added_column) return;
-    if (item.alias.empty()) item.alias = name.name;
-    item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
-    item.source = std::make_shared<const ast::SelectStatement>(parse_view_query(
-        {.view_query = fmt::format("SELECT {} FROM {}", fmt::join(visible_names, ", "),
-                                   format_qualified_name(name))}));
-    is_in_new_subquery = true;
-  };
-  return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
-}
-
 }  // namespace
 
 Value encode_expression_tree(const ExpressionTree& tree) {
@@ -295,8 +180,10 @@ std::vector<uint32_t> list_constraint_columns(const ConstraintObject& constraint
   if (constraint.foreign_key != nullptr) return constraint.foreign_key->columns;
   if (constraint.check == nullptr) return list_key_columns(*constraint.index->index);
   std::vector<uint32_t> columns;
-  collect_columns(*constraint.table->descriptor, parse_expression(constraint.check->expression),
-                  columns);
+  collect_columns(
+      *constraint.table->descriptor,
+      parse_stored_expression(*constraint.table->descriptor, constraint.check->expression),
+      columns);
   return columns;
 }
 
@@ -352,26 +239,6 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
                      format_included_columns(*constraint.index), format_timing(index.timing));
 }
 
-std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
-  const RelationDescriptor& descriptor = *view.descriptor;
-  BindingContext context = catalog.create_binding_context();
-  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
-  context.tables = entries;
-  StatementState state(context);
-  state.adds_presence_markers = true;
-  const std::string query =
-      hide_added_columns(catalog, context, descriptor, format_view_query(catalog, descriptor));
-  if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {},
-                         &ResultColumn::name, &ColumnDescriptor::name)) {
-    return fmt::format(" {};", query);
-  }
-  // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
-  std::vector<uint32_t> columns(descriptor.columns.size());
-  std::iota(columns.begin(), columns.end(), 0);
-  return fmt::format(" SELECT * FROM ({}) {}{};", query, quote_identifier(view.name),
-                     format_columns(descriptor, columns));
-}
-
 std::string_view format_referential_action(ReferentialAction action) {
   switch (action) {
     case ReferentialAction::kRestrict:
@@ -388,28 +255,32 @@ std::string_view format_referential_action(ReferentialAction action) {
   return "NO ACTION";
 }
 
-std::vector<const RelationObject*> list_used_sequences(const CatalogReader& catalog,
-                                                       std::string_view text) {
-  std::vector<const RelationObject*> sequences;
-  collect_sequences(catalog, parse_expression(text), sequences);
-  return sequences;
+std::string expand_definition(const CatalogReader& catalog, const RelationDescriptor& owner,
+                              std::string_view text) {
+  return expand_stored_text(owner, text, [&](uint32_t oid) {
+    const RelationObject* relation = find_object(catalog.get_objects().relations, oid);
+    return relation == nullptr ? "" : catalog.format_relation(*relation);
+  });
 }
 
-std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
-  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
-  const auto is_view = [&](const QualifiedName& name) {
-    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
-  };
-  for (DescriptorPtr& entry : entries) {
-    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
-    const auto view = std::make_shared<RelationDescriptor>(*entry);
-    view->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
-    view->kind = RelationKind::kView;
-    view->view_query = "SELECT NULL::int8, NULL::int8, NULL::bool";
-    entry = view;
+std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
+                                                        const RelationDescriptor& owner,
+                                                        std::string_view text) {
+  std::vector<const RelationObject*> relations;
+  for (const Placeholder& placeholder : list_placeholders(text)) {
+    if (placeholder.is_relation())
+      relations.push_back(find_object(catalog.get_objects().relations, placeholder.id));
   }
-  return entries;
+  if (owner.has_unbound_names && owner.kind == RelationKind::kTable) {
+    const auto add_sequence = [&](const ast::Expression& node) {
+      if (const std::string* name = find_sequence_argument(node))
+        relations.push_back(find_named_relation(catalog, *name));
+      return std::string();
+    };
+    format_expression(parse_stored_expression(owner, text), {.replace_expression = add_sequence});
+  }
+  std::erase(relations, nullptr);
+  return relations;
 }
 
 }  // namespace tessera

@@ -46,9 +46,13 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
 
 std::string_view format_referential_action(ReferentialAction action);
 
-// Returns the sequences that the stored expression `text` calls.
-std::vector<const RelationObject*> list_used_sequences(const CatalogReader& catalog,
-                                                       std::string_view text);
+// Like expand_stored_text, with the names of all relations.
+std::string expand_definition(const CatalogReader& catalog, const RelationDescriptor& owner,
+                              std::string_view text);
+// Returns the relations that the constants in the stored `text` of `owner` name.
+std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
+                                                        const RelationDescriptor& owner,
+                                                        std::string_view text);
 
 // Returns the entries for binding, but not running, the query of any view. A sequence that a view
 // uses becomes a view with its three columns.

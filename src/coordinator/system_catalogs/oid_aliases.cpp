@@ -7,6 +7,7 @@
 #include "coordinator/setting_definitions.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
+#include "sql/functions/unsupported_functions.h"
 #include "sql/parser/parser.h"
 #include "types/oid_alias.h"
 
@@ -14,6 +15,15 @@ namespace tessera {
 namespace {
 
 using enum TypeId;
+
+// `name` is empty for an object that is named without a schema.
+void check_schema(const CatalogReader& catalog, const std::string& name) {
+  if (name.empty() || name == kTemporarySchemaAlias) return;
+  const SchemaObject* schema = catalog.get_objects().find_schema(name);
+  if (schema == nullptr) throw make_undefined_schema_error(name);
+  if (!catalog.can_use_schema(*schema))
+    throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for schema {}", name);
+}
 
 // Parses a name with an optional database and an optional schema, which must exist.
 ast::TableName parse_qualified_name(const CatalogReader& catalog, std::string_view text) {
@@ -27,9 +37,7 @@ ast::TableName parse_qualified_name(const CatalogReader& catalog, std::string_vi
                    "cross-database references are not implemented: {}", text);
   ast::TableName name = has_database ? ast::TableName{.schema = (*parts)[1], .name = (*parts)[2]}
                                      : parse_table_name(text);
-  if (!name.schema.empty() && catalog.get_objects().find_schema(name.schema) == nullptr) {
-    throw make_undefined_schema_error(name.schema);
-  }
+  check_schema(catalog, name.schema);
   return name;
 }
 
@@ -51,6 +59,13 @@ std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view t
     const auto* prepare = std::get_if<ast::PrepareStatement>(&statements[0].node);
     if (prepare == nullptr || statements.size() > 1) return {};
     for (const ast::TypeName& name : prepare->parameter_types) {
+      check_schema(catalog, name.schema);
+      const RelationObject* table = catalog.find_relation(name.schema, name.name);
+      if (table != nullptr && table->has_rows() &&
+          catalog.find_type(name.schema, name.name) == nullptr) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       R"(the row type of "{}" is not supported here)", name.name);
+      }
       // The binder refuses pseudo-types, which have no values.
       const auto builtin = std::ranges::find(get_all_types(), name.name, &TypeInfo::name);
       const bool is_pseudo_type = builtin != get_all_types().end() &&
@@ -88,6 +103,8 @@ uint32_t parse_function_name(const CatalogReader& catalog, TypeId type, std::str
   } else if (!functions.empty()) {
     return functions[0]->oid;
   }
+  if (is_unsupported_function(name.name))
+    throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported", name.name);
   throw SqlError(SqlState::kUndefinedFunction, R"(function "{}" does not exist)", text);
 }
 

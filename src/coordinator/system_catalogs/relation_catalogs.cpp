@@ -80,7 +80,7 @@ void write_attribute(uint32_t relation_oid, int number, const ColumnDescriptor& 
                 {"attbyval", properties.is_passed_by_value},
                 {"attalign", properties.alignment},
                 {"attstorage", properties.storage},
-                {"attcollation", properties.collation_oid}});
+                {"attcollation", get_collation_oid(column.type)}});
   if (column.is_dropped) {
     rows.set_fields({{"attname", fmt::format("........pg.dropped.{}........", number)},
                      {"attstattarget", 0},

@@ -35,4 +35,10 @@ inline TypeProperties get_type_properties(const TypeInfo& type) {
   return {type.length <= 8, alignment, 'p'};
 }
 
+inline uint32_t get_collation_oid(DataType type) {
+  if (!has_ascii_letters(type.collation))
+    return get_type_properties(get_type_info(type.id)).collation_oid;
+  return type.collation == Collation::kPosix ? kCCollationOid + 1 : kCCollationOid;
+}
+
 }  // namespace tessera

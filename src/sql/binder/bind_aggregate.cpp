@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/window_binder.h"
@@ -118,7 +119,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate(const ast::Expression& call) {
     throw SqlError(SqlState::kGroupingError, "aggregate functions are not allowed in {}",
                    rules_.name);
   }
-  return bind_aggregate_call(call, [&](AggregateCall aggregate, TypeId type) {
+  return bind_aggregate_call(call, [&](AggregateCall aggregate, DataType type) {
     ExpressionList operands = aggregate.arguments;
     if (aggregate.filter) operands.push_back(aggregate.filter);
     const auto has_kind = [&](ExpressionKind kind) {
@@ -162,7 +163,7 @@ ExpressionPtr ExpressionBinder::bind_window_call(const ast::Expression& call) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "aggregate ORDER BY is not implemented for window functions");
   }
-  return binder.bind_aggregate_call(call, [&](const AggregateCall& aggregate, TypeId type) {
+  return binder.bind_aggregate_call(call, [&](const AggregateCall& aggregate, DataType type) {
     return rules_.windows->add_call(
         {WindowFunction::kAggregate, aggregate.function, aggregate.arguments, aggregate.filter},
         type, *call.call->window);
@@ -172,7 +173,8 @@ ExpressionPtr ExpressionBinder::bind_window_call(const ast::Expression& call) {
 // An aggregate that needs all of its input at once, in order or with its types, becomes
 // kRunAggregate over array_agg(ROW(...)), which workers can compute in parts.
 ExpressionPtr ExpressionBinder::bind_aggregate_call(
-    const ast::Expression& call, absl::FunctionRef<ExpressionPtr(AggregateCall, TypeId)> add_call) {
+    const ast::Expression& call,
+    absl::FunctionRef<ExpressionPtr(AggregateCall, DataType)> add_call) {
   const ast::AggregateClauses& clauses = get_clauses(call);
   ClauseRules argument_rules = rules_;
   argument_rules.set_returning_calls = nullptr;
@@ -187,6 +189,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
   const AggregateFunction& function = *resolved.aggregate;
   validate_call_form(call, function);
   builder_.coerce_arguments(arguments, resolved.argument_types);
+  const DataType result_type = derive_collation(resolved.result_type, arguments);
   AggregateCall aggregate{.function = &function, .is_distinct = clauses.is_distinct};
   for (const ExpressionPtr& argument : arguments) {
     if (clauses.is_distinct) require_comparable_type(argument->type.id);
@@ -198,7 +201,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
   if (function.finalize_rows == nullptr && keys.empty() &&
       !(clauses.is_distinct && function.depends_on_order)) {
     aggregate.arguments = std::move(arguments);
-    return add_call(std::move(aggregate), resolved.result_type);
+    return add_call(std::move(aggregate), result_type);
   }
 
   ExpressionList fields = std::exchange(arguments, {});
@@ -215,7 +218,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
       arguments.begin(),
       {add_call(std::move(aggregate), collector.result_type),
        make_constant(Value::from_string(function.signature), TypeId::kText), std::move(sort_keys)});
-  return builder_.build_internal_call(kRunAggregate, resolved.result_type, std::move(arguments));
+  return builder_.build_internal_call(kRunAggregate, result_type, std::move(arguments));
 }
 
 }  // namespace tessera

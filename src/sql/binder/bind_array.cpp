@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/functions/internal_functions.h"
@@ -185,11 +186,12 @@ ExpressionPtr ExpressionBinder::bind_array_comparison(const ast::Expression& com
           is_all, make_expression(ExpressionKind::kInList, TypeId::kBool, std::move(children)));
     }
   }
+  const ScalarFunction& scalar = select_collated_function(builder_, *function.scalar, operands);
   return make_expression({.kind = ExpressionKind::kArrayComparison,
                           .type = TypeId::kBool,
                           .index = is_all,
                           .children = std::move(operands),
-                          .function = function.scalar});
+                          .function = &scalar});
 }
 
 }  // namespace tessera

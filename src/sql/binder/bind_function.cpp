@@ -157,6 +157,9 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
         return function.name != call.text || function.argument_types.empty() ||
                function.argument_types[0] == TypeId::kText;
       });
+  // A literal in stored text was resolved when it was stored.
+  bool is_resolved = state_.find_text_owner() != nullptr && !call.arguments.empty() &&
+                     call.arguments[0].kind == Syntax::kString;
   ExpressionList values;
   for (const ast::Expression& argument : call.arguments) {
     const bool is_named = argument.kind == Syntax::kNamedArgument;
@@ -168,12 +171,17 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
       (values[0]->type.id == TypeId::kOid || values[0]->type.id == TypeId::kRegclass)) {
     values[0] = builder_.coerce(builder_.coerce(values[0], TypeId::kRegclass), TypeId::kText,
                                 CastContext::kExplicit);
+    is_resolved = true;
   }
+  is_resolved =
+      is_resolved && absl::c_any_of(state_.context.session_functions, [&](const auto& function) {
+        return function.takes_resolved_name && function.name == call.text;
+      });
 
   std::vector<const SessionFunctionDefinition*> candidates;
   std::vector<std::vector<TypeId>> candidate_types;
   for (const SessionFunctionDefinition& function : state_.context.session_functions) {
-    if (function.name != call.text) continue;
+    if (function.name != call.text || function.takes_resolved_name != is_resolved) continue;
     const auto indexes = match_arguments(function, call.arguments);
     if (!indexes) continue;
     candidates.push_back(&function);

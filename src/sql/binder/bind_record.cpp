@@ -60,6 +60,14 @@ ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
   if (is_field_expansion(selection)) {
     throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }
+  // (table).name is the column table.name.
+  if (const ast::Expression& row = selection.arguments[0];
+      rules_.allows_subqueries && row.arguments.empty() &&
+      (row.kind == Syntax::kStar || (row.kind == Syntax::kColumn && !scope_.resolve_column(row)))) {
+    return bind_column({.kind = Syntax::kColumn,
+                        .text = selection.text,
+                        .qualifier = row.kind == Syntax::kStar ? row.qualifier : row.text});
+  }
   const ExpressionPtr record = bind_expression(selection.arguments[0]);
   if (!is_record_type(record->type.id)) {
     throw SqlError(SqlState::kWrongObjectType,

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_list.h"
 
@@ -38,6 +39,7 @@ ExpressionPtr ExpressionBinder::add_set_returning_call(FunctionScanNode call, Ty
                    "set-returning functions are not supported in this context")
         .with_hint(fmt::format("Call {} in FROM or in the select list.", call.name));
   }
+  const DataType type = derive_collation(result_type, call.arguments);
   std::vector<FunctionScanNode>& calls = *rules_.set_returning_calls;
   const auto match = absl::c_find_if(calls, [&](const FunctionScanNode& other) {
     return std::ranges::equal(other.arguments, call.arguments, are_operands_equal);
@@ -45,7 +47,7 @@ ExpressionPtr ExpressionBinder::add_set_returning_call(FunctionScanNode call, Ty
   const size_t index = match - calls.begin();
   if (match == calls.end()) calls.push_back(std::move(call));
   validate_output_count(calls.size());
-  return make_expression(ExpressionKind::kSetReturningCall, result_type, {}, index);
+  return make_expression(ExpressionKind::kSetReturningCall, type, {}, index);
 }
 
 }  // namespace tessera

@@ -14,7 +14,10 @@ namespace tessera {
 // One overload of a session function. An argument of type kAny is passed without a cast, and a
 // string literal is then a string of type kUnknown. CURRENT_USER, SESSION_USER, CURRENT_CATALOG
 // and CURRENT_SCHEMA call "current_user", "session_user", "current_database" and "current_schema".
-struct SessionFunctionDefinition : SessionFunction {};
+struct SessionFunctionDefinition : SessionFunction {
+  // The overload for a relation that was given by its OID, whose schema needs no USAGE privilege.
+  bool takes_resolved_name = false;
+};
 
 // The session function that completes a value of an OID alias type or of its array; see
 // types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.

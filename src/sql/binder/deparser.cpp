@@ -63,6 +63,7 @@ class Deparser {
   Deparser(const BindingContext& context, const RelationDescriptor& table,
            const DeparseOptions& options)
       : state_(context), options_(options) {
+    state_.stored_table = &table;
     scope_.add_table(table);
   }
 
@@ -282,6 +283,10 @@ class Deparser {
         if (arguments[0].kind == Syntax::kArray)
           return print_array(arguments[0], get_type(expression));
         return print_as(arguments[0], get_type(expression));
+      case Syntax::kCollate:
+        return {enclose(print_as(arguments[0], get_type(expression)), Form::kOperator) +
+                    " COLLATE " + format_name(expression.text),
+                Form::kOperator};
       case Syntax::kArray:
         return print_array(expression, get_type(expression).id);
       case Syntax::kOperator:

@@ -29,7 +29,7 @@ struct DeparsedExpression {
   std::string function_name;
 };
 
-// `text` is a result of format_expression over the columns of `table`. Throws SqlError.
+// `text` is expanded stored text of `table`. Throws SqlError.
 DeparsedExpression deparse_expression(const BindingContext& context,
                                       const RelationDescriptor& table, std::string_view text,
                                       const DeparseOptions& options);

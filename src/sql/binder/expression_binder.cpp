@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/side_effects.h"
 
@@ -74,6 +75,9 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
       return bind_value_function(expression);
     case Syntax::kCast:
       return bind_cast(expression);
+    case Syntax::kCollate:
+      return apply_collation(builder_.resolve_unknown(bind_expression(expression.arguments[0])),
+                             expression.text);
     case Syntax::kAnd:
       return bind_connective(expression, ExpressionKind::kAnd);
     case Syntax::kOr:

@@ -104,7 +104,7 @@ class ExpressionBinder {
   // `add_call` returns a reference to the result, of the given type, of an aggregate.
   ExpressionPtr bind_aggregate_call(
       const ast::Expression& call,
-      absl::FunctionRef<ExpressionPtr(AggregateCall, TypeId)> add_call);
+      absl::FunctionRef<ExpressionPtr(AggregateCall, DataType)> add_call);
 
   // bind_set_function.cpp
   ExpressionPtr bind_series(const ast::Expression& call);

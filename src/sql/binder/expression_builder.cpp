@@ -1,5 +1,6 @@
 #include "sql/binder/expression_builder.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
@@ -78,7 +79,8 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
-  if (is_enum_type(scalar_type)) enum_literals_[position] = type.id;
+  if (is_enum_type(scalar_type) || type.id == TypeId::kRegclass)
+    catalog_literals_[position] = type.id;
   if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
     // The text is stored, so it must not depend on DateStyle.
     datetime_literals_[position] = format_value(value, type.id, {function_context_.time_zone});
@@ -119,7 +121,7 @@ ExpressionPtr ExpressionBuilder::apply_conversion(ExpressionPtr operand, DataTyp
   // Every expression of type kUnknown must be a leaf.
   if (!cast || target.id == TypeId::kUnknown) return nullptr;
   if (operand->kind == ExpressionKind::kConstant && cast->is_identity()) {
-    return make_constant(operand->value, target);
+    return make_constant(operand->value, inherit_collation(target, operand->type));
   }
   return fold_constants(make_cast(*cast, std::move(operand)));
 }
@@ -174,12 +176,20 @@ void ExpressionBuilder::coerce_arguments(ExpressionList& arguments, std::span<co
 
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
+  for (size_t index = 0; function.scalar->comparison && index < arguments.size(); ++index) {
+    const TypeId type = function.argument_types[index];
+    if (arguments[index]->type.id != TypeId::kDate || type == TypeId::kDate) continue;
+    arguments[index] =
+        build_internal_call(type == TypeId::kTimestamp ? kDateAsTimestamp : kDateAsTimestamptz,
+                            type, {arguments[index]});
+  }
   coerce_arguments(arguments, function.argument_types);
+  const ScalarFunction& scalar = select_collated_function(*this, *function.scalar, arguments);
   TypeId type = function.result_type;
   // There is no array of arrays, and only the executor sees the list of a set's results.
   if (function.scalar->returns_set)
     type = is_array_type(type) ? TypeId::kBytea : get_array_type(type);
-  return fold_constants(make_call(*function.scalar, std::move(arguments), type));
+  return fold_constants(make_call(scalar, std::move(arguments), type));
 }
 
 ExpressionPtr ExpressionBuilder::build_internal_call(std::string_view name, DataType type,

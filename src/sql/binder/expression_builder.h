@@ -82,8 +82,8 @@ class ExpressionBuilder {
 
   // The date and time literals so far, by position, as text that means the same in any session.
   absl::btree_map<int, std::string>& get_datetime_literals() { return datetime_literals_; }
-  // The types of the literals so far that are enums or arrays of them, by position.
-  absl::btree_map<int, TypeId>& get_enum_literals() { return enum_literals_; }
+  // The types of the literals so far that are enums, arrays of them or regclass, by position.
+  absl::btree_map<int, TypeId>& get_catalog_literals() { return catalog_literals_; }
 
  private:
   ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
@@ -99,7 +99,7 @@ class ExpressionBuilder {
   // The positions of the literals and parameter references that have not been coerced.
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
   absl::btree_map<int, std::string> datetime_literals_;
-  absl::btree_map<int, TypeId> enum_literals_;
+  absl::btree_map<int, TypeId> catalog_literals_;
   int conditional_depth_ = 0;
   size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.

@@ -257,7 +257,7 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
                              store_columns(table->columns), item.column_aliases);
     return source;
   }
-  auto [relation, is_virtual] = resolve_table(state_.context, name);
+  auto [relation, is_virtual] = resolve_source(state_.context, state_.find_text_owner(), name);
   record_relation_read(state_, name, *relation);
   scope_.add_table(*relation, item.alias, item.column_aliases,
                    is_virtual ? Scope::kFullAccess : get_column_access(state_, *relation));

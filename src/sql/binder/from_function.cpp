@@ -64,6 +64,11 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   ExpressionList values =
       parts.empty() ? ExpressionList{binder.bind_expression(call)} : binder.bind_expressions(parts);
   if (record_type != TypeId::kRecord && values[0]->type.id != record_type) {
+    if (is_record_type(values[0]->type.id)) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          "a column definition list that changes the fields of a record is not supported");
+    }
     throw SqlError(SqlState::kSyntaxError,
                    R"(a column definition list is only allowed for functions returning "record")");
   }

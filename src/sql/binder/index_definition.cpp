@@ -4,12 +4,13 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/stored_expressions.h"
-#include "sql/parser/parser.h"
+#include "sql/binder/stored_text_writer.h"
 
 namespace tessera {
 namespace {
@@ -35,7 +36,9 @@ void require_immutable(const Expression& expression, std::string_view clause) {
   }
 }
 
-void validate_key_type(DataType type, const std::string& operator_class) {
+void validate_key_type(DataType type, const IndexKey& key) {
+  const std::string& operator_class = key.operator_class;
+  if (!key.collation.empty()) bind_collation(key.collation, type);
   if (!is_comparable_type(type.id)) {
     throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
                    format_type_name(type.id));
@@ -72,17 +75,18 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
                .collation = element.collation};
   if (!element.expression) {
     key.column = resolve_index_column(definition, table, element.column_name);
-    validate_key_type(table.columns[*key.column].type, key.operator_class);
+    validate_key_type(table.columns[*key.column].type, key);
     return key;
   }
   const ExpressionPtr value = bind_index_key(state, table, *element.expression);
   require_immutable(*value, "expression");
-  validate_key_type(value->type, key.operator_class);
+  validate_key_type(value->type, key);
   if (value->kind == ExpressionKind::kColumn) {
     key.column = value->index;
   } else {
     // Workers print it in unique violations.
-    key.expression = remove_unneeded_quotes(format_stored_expression(state, *element.expression));
+    key.expression = remove_unneeded_quotes(
+        StoredTextWriter(state).write_expression(*element.expression, table));
   }
   return key;
 }
@@ -121,7 +125,7 @@ IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
   StatementState state(context);
   if (definition.predicate) {
     require_immutable(*bind_index_predicate(state, table, *definition.predicate), "predicate");
-    index.predicate = format_stored_expression(state, *definition.predicate);
+    index.predicate = StoredTextWriter(state).write_expression(*definition.predicate, table);
   }
   for (const ast::IndexElement& element : definition.elements) {
     IndexKey key = bind_element(state, element, definition, table);
@@ -180,13 +184,14 @@ BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
                             const BindingContext& context) {
   BoundIndex index(table, position, {}, nullptr);
   StatementState state(context);
+  state.stored_table = &table;
   for (const IndexKey& key : index.descriptor.keys) {
-    index.keys.push_back(key.column
-                             ? make_column(*key.column, table.columns[*key.column].type)
-                             : bind_index_key(state, table, parse_expression(key.expression)));
+    index.keys.push_back(
+        key.column ? make_column(*key.column, table.columns[*key.column].type)
+                   : bind_index_key(state, table, parse_stored_expression(table, key.expression)));
   }
   if (const std::string& text = index.descriptor.predicate; !text.empty()) {
-    index.predicate = bind_index_predicate(state, table, parse_expression(text));
+    index.predicate = bind_index_predicate(state, table, parse_stored_expression(table, text));
   }
   return index;
 }

@@ -23,7 +23,7 @@ bool has_single_table(const BindingContext& context, const RelationDescriptor& v
   const auto* name =
       query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
   if (name == nullptr || !query.with.tables.empty()) return false;
-  const ResolvedTable source = resolve_table(context, *name);
+  const ResolvedTable source = resolve_source(context, &view, *name);
   return !source.is_virtual && (source.relation->kind == RelationKind::kTable ||
                                 has_single_table(context, *source.relation));
 }
@@ -79,7 +79,7 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 }
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
-  const Scope::ColumnAccess access{UINT32_MAX, column_reads_};
+  const Scope::ColumnAccess access{UINT32_MAX, column_reads_, nullptr};
   if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {

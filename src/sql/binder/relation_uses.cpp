@@ -33,8 +33,8 @@ void record_through_views(const BindingContext& context, const RelationUse& use)
     visit_source_tables(item, {}, [&](const ast::TableName& name) {
       // In a stored query, only the name of a WITH query has no schema.
       if (name.schema.empty()) return;
-      record_through_views(
-          context, {resolve_table(context, name).relation.get(), use.relation, use.privileges});
+      record_through_views(context, {resolve_source(context, use.relation, name).relation.get(),
+                                     use.relation, use.privileges});
     });
   }
 }

@@ -29,11 +29,13 @@ ExpressionPtr Correlation::capture_value(ExpressionPtr value, std::string_view q
 
 void Scope::add_table(const RelationDescriptor& relation, std::string_view alias,
                       std::span<const std::string> column_aliases, ColumnAccess access) {
-  Relation entry{.name = alias.empty() ? relation.name : alias,
+  const ViewSource* source = access.source;
+  const std::string& name = source != nullptr ? source->local_name.name : relation.name;
+  Relation entry{.name = alias.empty() ? name : alias,
                  .table = relation.kind == RelationKind::kView ? nullptr : &relation,
                  .first_column = column_count_,
                  .row_source = &relation};
-  if (alias.empty()) entry.schema = relation.schema;
+  if (alias.empty()) entry.schema = source != nullptr ? source->local_name.schema : relation.schema;
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
   int16_t column_number = 0;
@@ -45,7 +47,13 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
     columns_.back().schema = entry.schema;
     columns_.back().declared_name = column.name;
     if (access.uses != nullptr) columns_.back().is_used = &(*access.uses)[index];
-    if (column.is_dropped || index >= access.visible_count) columns_.pop_back();
+    // A column that was dropped after the view's definition is unused, but still takes an alias.
+    const bool has_local_name = source != nullptr && index < source->local_column_names.size();
+    if (has_local_name) columns_.back().name = source->local_column_names[index];
+    if (has_local_name ? columns_.back().name.empty()
+                       : column.is_dropped || index >= access.visible_count) {
+      columns_.pop_back();
+    }
   }
   finish_relation(entry, column_offset, column_aliases);
 }

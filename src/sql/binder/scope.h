@@ -122,8 +122,10 @@ class Scope {
     uint32_t visible_count;
     // If not null, has Column::is_used for each column.
     std::deque<bool>* uses;
+    // If not null, has the names of the table and its columns.
+    const ViewSource* source;
   };
-  static constexpr ColumnAccess kFullAccess{UINT32_MAX, nullptr};
+  static constexpr ColumnAccess kFullAccess{UINT32_MAX, nullptr, nullptr};
   // A position between two FROM items.
   struct Mark {
     size_t column_offset = 0;

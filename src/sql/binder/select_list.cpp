@@ -18,6 +18,7 @@ std::string_view find_inherited_name(const StatementState& state,
     case Syntax::kValueFunction:
       return expression.text;
     case Syntax::kCast:
+    case Syntax::kCollate:
     case Syntax::kSearchedCase:
     case Syntax::kSimpleCase:
       return find_inherited_name(state, expression.arguments.back());
@@ -64,7 +65,7 @@ ResultColumn describe_column(const Scope::Column& column, std::string_view name)
 std::string derive_column_name(const StatementState& state, const ast::Expression& expression) {
   const std::string_view name = find_inherited_name(state, expression);
   if (!name.empty()) return std::string(name);
-  if (expression.kind == Syntax::kSubscript)
+  if (expression.kind == Syntax::kSubscript || expression.kind == Syntax::kCollate)
     return derive_column_name(state, expression.arguments[0]);
   if (expression.kind == Syntax::kCast) return expression.type->name;
   const bool is_case =

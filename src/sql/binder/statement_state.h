@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <forward_list>
+#include <map>
 #include <span>
 #include <string>
 #include <tuple>
@@ -56,6 +57,10 @@ struct StatementState {
   // See MissingPresenceMarker.
   bool adds_presence_markers = false;
 
+  // The enums that type names have meant so far, by the name as it is written.
+  std::map<QualifiedName, TypeId> named_enums;
+  // The table whose stored expressions are being bound, or null.
+  const RelationDescriptor* stored_table = nullptr;
   // Not null while the query of a new view is bound.
   ViewRecorder* view_recorder = nullptr;
   // The views whose queries are being bound, outermost first, and the sum of their nesting.
@@ -64,6 +69,10 @@ struct StatementState {
   // The syntax trees of all expanded views, whose names scopes borrow.
   std::forward_list<ast::SelectStatement> view_queries;
 
+  // Returns the view or table that stores the text being bound, or null.
+  [[nodiscard]] const RelationDescriptor* find_text_owner() const {
+    return expanding_views.empty() ? stored_table : expanding_views.back();
+  }
   // Counts a construct that makes the plan deeper without nesting in the text. Throws 54001 beyond
   // a limit for the statement.
   void count_plan_level();

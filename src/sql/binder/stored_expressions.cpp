@@ -17,17 +17,20 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
   // Separate from the statement's: there are no parameters or subqueries, and date and time
   // literals do not depend on the session.
   StatementState state(context);
+  state.stored_table = &relation;
   auto expressions = std::make_shared<StoredExpressions>();
   expressions->defaults.reserve(relation.columns.size());
   for (const ColumnDescriptor& column : relation.columns) {
     const std::string& text = column.default_expression;
     expressions->defaults.push_back(
-        text.empty()          ? nullptr
-        : column.is_generated ? bind_generation(state, relation, column, parse_expression(text))
-                              : bind_default(state, column, parse_expression(text)));
+        text.empty() ? nullptr
+        : column.is_generated
+            ? bind_generation(state, relation, column, parse_stored_expression(relation, text))
+            : bind_default(state, column, parse_stored_expression(relation, text)));
   }
   for (const CheckConstraint& check : relation.check_constraints) {
-    expressions->checks.push_back(bind_check(state, relation, parse_expression(check.expression)));
+    expressions->checks.push_back(
+        bind_check(state, relation, parse_stored_expression(relation, check.expression)));
   }
   if (!relation.primary_key.empty()) {
     expressions->indexes.push_back(bind_table_index(relation, BoundIndex::kPrimaryKey, context));
@@ -84,26 +87,8 @@ ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& r
   return state.builder.coerce_to_column(std::move(value), column, "default expression");
 }
 
-std::string format_stored_literal(StatementState& state, const ast::Expression& node) {
-  const bool is_cast = node.kind == ast::ExpressionKind::kCast;
-  if (const ast::Expression& operand = is_cast ? node.arguments[0] : node;
-      operand.kind == ast::ExpressionKind::kString) {
-    const auto& types = state.builder.get_enum_literals();
-    if (const auto type = types.find(operand.position); type != types.end())
-      return format_enum_cast(format_expression(operand), type->second);
-  }
-  const auto& literals = state.builder.get_datetime_literals();
-  const auto literal = literals.find(node.position);
-  if (node.kind != ast::ExpressionKind::kString || literal == literals.end()) return {};
-  return format_expression({.kind = ast::ExpressionKind::kString, .text = literal->second});
-}
-
-std::string format_stored_expression(StatementState& state, const ast::Expression& expression) {
-  return format_expression(expression, {.replace_expression = [&](const ast::Expression& node) {
-                             return node.kind == ast::ExpressionKind::kColumn
-                                        ? format_name(node.text)
-                                        : format_stored_literal(state, node);
-                           }});
+ast::Expression parse_stored_expression(const RelationDescriptor& table, std::string_view text) {
+  return parse_expression(expand_stored_text(table, text));
 }
 
 std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions(

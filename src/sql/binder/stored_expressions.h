@@ -23,12 +23,8 @@ ExpressionPtr bind_row_expression(StatementState& state, const RelationDescripto
 ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& relation,
                               const ColumnDescriptor& column, const ast::Expression& expression);
 
-// Returns the text to store for `expression`, which is over at most one table and has been bound
-// with `state`. Its columns lose their qualifiers, and its date and time literals keep the value
-// that they have now, in this session's time zone.
-std::string format_stored_expression(StatementState& state, const ast::Expression& expression);
-// Returns such a text if `node` is a date or time literal, and otherwise an empty string.
-std::string format_stored_literal(StatementState& state, const ast::Expression& node);
+// Parses the stored `text` of `table`, with the current names.
+ast::Expression parse_stored_expression(const RelationDescriptor& table, std::string_view text);
 
 // A table's expressions, bound. They depend only on its descriptor and on the session functions.
 struct StoredExpressions {

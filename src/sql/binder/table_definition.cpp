@@ -4,10 +4,12 @@
 #include <absl/container/btree_set.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/stored_expressions.h"
-#include "sql/parser/parser.h"
+#include "sql/binder/stored_text_writer.h"
+#include "types/defined_types.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -45,6 +47,12 @@ void check_column_type(std::string_view name, DataType type, bool is_stored = tr
         .with_hint("Store the oid or the name.");
   }
   if (is_column_type(type.id)) return;
+  // PostgreSQL refuses only the result of a row constructor, whose fields have generated names.
+  if (is_record_type(type.id) && is_defined_type(type.id) &&
+      std::ranges::count(get_record_fields(type.id), "f1", &RecordField::name) == 0) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(column "{}" with the row type of a table is not supported)", name);
+  }
   throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
                  format_type_name(type));
 }
@@ -104,8 +112,10 @@ void add_check(StatementState& state, const ast::CheckConstraint& check, NameSet
   if (!used_names.insert(name).second) {
     throw SqlError(SqlState::kDuplicateObject, "check constraint \"{}\" already exists", name);
   }
+  StoredTextWriter writer(state);
   relation.check_constraints.push_back(
-      {name, format_stored_expression(state, check.condition), /*oid=*/0, check.is_validated});
+      {name, writer.write_expression(check.condition, relation), /*oid=*/0, check.is_validated});
+  writer.add_references(relation);
 }
 
 }  // namespace
@@ -135,13 +145,15 @@ uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
                    "column name \"{}\" conflicts with a system column name", name);
   }
   check_column_type(name, column.type, relation.kind != RelationKind::kView);
+  column.type.collation = make_implicit(column.type.collation);
   relation.columns.push_back(std::move(column));
   return relation.columns.size() - 1;
 }
 
 DataType bind_column_type(const ast::ColumnDefinition& definition, const BindingContext& context) {
-  const DataType type = bind_type(definition.type, context);
+  DataType type = bind_type(definition.type, context);
   check_column_type(definition.name.name, type);
+  if (!definition.collation.empty()) type.collation = bind_collation(definition.collation, type);
   return type;
 }
 
@@ -171,7 +183,9 @@ Volatility bind_column_default(const ast::Expression& value, const BindingContex
   const ExpressionPtr bound = column.is_generated ? bind_generation(state, relation, column, value)
                                                   : bind_default(state, column, value);
   const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated;
-  column.default_expression = is_null ? "" : format_stored_expression(state, value);
+  StoredTextWriter writer(state);
+  column.default_expression = is_null ? "" : writer.write_expression(value, relation);
+  writer.add_references(relation);
   return bound->volatility;
 }
 

@@ -2,9 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 #include "sql/binder/select_binder.h"
-#include "sql/binder/stored_expressions.h"
+#include "sql/binder/stored_text_writer.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -34,10 +35,26 @@ bool is_same_column(const Scope::Column& left, const Scope::Column& right) {
   return left.index == right.index && left.merged_value == right.merged_value;
 }
 
+ViewSource make_view_source(const ViewRecorder::Source& recorded) {
+  const RelationDescriptor& relation = *recorded.relation;
+  ViewSource source{
+      .relation = relation.get_qualified_name(),
+      .column_count = std::min<uint32_t>(recorded.column_count, relation.columns.size()),
+      .oid = relation.oid,
+      .local_name = relation.get_qualified_name()};
+  for (uint32_t index = 0; index < source.column_count; ++index) {
+    const ColumnDescriptor& column = relation.columns[index];
+    source.local_column_names.push_back(column.is_dropped ? "" : column.name);
+    if (recorded.column_uses[index]) source.used_columns.push_back(index);
+  }
+  return source;
+}
+
 }  // namespace
 
 void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
                                std::span<const Scope::Column> columns) {
+  for (const Scope::Column& column : columns) star_uses.insert(column.is_used);
   // If a column has no unambiguous name, the `*` stays. It still stands for the same columns,
   // because the view never sees later ones.
   std::string text;
@@ -77,17 +94,16 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
                    "views must not contain data-modifying statements in WITH");
   }
   ViewRecorder recorder;
+  for (const ViewSource& source : std::exchange(view.view_sources, {}))
+    recorder.sources[source.relation].column_count = source.column_count;
   StatementState state(context);
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
-  for (const auto& [name, column_uses] : recorder.column_uses) {
-    ViewSource& source = view.view_sources.emplace_back(
-        ViewSource{.relation = name, .column_count = static_cast<uint32_t>(column_uses.size())});
-    for (uint32_t index = 0; index < column_uses.size(); ++index) {
-      if (column_uses[index]) source.used_columns.push_back(index);
-    }
+  for (const auto& [name, source] : recorder.sources) {
+    if (source.relation != nullptr) view.view_sources.push_back(make_view_source(source));
   }
+  StoredTextWriter writer(state);
   // The other names in FROM are those of WITH queries.
   absl::flat_hash_set<int> table_positions;
   for (const ast::TableName& name : query.referenced_tables) table_positions.insert(name.position);
@@ -95,8 +111,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
       .replace_expression =
           [&](const ast::Expression& node) {
             const auto star = recorder.star_texts.find(&node);
-            return star != recorder.star_texts.end() ? star->second
-                                                     : format_stored_literal(state, node);
+            return star != recorder.star_texts.end() ? star->second : writer.replace_literal(node);
           },
       .change_table =
           [&](ast::FromItem& item) {
@@ -106,8 +121,10 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
             const bool is_in_pg_catalog =
                 table.is_virtual && table.relation->schema != "information_schema";
             name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
-          }};
+          },
+      .replace_type = [&](const ast::TypeName& name) { return writer.replace_type(name); }};
   view.view_query = format_query(select, hooks);
+  writer.add_references(view);
   // A construct that the formatter gets wrong must not become a view that cannot be read.
   StatementState stored_state(context);
   stored_state.adds_presence_markers = true;
@@ -115,10 +132,23 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
 }
 
 ast::SelectStatement parse_view_query(const RelationDescriptor& view) {
-  ast::Statement statement = std::move(parse_statements(view.view_query).at(0));
+  ast::Statement statement =
+      std::move(parse_statements(expand_stored_text(view, view.view_query)).at(0));
   if (const auto* rejected = std::get_if<ast::RejectedStatement>(&statement.node))
     throw rejected->error;
   return std::get<ast::SelectStatement>(std::move(statement.node));
+}
+
+ResolvedTable resolve_source(const BindingContext& context, const RelationDescriptor* view,
+                             const ast::TableName& name) {
+  if (view == nullptr) return resolve_table(context, name);
+  const auto source = std::ranges::find(view->view_sources, QualifiedName{name.schema, name.name},
+                                        &ViewSource::local_name);
+  // It is a system catalog.
+  if (source == view->view_sources.end()) return resolve_table(context, name);
+  ResolvedTable table = resolve_table(context, {source->relation.schema, source->relation.name});
+  if (table.relation->oid == source->oid || view->has_unbound_names) return table;
+  throw SqlError(SqlState::kStalePlan, R"(the sources of view "{}" have changed)", view->name);
 }
 
 BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
@@ -140,7 +170,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   }
   // The positions and literals of the view's text are not those of the statement.
   auto outer_literals = std::exchange(state.builder.get_datetime_literals(), {});
-  auto outer_enum_literals = std::exchange(state.builder.get_enum_literals(), {});
+  auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   state.expanding_views.push_back(&view);
   BoundSelect select;
@@ -154,7 +184,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.view_nesting_depth -= nesting_depth;
   state.subquery_indexes = std::move(outer_subqueries);
   state.builder.get_datetime_literals() = std::move(outer_literals);
-  state.builder.get_enum_literals() = std::move(outer_enum_literals);
+  state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }
@@ -166,11 +196,12 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
     const std::vector<ViewSource>& sources = state.expanding_views.back()->view_sources;
     const auto source =
         std::ranges::find(sources, relation.get_qualified_name(), &ViewSource::relation);
-    if (source != sources.end()) return {source->column_count, nullptr};
+    if (source != sources.end()) return {source->column_count, nullptr, &*source};
   } else if (state.view_recorder != nullptr) {
-    std::deque<bool>& uses = state.view_recorder->column_uses[relation.get_qualified_name()];
-    uses.resize(relation.columns.size());
-    return {UINT32_MAX, &uses};
+    ViewRecorder::Source& source = state.view_recorder->sources[relation.get_qualified_name()];
+    source.relation = &relation;
+    source.column_uses.resize(relation.columns.size());
+    return {source.column_count, &source.column_uses, nullptr};
   }
   return Scope::kFullAccess;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include "sql/binder/statement_state.h"
 
 // Views. All functions throw SqlError.
@@ -9,8 +10,17 @@ namespace tessera {
 
 // What binding the query of a new view finds out about it.
 struct ViewRecorder {
-  // For each table or view that the query names, whether it uses each column.
-  std::map<QualifiedName, std::deque<bool>> column_uses;
+  struct Source {
+    const RelationDescriptor* relation = nullptr;
+    // The query sees no later columns.
+    uint32_t column_count = UINT32_MAX;
+    // Whether the query uses each column.
+    std::deque<bool> column_uses{};
+  };
+  // The tables and views that the query names.
+  std::map<QualifiedName, Source> sources;
+  // The elements of `column_uses` that a `*` stands for.
+  std::set<const bool*> star_uses;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
 
@@ -18,7 +28,8 @@ struct ViewRecorder {
                    std::span<const Scope::Column> columns);
 };
 
-// Sets the columns, query and sources of `view`. The first columns get `column_names`.
+// Sets the columns, query and sources of `view`. The first columns get `column_names`. The sources
+// that `view` already has limit the columns that the query sees.
 void bind_view_definition(const ast::Statement& query, std::span<const std::string> column_names,
                           const BindingContext& context, RelationDescriptor& view);
 // Gives `relation` the columns of a query's result.
@@ -26,6 +37,9 @@ void add_result_columns(std::span<const ResultColumn> columns, std::span<const s
                         RelationDescriptor& relation);
 
 ast::SelectStatement parse_view_query(const RelationDescriptor& view);
+// Like resolve_table, for a name in the query of `view`, or with null in a statement.
+ResolvedTable resolve_source(const BindingContext& context, const RelationDescriptor* view,
+                             const ast::TableName& name);
 // Binds the query of a stored view as part of a statement.
 BoundSelect expand_view(StatementState& state, const RelationDescriptor& view);
 // Returns how the query that is being bound sees the columns of the table or view `relation`.

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/select_list.h"
 #include "sql/parser/parser.h"
 
@@ -199,7 +200,7 @@ DataType resolve_window_call(ExpressionBuilder& builder, WindowCall& call) {
     arguments.push_back(make_constant(Value::from_integer(1), kInt4));
   }
   if (is_shift && arguments.size() == 2) arguments.push_back(make_constant({}, type));
-  return result_type;
+  return derive_collation(result_type, arguments);
 }
 
 }  // namespace tessera

@@ -7,6 +7,7 @@
 #include "sql/fragment/fragment.pb.h"
 #include "sql/fragment/fragment_codec.h"
 #include "sql/plan/plan_traversal.h"
+#include "sql/plan/stored_text.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -38,6 +39,7 @@ struct Renumbering {
 std::string encode_worker_descriptor(RelationDescriptor descriptor) {
   for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
   for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
+  remove_unused_references(descriptor);
   return encode_relation_descriptor(descriptor);
 }
 

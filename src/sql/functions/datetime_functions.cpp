@@ -4,6 +4,7 @@
 #include "common/sql_error.h"
 #include "runtime/event_loop.h"
 #include "sql/functions/datetime_conversions.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/registry_builder.h"
 #include "types/interval.h"
 #include "types/time_zone.h"
@@ -84,9 +85,22 @@ int64_t convert_unix_seconds(double seconds) {
   return check_timestamp_range(static_cast<Int128>(std::clamp(microseconds, -0x1p64, 0x1p64)));
 }
 
+template <TypeId kTarget>
+int64_t convert_compared_date(int64_t date, FunctionContext& context) {
+  if (!is_finite_date(date)) return convert_datetime(date, kDate, kTarget, context.time_zone);
+  const Int128 local = Int128{date} * kMicrosecondsPerDay;
+  if (!is_timestamp_in_range(local)) return kInfiniteTimestamp - 1;
+  return static_cast<int64_t>(
+      kTarget == kTimestamp ? local : convert_local_to_utc(local, context.time_zone));
+}
+
 }  // namespace
 
 void register_datetime_functions(RegistryBuilder& builder) {
+  builder.add_function(kDateAsTimestamp, {kDate}, kTimestamp,
+                       kFunction<convert_compared_date<kTimestamp>>);
+  builder.add_stable_function(kDateAsTimestamptz, {kDate}, kTimestamptz,
+                              kFunction<convert_compared_date<kTimestamptz>>);
   builder.add_stable_function("now", {}, kTimestamptz, [](FunctionContext& context) {
     return context.transaction_timestamp;
   });

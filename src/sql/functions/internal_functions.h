@@ -32,6 +32,14 @@ inline constexpr std::string_view kCheckViewRow = "check view row";
 // aggregate over the sorted records, whose first fields are its arguments. The sort keys are an
 // array of encode_aggregate_sort_key.
 inline constexpr std::string_view kRunAggregate = "run aggregate";
+// (date): the cast for a comparison. A date beyond the range of timestamps gives a value between
+// the last timestamp and infinity.
+inline constexpr std::string_view kDateAsTimestamp = "date as timestamp";
+inline constexpr std::string_view kDateAsTimestamptz = "date as timestamptz";
+// A function whose name has this prefix replaces the one without it for the collation "C".
+inline constexpr std::string_view kAsciiFunctionPrefix = "ascii ";
+// A regular expression with this prefix has only ASCII letters.
+inline constexpr std::string_view kAsciiPatternPrefix = "(?a)";
 
 constexpr int64_t encode_aggregate_sort_key(int64_t field_index, bool is_descending,
                                             bool is_nulls_first) {

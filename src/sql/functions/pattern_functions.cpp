@@ -1,5 +1,6 @@
 #include "common/sql_error.h"
 #include "runtime/computation.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
@@ -51,8 +52,9 @@ bool match_like(string_view text, string_view pattern) {
   return pattern.find_first_not_of('%') == string_view::npos;
 }
 
+template <auto kFoldCase>
 bool match_like_ignoring_case(string_view text, string_view pattern) {
-  return match_like<true>(convert_to_lowercase(text), convert_to_lowercase(pattern));
+  return match_like<true>(kFoldCase(text), kFoldCase(pattern));
 }
 
 // Rewrites a LIKE pattern to use a backslash instead of `escape`.
@@ -76,11 +78,11 @@ std::string replace_like_escape(string_view pattern, string_view escape) {
 
 template <auto kMatch>
 void add_like_operators(RegistryBuilder& builder, const std::string& symbol,
-                        const std::vector<TypeId>& operands) {
-  builder.add_function(symbol, operands, kBool, kFunction<kMatch>);
-  builder.add_function("!" + symbol, operands, kBool, [](string_view text, string_view pattern) {
-    return !kMatch(text, pattern);
-  });
+                        const std::vector<TypeId>& operands, const std::string& prefix = "") {
+  builder.add_function(prefix + symbol, operands, kBool, kFunction<kMatch>);
+  builder.add_function(
+      prefix + "!" + symbol, operands, kBool,
+      [](string_view text, string_view pattern) { return !kMatch(text, pattern); });
 }
 
 Value reject_pattern_substring() {
@@ -94,7 +96,10 @@ void register_pattern_functions(RegistryBuilder& builder) {
   // Patterns see the trailing spaces of char(n), so it has its own operators.
   for (const TypeId type : {kText, kBpchar}) {
     add_like_operators<match_like<true>>(builder, "~~", {type, kText});
-    add_like_operators<match_like_ignoring_case>(builder, "~~*", {type, kText});
+    add_like_operators<match_like_ignoring_case<convert_to_lowercase>>(builder, "~~*",
+                                                                       {type, kText});
+    add_like_operators<match_like_ignoring_case<convert_ascii_letters<convert_to_lowercase>>>(
+        builder, "~~*", {type, kText}, std::string(kAsciiFunctionPrefix));
   }
   add_like_operators<match_like<false>>(builder, "~~", {kBytea, kBytea});
   builder.add_function("like_escape", {kText, kText}, kText, kFunction<replace_like_escape>);

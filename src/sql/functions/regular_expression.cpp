@@ -1,6 +1,7 @@
 #include "sql/functions/regular_expression.h"
 
 #include "common/sql_error.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/pattern_alternatives.h"
 #include "sql/functions/pattern_reduction.h"
 #include "types/text_scanning.h"
@@ -148,17 +149,39 @@ bool prefers_longest_match(string_view pattern) {
   return !has_lazy_part;
 }
 
+// RE2 always folds case by Unicode's rules. They differ from ASCII's if `pattern` has other
+// letters, or if `text` has the Kelvin sign or the long s, which fold to ASCII letters.
+void reject_unicode_folding(string_view pattern, string_view text) {
+  const bool is_ascii_text = count_characters(text) == text.size();
+  const auto has_ascii_variant = [](string_view input) {
+    return input.find("\u212A") != string_view::npos || input.find("\u017F") != string_view::npos;
+  };
+  if (!has_ascii_variant(pattern) && !has_ascii_variant(text) &&
+      (is_ascii_text || count_characters(pattern) == pattern.size())) {
+    return;
+  }
+  throw SqlError(
+      SqlState::kFeatureNotSupported,
+      R"(a case-insensitive regular expression with the collation "C" is not supported for characters beyond ASCII)");
+}
+
 }  // namespace
 
 const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, uint32_t flags,
                                                         string_view text,
                                                         FunctionContext& context) {
-  if (count_characters(text) == text.size()) flags |= kIsForAsciiText;
+  string_view source = pattern.get_string();
+  const bool has_ascii_letters = source.starts_with(kAsciiPatternPrefix);
+  if (has_ascii_letters) {
+    source.remove_prefix(kAsciiPatternPrefix.size());
+    if ((flags & kIgnoresCase) != 0 || source.starts_with("(?i)"))
+      reject_unicode_folding(source, text);
+  }
+  if (has_ascii_letters || count_characters(text) == text.size()) flags |= kIsForAsciiText;
   auto& cache = context.compiled_patterns;
   for (const auto& entry : cache) {
     if (entry.flags == flags && entry.pattern == pattern) return entry;
   }
-  const string_view source = pattern.get_string();
   const bool is_literal = (flags & kIsLiteralPattern) != 0;
   const bool locates_match = (flags & kLocatesMatch) != 0 && !is_literal;
   RE2::Options options;

@@ -300,7 +300,9 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
       })) {
     return remove_field_names(common);
   }
-  return std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;
+  DataType result = std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;
+  for (const DataType& type : types) result = inherit_collation(result, type);
+  return result;
 }
 
 std::optional<DataType> find_common_type(std::span<const DataType> types) {

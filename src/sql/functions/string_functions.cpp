@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
@@ -251,6 +252,13 @@ void register_string_functions(RegistryBuilder& builder) {
   builder.add_function("lower", {kText}, kText, kFunction<convert_to_lowercase>);
   builder.add_function("upper", {kText}, kText, kFunction<convert_to_uppercase>);
   builder.add_function("initcap", {kText}, kText, kFunction<convert_to_title_case>);
+  const std::string ascii(kAsciiFunctionPrefix);
+  builder.add_function(ascii + "lower", {kText}, kText,
+                       kFunction<convert_ascii_letters<convert_to_lowercase>>);
+  builder.add_function(ascii + "upper", {kText}, kText,
+                       kFunction<convert_ascii_letters<convert_to_uppercase>>);
+  builder.add_function(ascii + "initcap", {kText}, kText,
+                       kFunction<convert_ascii_letters<convert_to_title_case>>);
   builder.add_function("reverse", {kText}, kText, kFunction<reverse_string>);
   builder.add_function("left", {kText, kInt4}, kText, kFunction<get_left>);
   builder.add_function("right", {kText, kInt4}, kText, kFunction<get_right>);

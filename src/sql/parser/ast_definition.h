@@ -28,6 +28,8 @@ struct ColumnDefinition {
   // The `type` of a serial column is its integer type.
   Generation generation = Generation::kNone;
   std::vector<Option> sequence_options;
+  // Empty without COLLATE.
+  std::string collation{};
 };
 
 struct PrimaryKeyConstraint {

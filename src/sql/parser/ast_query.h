@@ -44,6 +44,7 @@ enum class ExpressionKind : uint8_t {
   kNamedArgument,   // `text` => arguments[0]
   kValueFunction,   // `text` is a lowercase keyword; `integer` is the precision or -1
   kCast,            // arguments[0]::`type`
+  kCollate,         // arguments[0] COLLATE `text`
   kAnd,             // two or more arguments
   kOr,              // two or more arguments
   kNot,             // one argument

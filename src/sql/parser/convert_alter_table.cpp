@@ -66,17 +66,6 @@ Kind convert_action_kind(const AlterTableCmd& command) {
       fmt::format("ALTER TABLE with {}", describe_unsupported_action(command.subtype)));
 }
 
-// An option with a namespace has the name namespace.name.
-std::vector<ast::Option> convert_qualified_options(const Node* list) {
-  std::vector<ast::Option> options = convert_options(&cast_node<List>(list));
-  for (size_t index = 0; index < options.size(); ++index) {
-    if (const char* prefix = cast_node<DefElem>(get_cells(list)[index].ptr_value).defnamespace) {
-      options[index].name = fmt::format("{}.{}", prefix, options[index].name);
-    }
-  }
-  return options;
-}
-
 ast::ColumnDefinition::Generation convert_identity(int generated_when) {
   using enum ast::ColumnDefinition::Generation;
   return generated_when == 'a' ? kIdentityAlways : kIdentityByDefault;
@@ -124,8 +113,10 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
       return;
     case Kind::kAlterType: {
       const auto& definition = cast_node<ColumnDef>(command.def);
-      column.type =
-          converter_.convert_column_definition(definition, table_name, action.constraints).type;
+      const ast::ColumnDefinition converted =
+          converter_.convert_column_definition(definition, table_name, action.constraints);
+      column.type = converted.type;
+      column.collation = converted.collation;
       // "serial" is not a type here.
       column.type.name = get_builtin_name(definition.typeName->names, definition.location);
       column.default_value = converter_.convert_optional_expression(definition.raw_default);
@@ -163,7 +154,7 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
     case Kind::kResetColumnOptions:
     case Kind::kSetOptions:
     case Kind::kResetOptions:
-      action.options = convert_qualified_options(command.def);
+      action.options = convert_options(&cast_node<List>(command.def));
       return;
     case Kind::kSetOwner:
       action.name = convert_role(*command.newowner);

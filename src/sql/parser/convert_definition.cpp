@@ -75,12 +75,12 @@ ast::CreateTableStatement Converter::convert_create_table(const CreateStmt& node
 ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node,
                                                            std::string_view table_name,
                                                            ast::TableConstraints& constraints) {
-  if (node.collClause != nullptr)
-    validate_collation(node.collClause->collname, node.collClause->location);
   if (node.compression != nullptr) throw_unsupported("COMPRESSION", node.location);
   if (node.fdwoptions != nullptr) throw_unsupported("OPTIONS", node.location);
   ast::ColumnDefinition column{.name = {copy_optional_string(node.colname), node.location + 1},
                                .type = convert_type_name(*node.typeName)};
+  if (node.collClause != nullptr)
+    column.collation = convert_collation(node.collClause->collname, node.collClause->location);
   expand_serial_type(column);
   bool has_nullability = column.is_not_null;
   const std::span<const ListCell> clauses = get_cells(node.constraints);

@@ -92,35 +92,6 @@ void expand_variadic_argument(ast::Expression& call) {
   std::ranges::move(array.arguments, std::back_inserter(call.arguments));
 }
 
-// Whether the result of `node` has a COLLATE clause other than "default".
-bool has_explicit_collation(const void* node) {
-  if (node == nullptr) return false;
-  switch (nodeTag(node)) {
-    case T_CollateClause:
-      return get_builtin_name(cast_node<CollateClause>(node).collname, -1) != "default";
-    case T_List:
-      return std::ranges::any_of(get_cells(node), has_explicit_collation, &ListCell::ptr_value);
-    case T_TypeCast:
-      return has_explicit_collation(cast_node<TypeCast>(node).arg);
-    case T_FuncCall:
-      return has_explicit_collation(cast_node<FuncCall>(node).args);
-    case T_CoalesceExpr:
-      return has_explicit_collation(cast_node<CoalesceExpr>(node).args);
-    case T_A_Expr:
-      return has_explicit_collation(cast_node<A_Expr>(node).lexpr) ||
-             has_explicit_collation(cast_node<A_Expr>(node).rexpr);
-    default:
-      return false;
-  }
-}
-
-// With the collation "C", these functions and operators would have to fold only ASCII letters.
-void reject_collated_case_conversion(const void* call, std::string_view name) {
-  constexpr std::string_view kNames[] = {"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"};
-  if (std::ranges::count(kNames, name) > 0 && has_explicit_collation(call))
-    throw_unsupported(fmt::format("{}() with a collation", name));
-}
-
 [[noreturn]] void reject_expression(const void* node) {
   switch (nodeTag(node)) {
     case T_CurrentOfExpr:
@@ -135,11 +106,12 @@ void reject_collated_case_conversion(const void* call, std::string_view name) {
 
 }  // namespace
 
-void validate_collation(const List* qualified_name, int location) {
-  const std::string name = get_builtin_name(qualified_name, location);
+std::string convert_collation(const List* qualified_name, int location) {
+  std::string name = get_builtin_name(qualified_name, location);
   if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
     throw_unsupported(fmt::format("collation \"{}\"", name), location);
   }
+  return name;
 }
 
 ast::Expression Converter::convert_expression(const void* node) {
@@ -231,8 +203,11 @@ ast::Expression Converter::convert_expression(const void* node) {
     }
     case T_CollateClause: {
       const auto& clause = cast_node<CollateClause>(node);
-      validate_collation(clause.collname, clause.location);
-      return convert_expression(clause.arg);
+      ast::Expression result{.kind = Kind::kCollate,
+                             .position = clause.location + 1,
+                             .text = convert_collation(clause.collname, clause.location)};
+      result.arguments.push_back(convert_expression(clause.arg));
+      return result;
     }
     case T_SubLink:
       return convert_subquery(cast_node<SubLink>(node));
@@ -306,7 +281,6 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
   } else {
     result.arguments.push_back(convert_expression(node.rexpr));
   }
-  reject_collated_case_conversion(&node, result.text);
   return result;
 }
 
@@ -314,7 +288,6 @@ ast::Expression Converter::convert_function(const FuncCall& node) {
   auto result = convert_call(Kind::kFunction, node.args, node.location);
   result.text = get_builtin_name(node.funcname, node.location);
   if (node.func_variadic) expand_variadic_argument(result);
-  reject_collated_case_conversion(&node, result.text);
   if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr ||
       node.agg_order != nullptr) {
     auto clauses = std::make_shared<ast::AggregateClauses>();

@@ -60,7 +60,9 @@ std::vector<ast::Option> convert_options(const List* list) {
   for (const ListCell& cell : get_cells(list)) {
     const auto& element = cast_node<DefElem>(cell.ptr_value);
     ast::Option& option = options.emplace_back();
-    option.name = element.defname;
+    option.name = element.defnamespace == nullptr
+                      ? element.defname
+                      : fmt::format("{}.{}", element.defnamespace, element.defname);
     option.position = element.location + 1;
     if (element.arg == nullptr) continue;
     if (IsA(element.arg, List)) {

@@ -54,6 +54,8 @@ class ExpressionFormatter {
         return;
       case Kind::kCast:
         return append("CAST(", arguments[0], " AS ", *expression.type, ")");
+      case Kind::kCollate:
+        return append("(", arguments[0], " COLLATE ", format_name(expression.text), ")");
       case Kind::kAnd:
         return append_list("(", arguments, " AND ");
       case Kind::kOr:
@@ -371,6 +373,10 @@ class ExpressionFormatter {
   }
 
   void append_part(const ast::TypeName& type) {
+    if (hooks_ != nullptr && hooks_->replace_type) {
+      const std::string replacement = hooks_->replace_type(type);
+      if (!replacement.empty()) return append(replacement, type.is_array ? "[]" : "");
+    }
     if (!type.schema.empty()) append(format_name(type.schema), ".");
     append_quoted(type.name, '"');
     for (size_t index = 0; index < type.modifiers.size(); ++index) {

@@ -23,12 +23,14 @@ std::vector<ast::Statement> parse_statements(std::string_view text);
 // Parses a result of format_expression. Throws SqlError.
 ast::Expression parse_expression(std::string_view text);
 
-// Changes to a syntax tree that are made while it is formatted. Either function can be empty.
+// Changes to a syntax tree that are made while it is formatted. Each function can be empty.
 struct FormatHooks {
   // Returns the text that replaces a node, or an empty string to keep it.
   std::function<std::string(const ast::Expression&)> replace_expression;
   // Changes a copy of each FROM item whose source is a TableName.
   std::function<void(ast::FromItem&)> change_table;
+  // Returns the text that replaces a type's name, without the brackets of an array.
+  std::function<std::string(const ast::TypeName&)> replace_type{};
 };
 
 // Returns `name` in double quotes.

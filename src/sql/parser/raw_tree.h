@@ -55,8 +55,8 @@ std::vector<ast::Option> convert_options(const List* list);
 // Converts [schema.]name.
 ast::TableName convert_qualified_name(std::span<const ListCell> parts);
 ast::TableName convert_table_name(const RangeVar& table);
-// Throws 0A000 unless the collation sorts by bytes.
-void validate_collation(const List* qualified_name, int location);
+// Returns the collation's name. Throws 0A000 unless it sorts by bytes.
+std::string convert_collation(const List* qualified_name, int location);
 
 // convert_foreign_key.cpp. `columns` are those of a column constraint.
 ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,

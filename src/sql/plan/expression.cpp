@@ -59,6 +59,8 @@ ExpressionPtr make_expression(Expression node) {
     node.volatility = std::max(node.volatility, child.volatility);
     const bool is_let_body = node.kind == ExpressionKind::kLet && index == 1;
     node.has_free_let_value |= child.has_free_let_value && !is_let_body;
+    if (node.kind == ExpressionKind::kLet ? is_let_body : node.kind != ExpressionKind::kSubplan)
+      node.type = inherit_collation(node.type, child.type);
     node_count += child.node_count;
   }
   if (node.height > kMaxExpressionHeight || node_count > kMaxExpressionNodeCount) {

@@ -10,6 +10,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/plan/shard_access.h"
+#include "sql/plan/stored_text.h"
 #include "types/key_codec.h"
 #include "types/utf8.h"
 
@@ -101,7 +102,7 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, const Inde
   std::vector<std::string> names;
   for (const IndexKey& key : index.keys) {
     names.push_back(key.column ? quote_column_name(relation.columns[*key.column].name)
-                               : key.expression);
+                               : expand_stored_text(relation, key.expression));
   }
   SqlError error(SqlState::kUniqueViolation,
                  "duplicate key value violates unique constraint \"{}\"", index.name);

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sql/binder/expression_builder.h"
+
+// The collations of columns and expressions: see Collation. All functions throw SqlError.
+namespace tessera {
+
+// Returns the collation of a column of `type` with COLLATE `name`, which the parser has accepted.
+Collation bind_collation(std::string_view name, DataType type);
+// The inverse. Returns an empty string for the default collation.
+std::string_view get_collation_name(Collation collation);
+// Returns the collation of a column that stores an expression's values.
+Collation make_implicit(Collation collation);
+
+// Returns `operand` COLLATE `name`.
+ExpressionPtr apply_collation(const ExpressionPtr& operand, std::string_view name);
+// Returns `type` with the collation of a result that is computed from `operands`.
+DataType derive_collation(DataType type, std::span<const ExpressionPtr> operands);
+// Returns the variant of `function` for the collation of `arguments`, which it can change.
+const ScalarFunction& select_collated_function(ExpressionBuilder& builder,
+                                               const ScalarFunction& function,
+                                               ExpressionList& arguments);
+
+}  // namespace tessera

@@ -1,0 +1,77 @@
+#include "sql/binder/stored_text_writer.h"
+
+#include "sql/binder/deparser.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+using Syntax = ast::ExpressionKind;
+using Kind = Placeholder::Kind;
+
+}  // namespace
+
+StoredTextWriter::StoredTextWriter(StatementState& state)
+    : datetime_literals_(std::exchange(state.builder.get_datetime_literals(), {})),
+      catalog_literals_(std::exchange(state.builder.get_catalog_literals(), {})),
+      named_enums_(std::exchange(state.named_enums, {})) {}
+
+std::string StoredTextWriter::write_expression(const ast::Expression& expression,
+                                               const RelationDescriptor& table) {
+  const auto replace_node = [&](const ast::Expression& node) {
+    if (node.kind == Syntax::kStar) return format_placeholder({Kind::kTable}) + ".*";
+    if (node.kind != Syntax::kColumn) return replace_literal(node);
+    const std::optional<uint32_t> index = table.find_column(node.text);
+    return format_placeholder({index ? Kind::kColumn : Kind::kTable, index.value_or(0)});
+  };
+  return format_expression(
+      expression, {.replace_expression = replace_node,
+                   .replace_type = std::bind_front(&StoredTextWriter::replace_type, this)});
+}
+
+std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
+  if (find_sequence_argument(node) != nullptr) sequence_arguments_.insert(node.arguments.data());
+  const bool is_cast = node.kind == Syntax::kCast;
+  const ast::Expression& literal = is_cast ? node.arguments[0] : node;
+  if (literal.kind != Syntax::kString) return {};
+  const auto recorded = catalog_literals_.find(literal.position);
+  const TypeId type = recorded == catalog_literals_.end() ? TypeId::kNone : recorded->second;
+  if (find_base_enum(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
+  // nextval('name'::text) resolves the name in each call.
+  const bool is_sequence = sequence_arguments_.erase(&node) > 0;
+  if (is_cast ? node.type->name == "regclass" && !node.type->is_array
+              : is_sequence || type == TypeId::kRegclass) {
+    return format_placeholder({is_sequence ? Kind::kSequence : Kind::kRegclass, 0, literal.text});
+  }
+  const auto datetime = datetime_literals_.find(literal.position);
+  if (is_cast || datetime == datetime_literals_.end()) return {};
+  return format_expression({.kind = Syntax::kString, .text = datetime->second});
+}
+
+std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
+  const auto match = named_enums_.find({type_name.schema, type_name.name});
+  return match == named_enums_.end() ? "" : write_enum(match->second);
+}
+
+void StoredTextWriter::add_references(RelationDescriptor& owner) const {
+  for (const TypeId type : used_enums_) add_enum_reference(type, owner);
+}
+
+std::string StoredTextWriter::write_enum(TypeId type) {
+  used_enums_.push_back(type);
+  return format_placeholder({Kind::kEnum, get_type_oid(type)});
+}
+
+std::string StoredTextWriter::write_enum_literal(const std::string& text, TypeId type) {
+  const bool is_array = is_array_type(type);
+  const TypeId enum_type = find_base_enum(type);
+  const std::string positions =
+      format_value(parse_text_value(text, type, {}), is_array ? TypeId::kInt8Array : TypeId::kInt8);
+  return fmt::format("CAST({} AS {}{})",
+                     format_placeholder({is_array ? Kind::kLabelArray : Kind::kLabel,
+                                         get_type_oid(enum_type), positions}),
+                     write_enum(enum_type), is_array ? "[]" : "");
+}
+
+}  // namespace tessera

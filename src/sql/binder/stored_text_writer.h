@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sql/binder/statement_state.h"
+
+namespace tessera {
+
+// Converts syntax that has just been bound with `state` to stored text (sql/plan/stored_text.h).
+// Date and time literals keep the value that they have now, in this session's time zone. The
+// placeholders of relations are unresolved.
+class StoredTextWriter {
+ public:
+  // Takes the literals and type names that `state` has recorded.
+  explicit StoredTextWriter(StatementState& state);
+
+  // `expression` is over the columns of `table`.
+  std::string write_expression(const ast::Expression& expression, const RelationDescriptor& table);
+  // These two implement FormatHooks.
+  std::string replace_literal(const ast::Expression& node);
+  std::string replace_type(const ast::TypeName& type_name);
+
+  // Adds the enums that the text so far uses.
+  void add_references(RelationDescriptor& owner) const;
+
+ private:
+  std::string write_enum(TypeId type);
+  std::string write_enum_literal(const std::string& text, TypeId type);
+
+  absl::btree_map<int, std::string> datetime_literals_;
+  absl::btree_map<int, TypeId> catalog_literals_;
+  std::map<QualifiedName, TypeId> named_enums_;
+  // The first arguments of the sequence functions so far.
+  absl::flat_hash_set<const ast::Expression*> sequence_arguments_;
+  std::vector<TypeId> used_enums_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,202 @@
+#include "sql/plan/stored_text.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include "common/sql_error.h"
+#include "sql/functions/quoting.h"
+#include "types/defined_types.h"
+#include "types/value_io.h"
+
+namespace tessera {
+namespace {
+
+using Kind = Placeholder::Kind;
+
+// By Placeholder::Kind. They are stored.
+constexpr std::string_view kKindNames[] = {"column", "table",    "enum",    "label",
+                                           "labels", "sequence", "regclass"};
+
+SqlError make_placeholder_error(std::string_view text) {
+  return {SqlState::kDataCorrupted, "stored expression has the invalid placeholder {}", text};
+}
+
+// `text` is {kind id} or {kind id argument}, with the argument in base64.
+Placeholder parse_placeholder(std::string_view text) {
+  std::vector<std::string> fields =
+      absl::StrSplit(std::string(text.substr(1, text.size() - 2)), ' ');
+  fields.resize(3);
+  const auto* name = std::ranges::find(kKindNames, fields[0]);
+  Placeholder placeholder{.kind = static_cast<Kind>(name - kKindNames)};
+  if (name == std::end(kKindNames) || !absl::SimpleAtoi(fields[1], &placeholder.id) ||
+      !absl::Base64Unescape(fields[2], &placeholder.argument)) {
+    throw make_placeholder_error(text);
+  }
+  return placeholder;
+}
+
+std::string quote_string(const std::string& text) {
+  return '\'' + absl::StrReplaceAll(text, {{"'", "''"}}) + '\'';
+}
+
+std::string quote_qualified_name(std::string_view schema, std::string_view name) {
+  return quote_identifier(schema) + '.' + quote_identifier(name);
+}
+
+TypeId resolve_enum(const RelationDescriptor& owner, const Placeholder& placeholder) {
+  for (const TypeId type : list_used_enums(owner)) {
+    if (get_type_oid(type) == placeholder.id) return type;
+  }
+  throw make_placeholder_error(format_placeholder(placeholder));
+}
+
+std::string expand_labels(const RelationDescriptor& owner, const Placeholder& placeholder) {
+  const TypeId type = resolve_enum(owner, placeholder);
+  const bool is_array = placeholder.kind == Kind::kLabelArray;
+  const Value positions =
+      parse_text_value(placeholder.argument, is_array ? TypeId::kInt8Array : TypeId::kInt8, {});
+  return quote_string(format_value(positions, is_array ? get_array_type(type) : type));
+}
+
+std::string expand_placeholder(const RelationDescriptor& owner, const Placeholder& placeholder,
+                               absl::FunctionRef<std::string(uint32_t)> format_relation) {
+  switch (placeholder.kind) {
+    case Kind::kColumn:
+      if (placeholder.id >= owner.columns.size()) break;
+      return quote_identifier(owner.columns[placeholder.id].name);
+    case Kind::kTable:
+      return quote_identifier(owner.name);
+    case Kind::kEnum: {
+      const EnumDefinition& definition = get_enum_definition(resolve_enum(owner, placeholder));
+      return quote_qualified_name(definition.schema, definition.name);
+    }
+    case Kind::kLabel:
+    case Kind::kLabelArray:
+      return expand_labels(owner, placeholder);
+    case Kind::kSequence: {
+      if (placeholder.id == 0) return quote_string(placeholder.argument);
+      if (placeholder.id == owner.oid)
+        return quote_string(quote_qualified_name(owner.schema, owner.name));
+      const auto match = std::ranges::find(owner.references, placeholder.id, &ObjectReference::oid);
+      if (match == owner.references.end()) break;
+      return quote_string(quote_qualified_name(match->entry.schema, match->entry.name));
+    }
+    case Kind::kRegclass: {
+      const std::string name =
+          placeholder.id == 0 ? placeholder.argument : format_relation(placeholder.id);
+      return fmt::format(
+          "CAST({} AS regclass)",
+          name.empty() ? fmt::format("CAST({} AS oid)", placeholder.id) : quote_string(name));
+    }
+  }
+  throw make_placeholder_error(format_placeholder(placeholder));
+}
+
+}  // namespace
+
+std::string format_placeholder(const Placeholder& placeholder) {
+  return fmt::format("{{{} {}{}{}}}", kKindNames[static_cast<size_t>(placeholder.kind)],
+                     placeholder.id, placeholder.argument.empty() ? "" : " ",
+                     absl::Base64Escape(placeholder.argument));
+}
+
+std::string replace_placeholders(std::string_view text,
+                                 absl::FunctionRef<std::string(const Placeholder&)> replace) {
+  std::string result;
+  // SQL has braces only within quotes. A doubled quote ends one quoted part and starts the next.
+  for (size_t start = 0; (start = text.find_first_of("'\"{")) != std::string_view::npos;) {
+    const bool is_placeholder = text[start] == '{';
+    const size_t last = text.find(is_placeholder ? '}' : text[start], start + 1);
+    if (last == std::string_view::npos) throw make_placeholder_error(text.substr(start));
+    result += text.substr(0, is_placeholder ? start : last + 1);
+    if (is_placeholder) result += replace(parse_placeholder(text.substr(start, last + 1 - start)));
+    text.remove_prefix(last + 1);
+  }
+  return result.append(text);
+}
+
+std::vector<Placeholder> list_placeholders(std::string_view text) {
+  std::vector<Placeholder> placeholders;
+  replace_placeholders(text, [&](const Placeholder& placeholder) {
+    placeholders.push_back(placeholder);
+    return std::string();
+  });
+  return placeholders;
+}
+
+std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text) {
+  return expand_stored_text(owner, text, [](uint32_t /*oid*/) { return std::string(); });
+}
+
+std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,
+                               absl::FunctionRef<std::string(uint32_t oid)> format_relation) {
+  return replace_placeholders(text, [&](const Placeholder& placeholder) {
+    return expand_placeholder(owner, placeholder, format_relation);
+  });
+}
+
+bool mentions_column(std::string_view text, uint32_t column_index) {
+  return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {
+    return placeholder.kind == Kind::kColumn && placeholder.id == column_index;
+  });
+}
+
+bool mentions_object(std::string_view text, uint32_t oid) {
+  return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {
+    return placeholder.has_oid() && placeholder.id == oid;
+  });
+}
+
+TypeId find_base_enum(TypeId type) {
+  if (!is_defined_type(type)) return TypeId::kNone;
+  if (is_array_type(type)) type = get_element_type(type);
+  return is_enum_type(type) ? type : TypeId::kNone;
+}
+
+std::vector<TypeId> list_used_enums(const RelationDescriptor& owner) {
+  std::vector<TypeId> types;
+  const auto add_enum = [&](TypeId type) {
+    if (find_base_enum(type) != TypeId::kNone) types.push_back(find_base_enum(type));
+  };
+  for (const ObjectReference& reference : owner.references) add_enum(reference.enum_type);
+  for (const ColumnDescriptor& column : owner.columns) add_enum(column.type.id);
+  return types;
+}
+
+void add_enum_reference(TypeId type, RelationDescriptor& owner) {
+  type = find_base_enum(type);
+  if (type == TypeId::kNone) return;
+  const uint32_t oid = get_type_oid(type);
+  if (std::ranges::count(owner.references, oid, &ObjectReference::oid) == 0)
+    owner.references.push_back({.oid = oid, .enum_type = type});
+}
+
+ObjectReference make_relation_reference(const RelationDescriptor& relation) {
+  const bool is_index = relation.kind == RelationKind::kIndex;
+  return {.oid = relation.oid,
+          .entry = {relation.schema, is_index ? relation.index_table : relation.name},
+          .is_index = is_index};
+}
+
+void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner) {
+  if (reference.entry != owner.get_qualified_name() &&
+      std::ranges::count(owner.references, reference) == 0)
+    owner.references.push_back(reference);
+}
+
+void remove_unused_references(RelationDescriptor& owner) {
+  if (owner.references.empty()) return;
+  absl::flat_hash_set<uint32_t> oids;
+  for (const std::string* text : list_stored_texts(owner)) {
+    for (const Placeholder& placeholder : list_placeholders(*text)) {
+      if (placeholder.has_oid()) oids.insert(placeholder.id);
+    }
+  }
+  std::erase_if(owner.references,
+                [&](const ObjectReference& reference) { return !oids.contains(reference.oid); });
+}
+
+}  // namespace tessera

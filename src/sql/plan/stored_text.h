@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+
+// The SQL text in descriptors has a placeholder with an id, such as {column 2}, wherever its
+// statement had a name that DDL can change. For the FROM items of views, see ViewSource.
+namespace tessera {
+
+struct Placeholder {
+  enum class Kind : uint8_t {
+    // `id` is an index in the columns of the descriptor.
+    kColumn,
+    // The descriptor's own name.
+    kTable,
+    // `id` is the OID of an enum. `argument` is an EnumLabel::position, or an int8[] of them.
+    kEnum,
+    kLabel,
+    kLabelArray,
+    // `id` is the OID of a relation. Until DDL has resolved it, it is 0 and `argument` is its name.
+    kSequence,
+    kRegclass,
+  };
+  Kind kind = Kind::kColumn;
+  uint32_t id = 0;
+  std::string argument{};
+
+  [[nodiscard]] bool is_relation() const { return kind >= Kind::kSequence; }
+  [[nodiscard]] bool has_oid() const { return kind >= Kind::kEnum; }
+};
+
+std::string format_placeholder(const Placeholder& placeholder);
+// The functions that read `text` throw XX001 if a placeholder is malformed or has an unknown id.
+std::string replace_placeholders(std::string_view text,
+                                 absl::FunctionRef<std::string(const Placeholder&)> replace);
+std::vector<Placeholder> list_placeholders(std::string_view text);
+
+// Returns `text`, which is stored in `owner`, as SQL with the current names. A regclass constant
+// keeps its OID.
+std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text);
+// The same, but a regclass constant gets the result of `format_relation`, unless that is empty.
+std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,
+                               absl::FunctionRef<std::string(uint32_t oid)> format_relation);
+
+bool mentions_column(std::string_view text, uint32_t column_index);
+bool mentions_object(std::string_view text, uint32_t oid);
+
+// Returns the enum that `type` is or has as its elements, or kNone.
+TypeId find_base_enum(TypeId type);
+// Returns the enums that the columns and the stored text of `owner` use. They can repeat.
+std::vector<TypeId> list_used_enums(const RelationDescriptor& owner);
+// Keeps the enum of `type`, if it has one, available to the stored text of `owner`.
+void add_enum_reference(TypeId type, RelationDescriptor& owner);
+ObjectReference make_relation_reference(const RelationDescriptor& relation);
+// An entry needs no reference to itself or to its own indexes.
+void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner);
+void remove_unused_references(RelationDescriptor& owner);
+
+}  // namespace tessera
