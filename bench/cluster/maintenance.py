@@ -37,13 +37,14 @@ UNIQUE_KEY = "(buyer_id * 7919 % 1000003 * 100000000 + buyer_id * 5 + order_id)"
 @dataclass
 class Operation:
     name: str
-    # Both are SQL, and `setup` is not timed. An empty `statement` is the COPY.
+    # Both are SQL, and `setup` is not timed. An empty `statement` is a COPY.
     statement: str
     setup: str = ""
 
 
 OPERATIONS = [
     Operation("copy", ""),
+    Operation("truncate-copy", ""),
     Operation("local-index", "CREATE INDEX timed ON bulk_orders (listing_id)", DROP_INDEX),
     Operation("global-index", f"CREATE UNIQUE INDEX timed ON bulk_orders ({UNIQUE_KEY})",
               DROP_INDEX),
@@ -68,7 +69,8 @@ class Server:
 
     def time_operation(self, operation: Operation) -> float:
         if not operation.statement:
-            return time_copy(self.endpoint, self.path, self.row_count)
+            return time_copy(self.endpoint, self.path, self.row_count,
+                             truncates=operation.name == "truncate-copy")
         start_time = time.perf_counter()
         self.connection.execute(operation.statement)
         # A read waits until the shards have applied the commit.
@@ -124,7 +126,7 @@ def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--settle-seconds", type=float, default=2)
     parser.add_argument("--operations", nargs="+", default=[item.name for item in OPERATIONS],
-                        help="the others need copy")
+                        help="the others need one of the first two")
     parser.add_argument("--peer", action="append", default=[], metavar="CONNECTION_STRING",
                         help="another server that runs the same statements")
     parser.add_argument("--mix-rate", type=int, default=0, help="tps of the mix; 0: no mix")

@@ -82,12 +82,14 @@ def create_table(connection: Connection) -> None:
         pass
 
 
-def time_copy(connection_string: str, path: Path, row_count: int) -> float:
-    command = ["psql", "-X", connection_string, "-c", f"\\copy bulk_orders FROM '{path}'"]
+def time_copy(connection_string: str, path: Path, row_count: int, truncates: bool = False) -> float:
+    command = ["psql", "-X", "--single-transaction", connection_string]
+    command += ["-c", "TRUNCATE bulk_orders"] if truncates else []
+    command += ["-c", f"\\copy bulk_orders FROM '{path}'"]
     start_time = time.perf_counter()
     output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
     elapsed_seconds = time.perf_counter() - start_time
-    if output.strip() != f"COPY {row_count}":
+    if not output.endswith(f"COPY {row_count}\n"):
         raise RuntimeError(f"COPY answered {output!r}, expected {row_count} rows")
     return elapsed_seconds
 

@@ -84,6 +84,11 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
 
+  [[nodiscard]] bool has_write_backlog() const override {
+    return pipeline_.has_backlog() || context_.key_value_store.has_compaction_backlog() ||
+           is_overloaded();
+  }
+
   [[nodiscard]] bool is_overloaded() const override {
     return pipeline_.is_overloaded() || context_.key_value_store.is_overloaded();
   }

@@ -92,6 +92,8 @@ class MvccStore {
 
   // Returns when all earlier writes through this object are durable.
   virtual Task<> flush_writes() = 0;
+  // True well before is_overloaded. Bulk writers pause then, so that other writers need not.
+  [[nodiscard]] virtual bool has_write_backlog() const = 0;
   // True while flushes or compactions are behind. Writers must then pause: the store never stalls.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
   // True while the free disk space is below a reserve. Writes still succeed, but callers must

@@ -32,6 +32,11 @@ class WritePipeline {
   }
   // True if the buffers exceed this loop's share of the memory budget.
   [[nodiscard]] bool is_overloaded() const { return sealed_count_ - committed_count_ > 1; }
+  // True if the active buffer is half full while an older one is being committed.
+  [[nodiscard]] bool has_backlog() const {
+    return sealed_count_ > committed_count_ &&
+           active_buffer_->get_byte_count() >= max_buffer_size_ / 2;
+  }
   // Returns when all earlier writes, and the current horizon, are durable.
   Task<> flush_writes();
   [[nodiscard]] size_t count_bytes() const;

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -47,6 +48,21 @@ def test_spilling_keeps_the_result(connection: Connection, query: str) -> None:
     connection.execute("SET work_mem = '64kB'")
     assert connection.execute(query).fetchall() == expected_rows
     assert len(expected_rows) == ROW_COUNT
+
+
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+def test_lookups_stop_if_both_inputs_are_large(connection: Connection, kind: str) -> None:
+    connection.execute("""
+        CREATE TEMPORARY TABLE parents (id int PRIMARY KEY);
+        INSERT INTO parents SELECT 2 * n FROM generate_series(1, 100000) n;
+        SET work_mem = '1MB'""")
+    query = f"""SELECT count(*), sum(id) FROM generate_series(1, 200000) n
+                {kind} JOIN parents ON id = n"""
+    row_count = 200_000 if kind == "LEFT" else 100_000
+    assert connection.execute(query).fetchall() == [(row_count, 100_000 * 100_001)]
+    plan = str(connection.execute(f"EXPLAIN (ANALYZE, TIMING off) {query}").fetchall())
+    # Looking up every row would take at least 25 chunks.
+    assert "Lookup" in plan and int(re.findall(r"requests=(\d+)", plan)[-1]) < 20, plan
 
 
 def test_error_removes_the_files(shared_cluster: LocalCluster, connection: Connection) -> None:

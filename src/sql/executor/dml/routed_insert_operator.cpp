@@ -34,7 +34,7 @@ class ChunkBuilder {
   void add_row(std::span<const Value> row) {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
-    if (old_size == 0) data.reserve(get_row_memory_size(row));
+    if (old_size == 0) data.reserve(std::max(get_row_memory_size(row), expected_input_size_));
     if (row.size() > relation_.columns.size()) {
       encode_value(row.back(), data);
       row = row.first(relation_.columns.size());
@@ -63,6 +63,7 @@ class ChunkBuilder {
   std::vector<ShardInput> take_inputs() {
     if (inputs_.empty()) inputs_.push_back({.shard_id = get_first_shard(relation_)});
     input_numbers_.clear();
+    expected_input_size_ = byte_count_ / inputs_.size() * 3 / 2;
     byte_count_ = 0;
     entry_count_ = 0;
     return std::exchange(inputs_, {});
@@ -88,6 +89,8 @@ class ChunkBuilder {
   std::vector<ShardInput> inputs_;
   // By shard: its index in `inputs_`, or 0. Allocated only when a second shard appears.
   std::vector<uint32_t> input_numbers_;
+  // From the previous chunk. Growing thousands of small inputs would cost more than filling them.
+  size_t expected_input_size_ = 0;
   int64_t row_count_ = 0;
   size_t byte_count_ = 0;
   size_t entry_count_ = 0;

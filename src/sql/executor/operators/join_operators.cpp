@@ -89,7 +89,8 @@ class RowPairing {
 // runs in passes, each of which indexes buffered rows of one input and streams the other:
 //
 // - A chunk of left rows is joined with the right input restricted to the chunk's keys. That is the
-//   whole join if the left input is small, and it is repeated if the right input is a lookup.
+//   whole join if the left input is small, and it is repeated if the right input is a lookup,
+//   until the lookups have cost as much as reading all of it.
 // - For a large left input, the unrestricted right input is buffered in proportion to it. The input
 //   that ends first is indexed for the last pass.
 // - If neither fits in memory, both are partitioned by their keys, and each pair of partitions is
@@ -165,11 +166,28 @@ class JoinOperator final : public Operator {
     co_await left_.buffer_rows(chunk_row_count, /*obeys_budget=*/true);
     left_row_count_ += left_.get_row_count();
     if (left_.has_ended() || left_row_count_ <= kBatchRowCount || !can_buffer_right_) co_return;
+    if (next_count_threshold_ != 0) co_return co_await end_lookups_if_costlier();
     co_await buffer_whole_right(left_row_count_ * kScannedRowsPerLookup);
-    // Lookups need no memory, so they remain the method for a right input that does not fit.
-    if (!is_right_buffered() && context_.reserved_byte_count > context_.work_memory) {
-      can_buffer_right_ = false;
+    if (!is_right_buffered() &&
+        (whole_right_->should_spill() || context_.reserved_byte_count > context_.work_memory)) {
       whole_right_.reset();
+      // Partitions could exceed temp_file_limit, whereas lookups need no space.
+      can_buffer_right_ = context_.spill_storage != nullptr && !context_.spill_quota;
+      next_count_threshold_ = 2 * left_row_count_;
+    }
+  }
+
+  // For a right input that does not fit in memory. Counting its rows each time that the left rows
+  // have doubled costs about as much as their lookups.
+  Task<> end_lookups_if_costlier() {
+    if (left_row_count_ < next_count_threshold_) co_return;
+    next_count_threshold_ = 2 * left_row_count_;
+    enable_key_sets(false);
+    const OperatorPtr right = create_operator(*node_.inputs[1], context_);
+    RowBatch rows;
+    for (size_t count = 0; is_lookup_ && count < left_row_count_ * kScannedRowsPerLookup;
+         count += rows.get_row_count()) {
+      is_lookup_ = co_await right->read_batch(rows, kBatchRowCount);
     }
   }
 
@@ -230,11 +248,10 @@ class JoinOperator final : public Operator {
   }
 
   Task<> start_pass(size_t max_row_count) {
-    if (join_.is_lookup) {
-      co_await buffer_lookup_chunk(max_row_count);
-    } else if (is_chunked_ && can_spill_) {
+    if (is_lookup_) co_await buffer_lookup_chunk(max_row_count);
+    if (is_chunked_ && can_spill_) {
       co_await left_.buffer_rows(std::numeric_limits<size_t>::max(), /*obeys_budget=*/true);
-    } else if (!co_await buffer_smaller_input()) {
+    } else if (!is_lookup_ && !co_await buffer_smaller_input()) {
       co_return co_await partition_inputs();
     }
     build_ = is_right_buffered() ? whole_right_.get() : &left_;
@@ -244,7 +261,7 @@ class JoinOperator final : public Operator {
     next_unmatched_index_ = 0;
     if (!is_left_indexed()) {
       probe_ = &left_;
-    } else if (whole_right_ && !join_.is_lookup) {
+    } else if (whole_right_ && !is_lookup_) {
       probe_ = whole_right_.get();
     } else if (table_.has_keys() || join_.kind == JoinKind::kFull) {
       for (size_t index = 0; index < join_.keys.size() && !right_partition_; ++index) {
@@ -339,8 +356,13 @@ class JoinOperator final : public Operator {
   OperatorPtr partition_rows_;
   std::unique_ptr<BufferedInput> whole_right_;
   std::unique_ptr<BufferedInput> restricted_right_;
+  // The passes look up the keys of a chunk of left rows.
+  bool is_lookup_ = join_.is_lookup && !right_partition_;
   // The rows of all lookup chunks so far.
   size_t left_row_count_ = 0;
+  // 0 until the right input has exceeded the memory. Then the `left_row_count_` at which its rows
+  // are counted next.
+  size_t next_count_threshold_ = 0;
   // Two open runs of the right input would overwrite each other's key sets if it has a join.
   bool can_buffer_right_ = join_.is_lookup && !contains_join(*node_.inputs[1]);
 

@@ -57,7 +57,7 @@ Task<> LoadAccess::finish_writes() {
 
 Task<> LoadAccess::yield_if_needed() {
   co_await wait_for_entries(kMaxPendingByteCount);
-  while (context_.environment.store.is_overloaded() && !context_.is_canceled())
+  while (context_.environment.store.has_write_backlog() && !context_.is_canceled())
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
   co_await context_.yield_if_needed();
 }
