@@ -7,7 +7,8 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   libutf8proc-dev libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 \
   prometheus-cpp-dev
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
-TEST_PACKAGES := default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
+TEST_PACKAGES := chromium chromium-driver python3-selenium \
+  default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
   python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \
   python3-pytest-xdist sqlsmith python3-sqlalchemy sysbench
 # Debian has only some of these packages, and its npm conflicts with other builds of Node.js.

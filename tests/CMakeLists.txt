@@ -23,6 +23,7 @@ add_tessera_test(replication unit/replication tessera_replication ${simulated_no
 add_tessera_test(transaction unit/transaction tessera_transaction ${simulated_node})
 add_tessera_test(pgwire unit/pgwire tessera_pgwire tessera_simulated_runtime pq)
 add_tessera_test(coordinator unit/coordinator tessera_coordinator)
+add_tessera_test(console unit/console PARTS 1 tessera_console)
 add_tessera_test(controller unit/controller tessera_controller)
 add_tessera_test(replication_simulation simulation/replication
   tessera_replication ${simulated_node})

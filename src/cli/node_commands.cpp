@@ -11,7 +11,6 @@
 #include <optional>
 
 #include "cli/config_file.h"
-#include "cli/health_server.h"
 #include "cli/huge_pages.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
@@ -19,6 +18,7 @@
 #include "cli/worker_repair.h"
 #include "common/corruption_error.h"
 #include "common/logging.h"
+#include "console/console.h"
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
@@ -131,8 +131,10 @@ void configure_tls(NodeArguments& arguments) {
 }
 
 // Runs the role that has been constructed on `runtime` until a signal stops it.
-void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments) {
-  const HealthServer health_server(arguments.http_address);
+void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments,
+                    HttpHandler http_handler = nullptr) {
+  const HttpServer http_server(arguments.http_address, arguments.tls_context,
+                               std::move(http_handler));
   spdlog::info("tessera {} listens on {} with {} event loops", TESSERA_VERSION,
                arguments.node.listen_address, runtime.get_loop_count());
   runtime.run_loops();
@@ -191,8 +193,9 @@ void run_coordinator(const NodeArguments& arguments) {
                               .data_directory = data_directory,
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
                               .tls_context = arguments.tls_context});
-  const Coordinator coordinator(*runtime, options);
-  serve_requests(*runtime, arguments);
+  Coordinator coordinator(*runtime, options);
+  Console console(*runtime, coordinator, options);
+  serve_requests(*runtime, arguments, std::bind_front(&Console::handle_request, &console));
 }
 
 void serve_shards(const NodeArguments& arguments) {
@@ -260,12 +263,12 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
   command.add_option("--data-dir", arguments->data_directory,
                      "Directory of the node's files (required for workers)");
   add_address_flag(command, "--listen", node.listen_address, "Address for other nodes");
-  add_address_flag(command, "--http-listen", arguments->http_address, "Address for /health");
+  add_address_flag(command, "--http-listen", arguments->http_address,
+                   "Address for /health, /metrics and a coordinator's console");
   add_tls_directory_flag(command, arguments->tls_directory);
   command
-      .add_flag(
-          "--insecure", arguments->is_insecure,
-          "Allow addresses other than loopback without --tls-dir, and SQL clients without TLS")
+      .add_flag("--insecure", arguments->is_insecure,
+                "Allow addresses other than loopback without --tls-dir, and clients without TLS")
       ->envname("TESSERA_INSECURE");
   command.add_option("--log-level", arguments->log_level, "Lowest level that is logged")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -1,7 +1,7 @@
 #include "common/check.h"
+#include "common/sql_error.h"
 #include "sql/parser/normalization.h"
 #include "types/utf8.h"
-#include "common/sql_error.h"
 
 // Any valid UTF-8 yields a bounded text in valid UTF-8.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

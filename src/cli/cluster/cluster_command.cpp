@@ -69,6 +69,9 @@ void start_cluster(const ClusterArguments& arguments) {
   const std::string program = quote_for_shell(program_invocation_name);
   const std::string directory = quote_for_shell(arguments.data_directory);
   fmt::print("Connect: eval \"$({} cluster env --data-dir {})\" && psql\n", program, directory);
+  fmt::print("Console: http://{}/ (log in as {} with the password in {})\n",
+             format_loopback_address(layout.find_nodes(kCoordinatorRole).front().http_port),
+             CoordinatorOptions().user, layout.get_password_path().string());
   fmt::print("Stop:    {} cluster stop --data-dir {}\n", program, directory);
 }
 

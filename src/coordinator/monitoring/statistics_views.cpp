@@ -15,21 +15,27 @@ using proto::TransactionHistoryResponse;
 constexpr Duration kResponseTimeout = 2s;
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
+template <typename Response, typename Request>
+Task<> query_coordinator_loop(RpcPeer& peer, const Request& request,
+                              absl::FunctionRef<void(const Response&)> consume_response,
+                              size_t& failure_count) {
+  const auto result = co_await peer.call_method<Response>(request, kResponseTimeout);
+  if (result.status == RpcStatus::kOk) {
+    consume_response(result.response);
+  } else {
+    ++failure_count;
+  }
+}
+
 // Passes the response of each coordinator loop to `consume_response` as it arrives. Warns the
 // client of `caller` if a loop does not respond.
 template <typename Response, typename Request>
 Task<> query_coordinators(SessionContext& caller, Request request,
                           absl::FunctionRef<void(const Response&)> consume_response) {
   size_t failure_count = 0;
-  const auto query_loop = [&](RpcPeer& peer) -> Task<> {
-    const auto result = co_await peer.call_method<Response>(request, kResponseTimeout);
-    if (result.status == RpcStatus::kOk) {
-      consume_response(result.response);
-    } else {
-      ++failure_count;
-    }
-  };
-  co_await call_coordinators(caller.loop.rpc_node, caller.loop.cluster_view, query_loop);
+  co_await call_coordinators(caller.loop.rpc_node, caller.loop.cluster_view, [&](RpcPeer& peer) {
+    return query_coordinator_loop(peer, request, consume_response, failure_count);
+  });
   if (failure_count == 0) co_return;
   caller.send_notice(
       NoticeSeverity::kWarning,

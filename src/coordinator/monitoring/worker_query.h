@@ -12,6 +12,17 @@ struct MergedResponse {
   // Set to a shard of a worker loop that has not responded.
   std::optional<ShardId> missed_shard_id;
 
+  // `peer` is the primary of `shard_id`.
+  template <typename Request>
+  Task<> add_response(RpcPeer& peer, ShardId shard_id, const Request& request, Duration timeout) {
+    const auto result = co_await peer.call_method<Response>(request, timeout);
+    if (result.status == RpcStatus::kOk) {
+      response.MergeFrom(result.response);
+    } else {
+      missed_shard_id = shard_id;
+    }
+  }
+
   // Throws 40001 unless every worker loop has responded.
   void require_all_shards() const {
     if (!missed_shard_id) return;
@@ -24,19 +35,11 @@ struct MergedResponse {
 template <typename Response, typename Request>
 Task<MergedResponse<Response>> query_workers(LoopContext& loop, Request request, Duration timeout) {
   MergedResponse<Response> merged;
-  const auto query_loop = [&](RpcPeer& peer, ShardId shard_id) -> Task<> {
-    const auto result = co_await peer.call_method<Response>(request, timeout);
-    if (result.status == RpcStatus::kOk) {
-      merged.response.MergeFrom(result.response);
-    } else {
-      merged.missed_shard_id = shard_id;
-    }
-  };
   TaskGroup calls(loop.event_loop);
   auto groups = group_by_primary(loop.cluster_view, list_all_shards(loop.cluster_view));
   for (const auto& [peer, shard_ids] : groups.get_groups()) {
     if (has_live_primary(loop.cluster_view, shard_ids.front()))
-      calls.start_task(query_loop(*peer, shard_ids.front()));
+      calls.start_task(merged.add_response(*peer, shard_ids.front(), request, timeout));
   }
   co_await calls.wait_for_tasks();
   co_return merged;

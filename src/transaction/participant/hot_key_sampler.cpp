@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tessera {
 namespace {
 
-constexpr uint64_t kTargetSamplesPerSecond = 500;
+constexpr uint64_t kTargetSamplesPerSecond = 250;
 constexpr double kTimeConstantSeconds = 5;
 // A key with fewer samples can be any of the many rare ones.
 constexpr double kMinReportedSampleCount = 2.5;
@@ -44,7 +45,7 @@ void HotKeySampler::update_rates(TimePoint now) {
   for (auto& [key, counts] : counts_) {
     counts = {counts.read_count * decay, counts.lock_count * decay, counts.sample_count * decay};
   }
-  std::erase_if(counts_, [](const auto& entry) {
+  absl::erase_if(counts_, [](const auto& entry) {
     return entry.second.sample_count < kMinTrackedSampleCount;
   });
   interval_ = std::max<uint64_t>(std::exchange(access_count_, 0) / kTargetSamplesPerSecond, 1);

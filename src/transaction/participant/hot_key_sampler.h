@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
-#include <map>
 #include <random>
 #include <string>
 #include <string_view>
@@ -51,7 +52,7 @@ class HotKeySampler {
     double lock_count = 0;
     double sample_count = 0;
   };
-  using CountMap = std::map<Key, Counts>;
+  using CountMap = absl::flat_hash_map<Key, Counts>;
 
   void record_sample(Access access, ShardId shard_id, RelationId relation_id, std::string_view key);
   // Returns the entries of `counts_`, the most frequent first.

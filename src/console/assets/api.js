@@ -1,0 +1,43 @@
+// The token is sent in a header, so no other origin can make the browser use it.
+const TOKEN_KEY = "tessera-token";
+
+export class ApiError extends Error {
+  constructor(status, { message, sqlstate }) {
+    super(message);
+    this.status = status;
+    this.sqlstate = sqlstate;
+  }
+}
+
+async function postRequest(path, values) {
+  const response = await fetch(path, {
+    method: "POST",
+    headers: {
+      "Content-Type": "application/json",
+      "Authorization": `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+    },
+    body: JSON.stringify(values.map(String)),
+  }).catch(() => {
+    throw new Error("the coordinator is unreachable");
+  });
+  if (response.ok) return response.json();
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  throw new ApiError(
+    response.status, isJson ? await response.json() : { message: await response.text() });
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+
+export const discardToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+export async function logIn(user, password, database) {
+  // SCRAM verifiers are derived from the NFKC form.
+  const { token } = await postRequest("api/login", [user, password.normalize("NFKC"), database]);
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export const logOut = () => postRequest("api/logout", []).finally(discardToken);
+
+// Returns the rows of one of the statements in console_statements.cpp.
+export const runStatement = (name, ...parameters) =>
+  postRequest(`api/statements/${name}`, parameters);

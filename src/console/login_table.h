@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+
+#include "runtime/event_loop.h"
+
+namespace tessera {
+
+// A role that has logged in to the console. The password is not kept.
+struct ConsoleLogin {
+  std::string user;
+  std::string database;
+  // ScramVerifier::stored_key at the login. A change of the password ends the login.
+  std::string stored_key;
+};
+
+// The logins of one coordinator's console, by their bearer tokens.
+class LoginTable {
+ public:
+  static constexpr Duration kIdleTimeout = 30min;
+  static constexpr Duration kMaxLifetime = 12h;
+  // A further login ends the role's least recently used one.
+  static constexpr size_t kMaxLoginCountPerUser = 32;
+
+  // Returns a new token.
+  std::string add_login(ConsoleLogin login, TimePoint now);
+  // Restarts the idle timeout. Returns nothing if `token` is unknown or has expired.
+  std::optional<ConsoleLogin> find_login(const std::string& token, TimePoint now);
+  void remove_login(const std::string& token) { entries_.erase(token); }
+
+ private:
+  struct Entry {
+    [[nodiscard]] bool is_expired(TimePoint now) const {
+      return now >= last_use_time + kIdleTimeout || now >= creation_time + kMaxLifetime;
+    }
+
+    ConsoleLogin login;
+    TimePoint creation_time;
+    TimePoint last_use_time;
+  };
+
+  absl::flat_hash_map<std::string, Entry> entries_;
+};
+
+}  // namespace tessera
