@@ -188,6 +188,14 @@ def test_lists_advisory_locks_like_postgres(admin, postgres):
         assert list_locks(admin) == list_locks(oracle)
 
 
+def test_transaction_locks_its_own_id(admin):
+    with admin.transaction():
+        admin.execute(ROW_UPDATE)
+        assert admin.execute(
+            "SELECT mode, pid FROM pg_locks WHERE transactionid = pg_current_xact_id()::xid"
+        ).fetchall() == [("ExclusiveLock", admin.info.backend_pid)]
+
+
 def test_hot_keys_need_the_select_privilege(shared_cluster, admin, clerk):
     for _ in range(300):
         admin.execute("UPDATE seats SET price = price + 1 WHERE venue = 'hall' AND id = 3")

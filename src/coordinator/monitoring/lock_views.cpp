@@ -103,7 +103,7 @@ class LockRowWriter {
     const auto& listed_ids = locks_.workers.transaction_ids();
     for (const TransactionId id : std::set(listed_ids.begin(), listed_ids.end())) {
       add_row("transactionid", id, locks_.find_process_id(id), LockMode::kExclusive);
-      rows_.set_fields({{"transactionid", id}});
+      rows_.set_fields({{"transactionid", static_cast<uint32_t>(id)}});
     }
     for (const auto& session : locks_.coordinators.sessions()) {
       const TransactionId id = session.transaction_ids().empty() ? 0 : session.transaction_ids(0);
@@ -148,7 +148,8 @@ class LockRowWriter {
                         {"objid", static_cast<uint32_t>(tag.numbers.back().get_integer())},
                         {"objsubid", tag.numbers.size()}});
     } else if (!lock.blocking_transaction_ids().empty()) {
-      rows_.set_fields({{"transactionid", lock.blocking_transaction_ids(0)}});
+      rows_.set_fields(
+          {{"transactionid", static_cast<uint32_t>(lock.blocking_transaction_ids(0))}});
     }
   }
 
@@ -238,7 +239,7 @@ void add_lock_views(SystemTableList& list) {
   list.add_session_view(
       "pg_locks",
       "locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text, "
-      "transactionid xid8, classid oid, objid oid, objsubid int2, virtualtransaction text, "
+      "transactionid xid, classid oid, objid oid, objsubid int2, virtualtransaction text, "
       "pid int4, mode text, granted bool=t, fastpath bool=f, waitstart timestamptz",
       write_locks);
   list.add_session_view("tessera_lock_waits",
