@@ -57,7 +57,29 @@ the extra rows satisfy the `WHERE` clause.
 
 These differences remain:
 
-- A column with `COLLATE "C"` still folds letters beyond ASCII. Expressions would have to carry collations.
 - A `FOR UPDATE` cursor reads at `DECLARE`, so it returns a row that its own transaction then updates.
-- Comparing a date beyond the range of `timestamp` with a timestamp gives 22008.
-- A read-only transaction cannot write temporary tables.
+
+## A second run
+
+A new runner follows the same method with plain tables, and splits the files into 38,807 statements.
+
+| Version | Equal result | Equal error | 0A000 | Other rows | Only Tessera fails | Only PostgreSQL fails | Other SQLSTATE |
+|---|---|---|---|---|---|---|---|
+| fd766c2 | 17,760 | 10,351 | 10,143 | 230 | 173 | 54 | 96 |
+| 53afe3c | 17,780 | 10,338 | 10,167 | 236 | 162 | 48 | 76 |
+
+About 50 of the second row's differences are new: they query `pg_locks`, which had given 0A000, or follow
+from a query that compares its `transactionid` with an `xid`.
+
+We read every result of the first row that differs without involving a catalog. Most depend on the order
+of window peers or on the clock. For `AND CHAIN` after an error, Debian's server differs from the expected
+output of the test itself, which Tessera matches. `txid_status` of the ids 1 and 2, an ISO interval with
+a fraction of 13 digits, and `trim_array` at the lowest subscript differ too, and are unchanged.
+
+## Collations
+
+A column with `COLLATE "C"` folded letters beyond ASCII. Refusing such columns would have broken schemas
+that use them only for ordering. A field in each expression node would have had to be copied through
+subqueries, `WITH` queries, variables and views. `DataType` already takes those paths, so it has the
+collation, and equality ignores it. The binder chooses an ASCII variant of a function, so plans and workers
+know nothing of collations. Mixing `"C"` and `"POSIX"` is an error in PostgreSQL, and is accepted here.

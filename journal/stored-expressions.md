@@ -33,7 +33,10 @@ by name across relations. Like PostgreSQL's range table, each source keeps its O
 and its columns had at creation, and the binder uses those. Only `pg_get_viewdef` computes aliases.
 
 `ALTER COLUMN TYPE` still prints checks and indexes with explicit casts and binds them again, as
-PostgreSQL does. `regtype` and `regnamespace` constants are still resolved in each query.
+PostgreSQL does. Constants of `regnamespace`, `regrole` and `regtype[]` are still resolved in each query.
+
+The writer learns a literal's type from the binder. The binder skipped a window that repeated an earlier
+one, so the labels in the repetition stayed text. It now binds both for a new view.
 
 ## Descriptors from 0.1
 

@@ -2,8 +2,10 @@
 
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/system_catalogs/oid_aliases.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "sql/plan/stored_text.h"
+#include "types/oid_alias.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
@@ -51,31 +53,52 @@ Task<std::optional<ObjectReference>> resolve_relation_literal(SessionContext& se
   throw make_undefined_table_error(name);
 }
 
+// Returns the replacement for the unresolved regtype constant `text` of `entry`, whose enum it
+// locks.
+Task<std::string> resolve_type_literal(SessionContext& session, RelationDescriptor& entry,
+                                       std::string text) {
+  const auto reader = co_await session.system_catalog.load_reader();
+  const uint32_t oid = get_alias_oid(
+      resolve_oid_alias(*reader, TypeId::kRegtype, parse_text_value(text, TypeId::kRegtype, {})));
+  for (const DescriptorPtr& listed : reader->get_objects().get_enum_entries()) {
+    const bool is_array = oid == get_type_oid(get_array_type(listed->enum_type));
+    if (oid != listed->oid && !is_array) continue;
+    const DescriptorPtr type = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    if (!type || type->oid != listed->oid)
+      throw SqlError(SqlState::kUndefinedObject, R"(type "{}" does not exist)", text);
+    add_enum_reference(type->enum_type, entry);
+    co_return format_placeholder({Placeholder::Kind::kRegtype, type->oid, is_array ? "[]" : ""});
+  }
+  co_return expand_stored_text(entry, format_placeholder({Placeholder::Kind::kRegtype, 0, text}));
+}
+
+// Returns the replacement for an unresolved `placeholder` of `entry`.
+Task<std::string> resolve_placeholder(SessionContext& session, RelationDescriptor& entry,
+                                      Placeholder placeholder) {
+  if (!placeholder.is_relation())
+    co_return co_await resolve_type_literal(session, entry, placeholder.argument);
+  const std::optional<ObjectReference> reference =
+      co_await resolve_relation_literal(session, entry, placeholder.argument);
+  if (!reference) co_return expand_stored_text(entry, format_placeholder(placeholder));
+  if (reference->is_index && placeholder.kind == Placeholder::Kind::kSequence)
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", placeholder.argument);
+  add_relation_reference(*reference, entry);
+  co_return format_placeholder({placeholder.kind, reference->oid});
+}
+
 }  // namespace
 
 Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry) {
-  const auto is_unresolved = [](const Placeholder& placeholder) {
-    return placeholder.is_relation() && placeholder.id == 0;
-  };
-  std::map<std::string, uint32_t> oids;
   for (std::string* text : list_stored_texts(entry)) {
+    std::vector<std::string> replacements;
     for (const Placeholder& placeholder : list_placeholders(*text)) {
-      if (!is_unresolved(placeholder)) continue;
-      const std::optional<ObjectReference> reference =
-          co_await resolve_relation_literal(session, entry, placeholder.argument);
-      if (!reference) continue;
-      if (reference->is_index && placeholder.kind == Placeholder::Kind::kSequence)
-        throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)",
-                       placeholder.argument);
-      oids[placeholder.argument] = reference->oid;
-      add_relation_reference(*reference, entry);
+      replacements.push_back(format_placeholder(placeholder));
+      if (placeholder.has_oid() && placeholder.id == 0)
+        replacements.back() = co_await resolve_placeholder(session, entry, placeholder);
     }
-    *text = replace_placeholders(*text, [&](const Placeholder& placeholder) {
-      if (!is_unresolved(placeholder)) return format_placeholder(placeholder);
-      const auto oid = oids.find(placeholder.argument);
-      return oid != oids.end() ? format_placeholder({placeholder.kind, oid->second})
-                               : expand_stored_text(entry, format_placeholder(placeholder));
-    });
+    auto replacement = replacements.begin();
+    *text = replace_placeholders(
+        *text, [&](const Placeholder& /*placeholder*/) { return *replacement++; });
   }
 }
 

@@ -79,7 +79,7 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
-  if (is_enum_type(scalar_type) || type.id == TypeId::kRegclass)
+  if (is_enum_type(scalar_type) || scalar_type == TypeId::kRegclass || type.id == TypeId::kRegtype)
     catalog_literals_[position] = type.id;
   if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
     // The text is stored, so it must not depend on DateStyle.

@@ -1,14 +1,31 @@
 #include "sql/binder/stored_text_writer.h"
 
+#include <fmt/ranges.h>
+
 #include "sql/binder/deparser.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
+#include "types/array.h"
 
 namespace tessera {
 namespace {
 
 using Syntax = ast::ExpressionKind;
 using Kind = Placeholder::Kind;
+
+// Returns an empty string unless `text` is an array that a constructor can give.
+std::string write_regclass_array(const std::string& text) {
+  const Value names = parse_text_value(text, TypeId::kTextArray, {});
+  const ArrayView view(names);
+  if (view.get_shape().size() != 1 || view.get_shape()[0].lower_bound != 1) return {};
+  std::vector<std::string> elements;
+  for (const Value& name : view) {
+    elements.push_back(
+        name.is_null() ? "NULL"
+                       : format_placeholder({Kind::kRegclass, 0, std::string(name.get_string())}));
+  }
+  return fmt::format("CAST(ARRAY[{}] AS regclass[])", fmt::join(elements, ", "));
+}
 
 }  // namespace
 
@@ -38,6 +55,8 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
   const auto recorded = catalog_literals_.find(literal.position);
   const TypeId type = recorded == catalog_literals_.end() ? TypeId::kNone : recorded->second;
   if (find_base_enum(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
+  if (type == TypeId::kRegtype) return format_placeholder({Kind::kRegtype, 0, literal.text});
+  if (type == get_array_type(TypeId::kRegclass)) return write_regclass_array(literal.text);
   // nextval('name'::text) resolves the name in each call.
   const bool is_sequence = sequence_arguments_.erase(&node) > 0;
   if (is_cast ? node.type->name == "regclass" && !node.type->is_array

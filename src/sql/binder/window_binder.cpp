@@ -99,8 +99,10 @@ ast::WindowDefinition WindowBinder::expand_definition(const ast::WindowDefinitio
 uint32_t WindowBinder::add_window(const ast::WindowDefinition& syntax) {
   std::string text = format_window(syntax);
   const size_t index = absl::c_find(window_texts_, text) - window_texts_.begin();
-  if (index < windows_.size()) return index;
-  state_.count_plan_level();
+  const bool is_repeated = index < windows_.size();
+  // A new view needs the types of the literals in each repetition too.
+  if (is_repeated && state_.view_recorder == nullptr) return index;
+  if (!is_repeated) state_.count_plan_level();
   ExpressionBinder binder(state_, scope_, {"window definitions", &aggregates_});
   const auto bind_key = [&](const ast::Expression& key) {
     ExpressionPtr value = state_.builder.resolve_unknown(binder.bind_expression(key));
@@ -121,6 +123,7 @@ uint32_t WindowBinder::add_window(const ast::WindowDefinition& syntax) {
     window.frame.start = bind_frame_bound(syntax.frame->start, window);
     window.frame.end = bind_frame_bound(syntax.frame->end, window);
   }
+  if (is_repeated) return index;
   window_texts_.push_back(std::move(text));
   windows_.push_back(std::move(window));
   return index;

@@ -17,8 +17,8 @@ namespace {
 using Kind = Placeholder::Kind;
 
 // By Placeholder::Kind. They are stored.
-constexpr std::string_view kKindNames[] = {"column", "table",    "enum",    "label",
-                                           "labels", "sequence", "regclass"};
+constexpr std::string_view kKindNames[] = {"column", "table",   "enum",     "label",
+                                           "labels", "regtype", "sequence", "regclass"};
 
 SqlError make_placeholder_error(std::string_view text) {
   return {SqlState::kDataCorrupted, "stored expression has the invalid placeholder {}", text};
@@ -53,6 +53,11 @@ TypeId resolve_enum(const RelationDescriptor& owner, const Placeholder& placehol
   throw make_placeholder_error(format_placeholder(placeholder));
 }
 
+std::string expand_enum_name(const RelationDescriptor& owner, const Placeholder& placeholder) {
+  const EnumDefinition& definition = get_enum_definition(resolve_enum(owner, placeholder));
+  return quote_qualified_name(definition.schema, definition.name);
+}
+
 std::string expand_labels(const RelationDescriptor& owner, const Placeholder& placeholder) {
   const TypeId type = resolve_enum(owner, placeholder);
   const bool is_array = placeholder.kind == Kind::kLabelArray;
@@ -69,10 +74,13 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       return quote_identifier(owner.columns[placeholder.id].name);
     case Kind::kTable:
       return quote_identifier(owner.name);
-    case Kind::kEnum: {
-      const EnumDefinition& definition = get_enum_definition(resolve_enum(owner, placeholder));
-      return quote_qualified_name(definition.schema, definition.name);
-    }
+    case Kind::kEnum:
+      return expand_enum_name(owner, placeholder);
+    case Kind::kRegtype:
+      return fmt::format(
+          "CAST({} AS regtype)",
+          quote_string((placeholder.id == 0 ? "" : expand_enum_name(owner, placeholder)) +
+                       placeholder.argument));
     case Kind::kLabel:
     case Kind::kLabelArray:
       return expand_labels(owner, placeholder);

@@ -22,6 +22,10 @@ struct Placeholder {
     kEnum,
     kLabel,
     kLabelArray,
+    // `id` is the OID of an enum, and `argument` is "[]" or empty. Until DDL has resolved it, `id`
+    // is
+    // 0 and `argument` is the name of any type.
+    kRegtype,
     // `id` is the OID of a relation. Until DDL has resolved it, it is 0 and `argument` is its name.
     kSequence,
     kRegclass,

@@ -11,6 +11,10 @@ CREATE TABLE orders (
 );
 SELECT create_distributed_table('orders', 'id') \g /dev/null
 CREATE VIEW open_states AS SELECT 'open'::state AS first, ARRAY['paid']::state[] AS rest;
+CREATE VIEW repeated AS SELECT rank() OVER (ORDER BY s = 'open') AS a, count(*) OVER (ORDER BY s = 'open') AS b, pg_typeof(s) = 'state' AS c, 'state[]'::regtype AS d, 'int'::regtype AS e
+    FROM unnest('{open,paid}'::state[]) s;
+CREATE VIEW missing AS SELECT 'nosuch'::regtype;
+CREATE TABLE typed (id serial, name text DEFAULT 'state'::regtype);
 ALTER TABLE orders ALTER state TYPE text, ALTER history TYPE text[];
 ALTER TYPE state RENAME VALUE 'open' TO 'new';
 ALTER TYPE state RENAME VALUE 'paid' TO 'open';
@@ -21,7 +25,10 @@ SELECT * FROM open_states;
 SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'orders' AND table_schema = 'stored' ORDER BY 1;
 CREATE TABLE copies (extra int, LIKE orders INCLUDING ALL);
 INSERT INTO copies (id) VALUES (1) RETURNING *;
-DROP VIEW open_states;
+SELECT * FROM repeated ORDER BY a;
+INSERT INTO typed DEFAULT VALUES RETURNING *;
+DROP TABLE typed;
+DROP VIEW open_states, repeated;
 DROP TYPE status;
 DROP TYPE status CASCADE;
 INSERT INTO orders (id) VALUES (3) RETURNING *;
@@ -54,7 +61,7 @@ CREATE OR REPLACE VIEW itself AS SELECT 'itself'::regclass AS name;
 ALTER VIEW itself RENAME TO renamed;
 SELECT * FROM renamed;
 DROP VIEW renamed;
-CREATE VIEW names AS SELECT 'pair_sums'::regclass AS index_name, 'ranges'::regclass AS table_name, 'pg_class'::regclass AS catalog_name;
+CREATE VIEW names AS SELECT 'pair_sums'::regclass AS index_name, 'ranges'::regclass AS table_name, 'pg_class'::regclass AS catalog_name, '{ranges,NULL}'::regclass[] AS list;
 CREATE VIEW key_name AS SELECT 'pairs_pkey'::regclass;
 CREATE TABLE notes (own text DEFAULT 'notes'::regclass, other text DEFAULT 'ranges'::regclass, third text DEFAULT 'pair_sums'::regclass);
 ALTER INDEX pair_sums RENAME TO range_sums;

@@ -33,7 +33,7 @@ TEST(RelationDescriptor, RoundTripsBothPlacements) {
 TEST(RelationDescriptor, RejectsInvalidRecords) {
   using Mutation = void (*)(proto::StoredRelation&);
   const std::pair<Mutation, std::string> test_cases[] = {
-      {[](auto& stored) { stored.set_format_version(3); }, "format version is 3"},
+      {[](auto& stored) { stored.set_format_version(4); }, "format version is 4"},
       {[](auto& stored) { stored.add_primary_key(2); }, "column index 2"},
       {[](auto& stored) { stored.set_distribution_column(9); }, "column index 9"},
       {[](auto& stored) { stored.mutable_columns(0)->set_type_oid(1); }, "type OID 1"},
