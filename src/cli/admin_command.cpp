@@ -181,6 +181,9 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
       fmt::print("Removed {}.\n", arguments.node_name);
       if (!arguments.data_directory.empty()) forget_local_node(arguments);
       break;
+    case AdminRequest::ABANDON_WORKER:
+      fmt::print("Abandoned the data of {}.\n", arguments.node_name);
+      break;
     default:
       print_moves(response);
   }
@@ -228,8 +231,14 @@ void add_admin_command(CLI::App& app) {
     command->callback([arguments, kind] { run_command(resolve_controllers(*arguments), kind); });
     return command;
   };
+  CLI::App* abandon = add_command("abandon", "Let shards recover without a lost worker",
+                                  AdminRequest::ABANDON_WORKER);
+  abandon->add_flag("--accept-data-loss")
+      ->description("Commits that only abandoned workers had are lost")
+      ->required();
   for (CLI::App* command :
-       {add_command("move", "Make a worker the primary of a shard", AdminRequest::MOVE_SHARD),
+       {abandon,
+        add_command("move", "Make a worker the primary of a shard", AdminRequest::MOVE_SHARD),
         add_command("drain", "Move all replicas off a worker", AdminRequest::DRAIN_WORKER),
         add_command("activate", "End the drain of a worker", AdminRequest::ACTIVATE_WORKER),
         add_command("remove", "Remove a drained or dead node", AdminRequest::REMOVE_NODE)}) {

@@ -194,6 +194,7 @@ void run_coordinator(const NodeArguments& arguments) {
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
                               .tls_context = arguments.tls_context});
   Coordinator coordinator(*runtime, options);
+  runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
   Console console(*runtime, coordinator, options);
   serve_requests(*runtime, arguments, std::bind_front(&Console::handle_request, &console));
 }
@@ -225,7 +226,7 @@ void serve_shards(const NodeArguments& arguments) {
                        arguments.thread_count, store_options, options);
   const auto store = open_rocksdb_store(arguments.data_directory + "/rocksdb", store_options);
   Worker worker(*runtime, *store, options);
-  runtime->set_shutdown_task(worker.hand_over_primaries());
+  runtime->set_shutdown_handler(std::bind_front(&Worker::prepare_exit, &worker));
   if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {
     runtime->get_loop(0).spawn_task(enable_huge_pages_after_growth(runtime->get_loop(0)));
   }

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "controller/abandonment.h"
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "metadata/admin_client.h"
@@ -93,6 +94,8 @@ class OperationStarter {
       case AdminRequest::REMOVE_NODE:
         remove_node();
         return true;
+      case AdminRequest::ABANDON_WORKER:
+        return abandon_worker(change_, get_worker());
       default:
         throw SqlError(SqlState::kFeatureNotSupported, "request kind {} is not supported",
                        static_cast<int>(request_.kind()));

@@ -5,6 +5,7 @@
 #include <optional>
 #include <stdexcept>
 
+#include "controller/abandonment.h"
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
 #include "controller/failure_detector.h"
@@ -52,6 +53,9 @@ std::string find_rejection_reason(const ClusterState& state,
   const proto::ClusterNodeRecord& node = entry->second;
   if (node.is_removed() && node.process_token() == process.process_token()) {
     return "it has been removed from the cluster";
+  }
+  if (has_abandoned_data(node, heartbeat)) {
+    return "its data has been abandoned; start it with an empty data directory";
   }
   if (node.name() != process.name()) {
     return fmt::format(R"(the names "{}" and "{}" have the same node id; choose another name)",
@@ -196,7 +200,7 @@ class Controller::Service {
     std::optional<proto::ClusterMapDelta> whole_map;
     for (const auto& [id, node] : state_.nodes) {
       const ConnectionId connection_id = monitor_.get_connection(node);
-      if (connection_id == 0 || node.is_removed()) continue;
+      if (connection_id == 0 || node.is_removed() || is_abandoned_process(node)) continue;
       const bool is_new = node.incarnation() == state_.version;
       if (is_new && !whole_map) whole_map = build_map_delta(state_, 0);
       const proto::ClusterMapDelta& message = is_new ? *whole_map : delta;
@@ -289,7 +293,8 @@ class Controller::Service {
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
     // A drained shard accepts no writes until its next primary is appointed.
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained) ||
-        (heartbeat.has_progress() && !state_.active_moves.empty())) {
+        (heartbeat.has_progress() && !state_.active_moves.empty()) ||
+        heartbeat.final_log_id() != 0) {
       request_change();
     }
     response.set_is_handover_pending(heartbeat.is_stopping() &&

@@ -50,6 +50,19 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
   return adopted_count;
 }
 
+void adopt_abandonments(ClusterState& state, const proto::ClusterMapDelta& map) {
+  if (state.cluster_id != map.cluster_id()) return;
+  for (const proto::ClusterNodeRecord& node : map.nodes()) {
+    const auto recorded = state.nodes.find(node.id());
+    if (recorded == state.nodes.end() ||
+        node.abandonment().map_version() <= recorded->second.abandonment().map_version()) {
+      continue;
+    }
+    recorded->second.set_is_abandoned(node.is_abandoned());
+    *recorded->second.mutable_abandonment() = node.abandonment();
+  }
+}
+
 }  // namespace
 
 bool knows_newer_map(const ClusterState& state, const proto::NodeHeartbeatRequest& heartbeat) {
@@ -62,6 +75,7 @@ bool recover_outdated_metadata(StateChange& change) {
   size_t adopted_count = 0;
   for (const proto::NodeHeartbeatRequest* heartbeat : change.monitor.get_heartbeats()) {
     adopted_count += adopt_placements(change, heartbeat->newest_map());
+    adopt_abandonments(change.next, heartbeat->newest_map());
   }
   const ClusterState& previous = change.previous;
   const ReportedMaxima& maxima = change.monitor.get_reported_maxima();
@@ -80,7 +94,12 @@ bool recover_outdated_metadata(StateChange& change) {
   next.max_epoch =
       std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
   change.is_changed = true;
-  for (auto& [id, node] : next.nodes) change.mark_changed(node);
+  for (auto& [id, node] : next.nodes) {
+    // The lost writes can include a start, after which the worker has acknowledged further entries.
+    node.clear_final_log_id();
+    node.clear_has_verified_log();
+    change.mark_changed(node);
+  }
   return true;
 }
 

@@ -18,7 +18,8 @@ class EvacuationPlanner {
   EvacuationPlanner(StateChange& change, Duration replacement_delay) : change_(change) {
     for (const auto& [id, node] : change.next.nodes) {
       if (get_node_role(node) != NodeRole::kWorker || node.is_removed()) continue;
-      if (!node.is_alive() && change.monitor.get_heartbeat_age(node) >= replacement_delay) {
+      if (!node.is_alive() &&
+          (node.is_abandoned() || change.monitor.get_heartbeat_age(node) >= replacement_delay)) {
         lost_ids_.insert(id);
       }
       if (node.is_draining() || lost_ids_.contains(id)) leaving_ids_.insert(id);

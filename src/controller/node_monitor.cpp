@@ -149,7 +149,7 @@ bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
 
 bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
   const NodeStatus* status = find_status(node);
-  return status != nullptr && status->connection_id != 0 &&
+  return status != nullptr && status->connection_id != 0 && !node.is_abandoned() &&
          time_ - status->heartbeat_time < kResponsiveTimeout;
 }
 

@@ -44,7 +44,8 @@ class NodeMonitor {
   [[nodiscard]] bool has_initial_reports(const ClusterState& state) const;
   // Returns the value that node.is_alive() should have.
   [[nodiscard]] bool is_alive(const proto::ClusterNodeRecord& node) const;
-  // Stricter than is_alive: the process is connected and has sent a heartbeat recently.
+  // Stricter than is_alive: the process is connected, has sent a heartbeat recently, and its node
+  // is not abandoned.
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;

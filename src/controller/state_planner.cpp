@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
+#include "controller/abandonment.h"
 #include "controller/handover.h"
 #include "controller/metadata_recovery.h"
 #include "controller/move_creation.h"
@@ -28,7 +30,9 @@ class StatePlanner {
   void plan_change(const ControllerOptions& options, std::span<PendingOperation> operations) {
     is_outdated_ = recover_outdated_metadata(change_);
     register_nodes();
+    record_clean_stops();
     update_liveness();
+    readmit_abandoned_workers(change_);
     if (next_.shards.empty()) {
       place_initial_shards(options.bootstrap);
     } else {
@@ -55,15 +59,33 @@ class StatePlanner {
         continue;
       }
       proto::ClusterNodeRecord& node = next_.nodes[process.id()];
-      const bool is_draining = node.is_draining();
-      node = process;
-      node.set_is_draining(is_draining);
+      if (has_abandoned_data(node, *heartbeat)) continue;
+      const proto::ClusterNodeRecord previous = std::exchange(node, process);
+      node.set_is_draining(previous.is_draining());
+      node.set_is_abandoned(previous.is_abandoned());
+      if (previous.has_abandonment()) *node.mutable_abandonment() = previous.abandonment();
+      node.set_has_verified_log(process.incarnation() == 0 && previous.final_log_id() != 0 &&
+                                previous.final_log_id() == heartbeat->recovered_log_id());
       // A process that already has an incarnation is missing from outdated metadata.
       if (node.incarnation() == 0) node.set_incarnation(next_.version);
       node.set_is_alive(true);
       change_.mark_changed(node);
       spdlog::info("registering {} at {} with incarnation {}", node.name(), node.rpc_address(),
                    node.incarnation());
+    }
+  }
+
+  void record_clean_stops() {
+    for (const proto::NodeHeartbeatRequest* heartbeat : monitor_.get_heartbeats()) {
+      if (heartbeat->final_log_id() == 0 ||
+          get_registration_status(next_, *heartbeat) != RegistrationStatus::kRegistered) {
+        continue;
+      }
+      proto::ClusterNodeRecord& node = next_.nodes.at(heartbeat->node().id());
+      if (node.final_log_id() != 0) continue;
+      node.set_final_log_id(heartbeat->final_log_id());
+      change_.mark_changed(node);
+      spdlog::info("{} has stopped cleanly", node.name());
     }
   }
 
@@ -113,7 +135,10 @@ class StatePlanner {
     size_t appointment_count = 0;
     for (proto::ClusterShardRecord& shard : next_.shards) {
       const NodeId primary = choose_primary(shard);
-      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_) continue;
+      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_ &&
+          !needs_forced_takeover(change_, shard)) {
+        continue;
+      }
       --primary_counts_[shard.primary()];
       ++primary_counts_[primary];
       start_epoch(shard, primary);
@@ -179,7 +204,8 @@ class StatePlanner {
   }
 
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
-    const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive();
+    const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive() &&
+                                  !next_.nodes.at(shard.primary()).is_abandoned();
     const bool is_primary_intact =
         is_primary_alive && !next_.nodes.at(shard.primary()).is_suspected() &&
         !has_restarted_primary(shard) && !can_avoid_full_disk(shard) &&
@@ -197,7 +223,9 @@ class StatePlanner {
       return monitor_.is_responsive(next_.nodes.at(id));
     };
     const auto has_majority = [&](std::span<const NodeId> ids) {
-      return std::ranges::count_if(ids, is_responsive) * 2 > std::ssize(ids);
+      return std::ranges::count_if(ids, is_responsive) * 2 >
+             std::ranges::count_if(ids,
+                                   [&](NodeId id) { return !next_.nodes.at(id).is_abandoned(); });
     };
     // Without a majority a new primary could not serve, and the old one may still reach its peers.
     if (!has_majority(old_replicas) && !has_majority(replicas)) return shard.primary();

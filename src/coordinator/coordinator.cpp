@@ -104,6 +104,11 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
 
 Coordinator::~Coordinator() = default;
 
+Task<> Coordinator::prepare_exit(ShutdownMode mode) {
+  if (mode == ShutdownMode::kGraceful && components_->pgwire_server)
+    co_await components_->pgwire_server->drain_connections();
+}
+
 std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
                                                      const SessionStartup& startup,
                                                      SessionClient& client) {

@@ -47,6 +47,9 @@ class Coordinator : public SessionFactory {
   // Call it on loop `loop_index`. See PgwireOptions::find_verifier. Throws like create_session.
   Task<std::optional<ScramVerifier>> find_verifier(size_t loop_index, std::string user);
 
+  // Drains the clients if `mode` is graceful; see PgwireServer. Run it on loop 0.
+  Task<> prepare_exit(ShutdownMode mode);
+
  private:
   struct Components;
   std::unique_ptr<Components> components_;

@@ -1,5 +1,7 @@
 #include "coordinator/id_block_client.h"
 
+#include <algorithm>
+
 #include "transaction/id_block.pb.h"
 
 namespace tessera {
@@ -8,6 +10,13 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kUsagePollInterval = 1s;
+
+// A shard that has lost data reports no transaction up to this block as aborted.
+uint64_t find_lost_id_block(const ClusterMap& map) {
+  uint64_t block = 0;
+  for (const auto& [id, node] : map.nodes) block = std::max(block, node.lost_id_block);
+  return block;
+}
 
 }  // namespace
 
@@ -20,13 +29,21 @@ IdBlockClient::IdBlockClient(EventLoop& loop, ClusterClient& cluster_client)
 Task<> IdBlockClient::request_blocks() {
   ClusterView& view = cluster_client_.get_view(0);
   while (!view.has_map()) co_await view.wait_for_change();
+  // The allocator's blocks are all above this one.
+  uint64_t skipped_block = 0;
   while (true) {
-    while (!allocator_.needs_block()) co_await loop_.sleep_for(kUsagePollInterval);
+    const uint64_t lost_block = find_lost_id_block(view.get_map());
+    if (!allocator_.needs_block() && lost_block <= skipped_block) {
+      co_await loop_.sleep_for(kUsagePollInterval);
+      continue;
+    }
     proto::IdBlockRequest request;
-    request.set_max_known_block(cluster_client_.get_max_known_id_block());
+    request.set_max_known_block(std::max(cluster_client_.get_max_known_id_block(), lost_block));
     const auto result = co_await view.get_primary_peer(kIdBlockShardId)
                             .call_method<proto::IdBlockResponse>(request, kRequestTimeout);
     if (result.status == RpcStatus::kOk) {
+      if (lost_block > skipped_block) allocator_.discard_blocks();
+      skipped_block = std::max(skipped_block, lost_block);
       allocator_.add_block(result.response.block());
       has_block_ = true;
       cluster_client_.request_heartbeat();

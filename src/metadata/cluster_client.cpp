@@ -24,6 +24,7 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kHandoverPollInterval = 50ms;
 // The new primaries need this worker's votes to skip its leases, and coordinators need the new map.
 constexpr Duration kHandoverGracePeriod = 300ms;
+constexpr Duration kCleanStopTimeout = 500ms;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
@@ -31,6 +32,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
                                          report.unserved_shards.end());
   request.set_is_starting(request.is_starting() || report.is_starting);
   request.set_is_disk_full(request.is_disk_full() || report.is_disk_full);
+  request.set_recovered_log_id(report.recovered_log_id);
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
@@ -125,6 +127,16 @@ class HeartbeatClient final : public ClusterClient {
       break;
     }
   }
+  Task<> record_clean_stop(uint64_t final_log_id) override {
+    final_log_id_ = final_log_id;
+    wake_sender();
+    const TimePoint deadline = loop_.get_time() + kCleanStopTimeout;
+    while (recorded_log_id_ != final_log_id) {
+      if (co_await map_received_.wait_for_notification(loop_, deadline)) continue;
+      spdlog::warn("no controller has recorded the clean stop");
+      break;
+    }
+  }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
@@ -174,6 +186,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_worker_count(worker_count_);
     request_.set_has_progress(std::exchange(has_progress_, false));
     request_.set_is_stopping(is_stopping_);
+    request_.set_final_log_id(final_log_id_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
     request_.set_max_id_block(newest_map_.max_id_block());
@@ -220,6 +233,7 @@ class HeartbeatClient final : public ClusterClient {
                   receive_response(index, result.response);
                 } else if (leader_index_ == index) {
                   leader_index_.reset();
+                  wake_sender();
                 }
               });
     }
@@ -370,6 +384,7 @@ class HeartbeatClient final : public ClusterClient {
   }
 
   void receive_own_record(const proto::ClusterNodeRecord& node) {
+    recorded_log_id_ = node.final_log_id();
     if (node_.incarnation() == 0) {
       spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
       node_.set_incarnation(node.incarnation());
@@ -400,6 +415,9 @@ class HeartbeatClient final : public ClusterClient {
   bool has_progress_ = false;
   bool is_stopping_ = false;
   bool is_handover_pending_ = false;
+  // Of the closed log, and according to the controller.
+  uint64_t final_log_id_ = 0;
+  uint64_t recorded_log_id_ = 0;
   // According to the last complete set of reports, and to the one that is being collected.
   bool has_running_statement_ = false;
   bool has_reported_statement_ = false;

@@ -59,6 +59,8 @@ struct LoopReport {
   bool is_disk_full = false;
   // Workers: a statement is running here, which an exit would fail.
   bool has_running_statement = false;
+  // Workers: identifies the state of the log at the start of the process. 0 for an empty log.
+  uint64_t recovered_log_id = 0;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.
@@ -85,6 +87,9 @@ class ClusterClient {
   // Asks the controller to give this worker's primaries to other replicas. Returns when an exit
   // would interrupt nothing, when waiting cannot achieve that, or after 10 s. Run it on loop 0.
   virtual Task<> hand_over_primaries() = 0;
+  // Asks the controller to store the id of this worker's closed log. Returns when it has done so,
+  // or after 500 ms. Run it on loop 0.
+  virtual Task<> record_clean_stop(uint64_t final_log_id) = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
   // Returns the highest id block that the controller knows of. Call it on loop 0.

@@ -27,6 +27,12 @@ struct NodeInfo {
   bool is_suspected = false;
   // The worker gets no new replicas, and its replicas are moved to other workers.
   bool is_draining = false;
+  // The process has recovered exactly the log that its predecessor closed in a clean stop.
+  bool has_verified_log = false;
+  // An operator has declared the worker's data lost, so replication ignores it.
+  bool is_abandoned = false;
+  // Transactions with ids up to this block can have been lost in the worker's last abandonment.
+  uint64_t lost_id_block = 0;
 };
 
 struct ShardPlacement {
@@ -57,11 +63,15 @@ struct ClusterMap {
 inline bool has_live_majority(const ClusterMap& map, ShardId shard_id) {
   const ShardPlacement& shard = map.shards[shard_id];
   const auto is_majority_alive = [&](size_t replica_count) {
+    size_t member_count = 0;
     size_t live_count = 0;
     for (size_t index = 0; index < replica_count; ++index) {
-      if (map.nodes.at(shard.replicas[index]).is_alive) ++live_count;
+      const NodeInfo& node = map.nodes.at(shard.replicas[index]);
+      if (node.is_abandoned) continue;
+      ++member_count;
+      if (node.is_alive) ++live_count;
     }
-    return live_count > replica_count / 2;
+    return live_count > member_count / 2;
   };
   return is_majority_alive(shard.replicas.size()) ||
          is_majority_alive(shard.replicas.size() - shard.added_replica_count);

@@ -27,7 +27,10 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .incarnation = node.incarnation(),
                             .is_alive = node.is_alive(),
                             .is_suspected = node.is_suspected(),
-                            .is_draining = node.is_draining()};
+                            .is_draining = node.is_draining(),
+                            .has_verified_log = node.has_verified_log(),
+                            .is_abandoned = node.is_abandoned(),
+                            .lost_id_block = node.abandonment().max_id_block()};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
   for (const proto::ClusterShardRecord& shard : delta.shards()) {

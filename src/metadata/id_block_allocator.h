@@ -57,6 +57,9 @@ class IdBlockAllocator {
     ++block_count_;
   }
 
+  // Makes needs_block() true. allocate_id throws until the next add_block.
+  void discard_blocks() { next_sequence_number_.store(block_count_.load() * get_block_size()); }
+
  private:
   [[nodiscard]] uint64_t get_block_size() const { return uint64_t{1} << block_bit_count_; }
 

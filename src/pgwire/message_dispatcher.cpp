@@ -80,11 +80,16 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   bool needs_admission = true;
   while (true) {
     if (channel_.is_output_full() && !co_await channel_.flush_output()) co_return;
+    if (is_stopping_ && is_idle_) {
+      throw SqlError(SqlState::kAdminShutdown,
+                     "terminating connection due to administrator command");
+    }
     const std::optional<FrontendMessage> message = take_message();
     if (!message) {
-      if (!co_await channel_.wait_for_input()) co_return;
+      if (!co_await channel_.wait_for_input() && !(is_stopping_ && is_idle_)) co_return;
       continue;
     }
+    is_idle_ = false;
     if (message->type == kTerminate) co_return;
     if (is_skipping_until_sync && message->type != kSync) continue;
     const bool ends_cycle =
@@ -108,9 +113,14 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     }
     if (!ends_cycle) continue;
     status = session_.enter_idle_state();
-    needs_admission = status == BlockStatus::kIdle;
+    needs_admission = is_idle_ = status == BlockStatus::kIdle;
     send_ready_for_query(status);
   }
+}
+
+void MessageDispatcher::stop_when_idle() {
+  is_stopping_ = true;
+  if (is_idle_) channel_.stop_input();
 }
 
 std::optional<FrontendMessage> MessageDispatcher::take_message() {

@@ -21,6 +21,8 @@ class MessageDispatcher {
   // Sends the first ReadyForQuery, with `status`, and handles messages until Terminate or the end
   // of the input. Throws SqlError, to be sent as FATAL, if a message has an invalid type or length.
   Task<> dispatch_messages(BlockStatus status);
+  // Makes dispatch_messages throw 57P01 once no request is running and no transaction is open.
+  void stop_when_idle();
 
  private:
   std::optional<FrontendMessage> take_message();
@@ -36,6 +38,9 @@ class MessageDispatcher {
   ByteQueue& output_;
   Session& session_;
   const size_t max_message_size_;
+  // No message has been taken since a ReadyForQuery outside a transaction block.
+  bool is_idle_ = true;
+  bool is_stopping_ = false;
 };
 
 }  // namespace tessera

@@ -28,10 +28,14 @@ constexpr Duration kCloseTimeout = 5s;
 // Messages that arrived before a disconnect still run, as in PostgreSQL, but whatever statement is
 // running is canceled at this interval, so that none keeps waiting for a client that is gone.
 constexpr Duration kDisconnectCancelInterval = 50ms;
+constexpr Duration kDrainTimeout = 10s;
+// Also the time in which the last sessions' responses and commit notices are sent.
+constexpr Duration kDrainPollInterval = 20ms;
 
 struct RegisteredSession {
   uint32_t secret;
   Session* session;
+  MessageDispatcher* dispatcher;
   TimerId cancel_timer_id = 0;
 };
 
@@ -97,11 +101,28 @@ class StreamPgwireServer : public PgwireServer {
 
   [[nodiscard]] size_t get_connection_count() const override { return connection_count_; }
   void listen_on_shared_address(const std::string& address) override {
+    if (is_draining_) return;
     shared_listener_ = loop_states_[0].loop.get_network().create_shared_listener(
         address, std::bind_front(&StreamPgwireServer::assign_connection, this));
   }
   bool cancel_statement(size_t loop_index, CancelKey key) override {
     return loop_states_[loop_index].cancel_statement(key);
+  }
+  Task<> drain_connections() override {
+    is_draining_ = true;
+    listener_.reset();
+    shared_listener_.reset();
+    for (LoopState& state : loop_states_) {
+      state.loop.post_callback([&state] {
+        for (const auto& [id, entry] : state.sessions) entry.dispatcher->stop_when_idle();
+      });
+    }
+    EventLoop& loop = loop_states_[0].loop;
+    const TimePoint deadline = loop.get_time() + kDrainTimeout;
+    for (bool has_sessions = true; has_sessions && loop.get_time() < deadline;) {
+      has_sessions = connection_count_ > 0;
+      co_await loop.sleep_for(kDrainPollInterval);
+    }
   }
 
  private:
@@ -202,7 +223,12 @@ class StreamPgwireServer : public PgwireServer {
     co_await session->select_database(
         std::string(database.empty() ? find_startup_parameter(startup, "user") : database));
 
-    state.sessions.emplace(key.process_id, RegisteredSession{key.secret, session.get()});
+    if (is_draining_) {
+      throw SqlError(SqlState::kCannotConnectNow, "the database system is shutting down");
+    }
+    MessageDispatcher dispatcher(channel, *session, options_.max_message_size);
+    state.sessions.emplace(key.process_id,
+                           RegisteredSession{key.secret, session.get(), &dispatcher});
     channel.set_disconnect_handler([&state, key] { state.schedule_cancellation(key.process_id); });
     const absl::Cleanup unregister_session = [&] {
       channel.set_disconnect_handler(nullptr);
@@ -211,7 +237,6 @@ class StreamPgwireServer : public PgwireServer {
 
     const BlockStatus status = session->enter_idle_state();
     MessageWriter(channel.get_output(), 'K').write_int32(key.process_id).write_int32(key.secret);
-    MessageDispatcher dispatcher(channel, *session, options_.max_message_size);
     co_await dispatcher.dispatch_messages(status);
   }
 
@@ -237,6 +262,7 @@ class StreamPgwireServer : public PgwireServer {
   std::deque<LoopState> loop_states_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> pending_login_count_ = 0;
+  std::atomic<bool> is_draining_ = false;
   // Used only on loop 0.
   size_t next_loop_index_ = 0;
   std::unique_ptr<Listener> listener_;

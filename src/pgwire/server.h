@@ -58,6 +58,9 @@ class PgwireServer {
   virtual void listen_on_shared_address(const std::string& address) = 0;
   // Call it on loop `loop_index`. Returns false if no session of that loop has `key`.
   virtual bool cancel_statement(size_t loop_index, CancelKey key) = 0;
+  // Stops listening, and ends each session with 57P01 as soon as it has no open transaction.
+  // Returns when none is left, or after 10 s. Run it on loop 0.
+  virtual Task<> drain_connections() = 0;
 };
 
 // Sessions are owned by spawned tasks, so they are destroyed when the loops stop. Throws

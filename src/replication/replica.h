@@ -47,6 +47,9 @@ class ShardStateMachine {
   // Delivers the committed entries that came from append_entry, in log order. `epoch` is the epoch
   // in which the entry was appended. Indexes can have gaps.
   virtual void apply_entry(LogIndex index, Epoch epoch, std::string_view payload) = 0;
+  // Takes the position of an entry. The log before it can lack committed entries of transactions
+  // with ids up to `lost_id_block`, because an operator has abandoned the replicas that had them.
+  virtual void record_data_loss(uint64_t /*lost_id_block*/) {}
   // Returns the state after the last applied entry.
   virtual std::string save_state() = 0;
   // Returns the bytes of that state that are expected to go away soon. Saving them would block the
@@ -111,6 +114,9 @@ class ReplicationService {
   virtual ~ReplicationService() = default;
   // Adds the replicas of loop `loop_index` to `report`. Call it on that loop.
   virtual void fill_report(size_t loop_index, LoopReport& report) = 0;
+  // Records which replicas are current, and acknowledges nothing afterwards. Returns the id of the
+  // closed log, or 0 if recovery is running or the disk takes over 500 ms. Run it on loop 0.
+  virtual Task<uint64_t> close_log() = 0;
 };
 
 // `loop_contexts` has one element per event loop. Throws std::runtime_error if the log cannot be

@@ -86,7 +86,10 @@ ShardReplica& ReplicationLoop::get_or_create_replica(ShardId shard_id) {
 PeerLink* ReplicationLoop::find_link(NodeId node_id, ShardId shard_id) {
   const ClusterMap& map = get_view().get_map();
   const auto position = map.nodes.find(node_id);
-  if (position == map.nodes.end() || node_id == get_local_node_id()) return nullptr;
+  if (position == map.nodes.end() || position->second.is_abandoned ||
+      node_id == get_local_node_id()) {
+    return nullptr;
+  }
   const NodeInfo& node = position->second;
   const PeerKey key{node_id, node.incarnation,
                     get_owning_loop(shard_id, map.shards.size(), node.loop_count)};
@@ -170,6 +173,13 @@ Task<> ReplicationLoop::write_checkpoints() {
   }
   co_await get_store().flush_writes();
   shared_log_.finish_checkpoint(loop_index_);
+}
+
+void ReplicationLoop::close_log(Callback handle_closure) {
+  if (!is_recovered_) return;
+  for (ShardReplica* replica : replicas_) replica->write_stop_record();
+  log_writer_.close_log();
+  log_writer_.call_when_durable(std::move(handle_closure));
 }
 
 void ReplicationLoop::handle_durable_batches(size_t batch_count) {
@@ -331,6 +341,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 }
 
 void ReplicationLoop::fill_report(LoopReport& report) {
+  report.recovered_log_id = shared_log_.get_recovered_log_id();
   if (!get_view().has_map()) return;
   report.is_active |= !is_idle(get_time());
   report.is_disk_full = get_store().is_disk_full();

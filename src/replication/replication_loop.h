@@ -27,6 +27,8 @@ class ReplicationLoop final : public SharedLogListener {
   ~ReplicationLoop() override;
 
   void fill_report(LoopReport& report);
+  // Calls `handle_closure` once the loop's last records are durable, and never during recovery.
+  void close_log(Callback handle_closure);
   void handle_durable_batches(size_t batch_count) override;
   void start_checkpoint() override;
 
@@ -41,7 +43,8 @@ class ReplicationLoop final : public SharedLogListener {
 
   // Returns null if this loop has no replica of the shard.
   ShardReplica* find_replica(ShardId shard_id);
-  // Returns the link to the current process of `node_id`, or null if the map has no such peer.
+  // Returns the link to the current process of `node_id`, or null if the map has no such peer or it
+  // is abandoned.
   PeerLink* find_link(NodeId node_id, ShardId shard_id);
   uint64_t allocate_stream_id() { return ++last_stream_id_; }
 

@@ -9,11 +9,16 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kCloseTimeout = 500ms;
+constexpr Duration kClosePollInterval = 1ms;
+
 class WorkerReplicationService final : public ReplicationService {
  public:
   WorkerReplicationService(Runtime& runtime, std::vector<ReplicationLoopContext> loop_contexts,
                            const ReplicationOptions& options)
-      : shared_log_(runtime, options), copy_rate_limiter_(options.copy_bytes_per_second) {
+      : runtime_(runtime),
+        shared_log_(runtime, options),
+        copy_rate_limiter_(options.copy_bytes_per_second) {
     for (ReplicationLoopContext& context : loop_contexts) {
       loops_.push_back(std::make_unique<ReplicationLoop>(runtime, loops_.size(), std::move(context),
                                                          shared_log_, copy_rate_limiter_,
@@ -25,10 +30,25 @@ class WorkerReplicationService final : public ReplicationService {
     loops_[loop_index]->fill_report(report);
   }
 
+  Task<uint64_t> close_log() override {
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      runtime_.get_loop(index).post_callback(
+          [this, index] { loops_[index]->close_log([this] { ++closed_loop_count_; }); });
+    }
+    EventLoop& loop = runtime_.get_loop(0);
+    for (const TimePoint deadline = loop.get_time() + kCloseTimeout; loop.get_time() < deadline;) {
+      co_await loop.sleep_for(kClosePollInterval);
+      if (closed_loop_count_ == loops_.size()) co_return shared_log_.get_log_id();
+    }
+    co_return 0;
+  }
+
  private:
+  Runtime& runtime_;
   SharedLog shared_log_;
   CopyRateLimiter copy_rate_limiter_;
   std::atomic<size_t> pinned_byte_count_ = 0;
+  std::atomic<size_t> closed_loop_count_ = 0;
   std::vector<std::unique_ptr<ReplicationLoop>> loops_;
 };
 

@@ -94,23 +94,24 @@ class AsioRuntime : public ProcessRuntime {
     for (std::thread& thread : threads) thread.join();
     for (BlockingThreadPool& pool : pools_) pool.stop_threads();
     handshake_pool_.stop_threads();
-    shutdown_task_.reset();
     drop_queued_work();
     for (auto& loop : loops_) loop->destroy_spawned_tasks();
     drop_queued_work();
   }
   void request_stop() override { main_context_.stop(); }
-  void set_shutdown_task(Task<> task) override { shutdown_task_ = std::move(task); }
+  void set_shutdown_handler(std::function<Task<>(ShutdownMode)> handler) override {
+    shutdown_handler_ = std::move(handler);
+  }
 
  private:
   void wait_for_signal() {
     signals_.async_wait([this](const boost::system::error_code& /*error*/, int signal_number) {
       spdlog::info("stopping after signal {}", signal_number);
-      if (!shutdown_task_ || signal_number == SIGINT) return request_stop();
-      loops_[0]->post_callback([this, task = std::move(*shutdown_task_)]() mutable {
-        loops_[0]->spawn_task(run_shutdown_task(std::move(task)));
+      if (!shutdown_handler_) return request_stop();
+      const auto mode = signal_number == SIGINT ? ShutdownMode::kFast : ShutdownMode::kGraceful;
+      loops_[0]->post_callback([this, mode, handler = std::exchange(shutdown_handler_, nullptr)] {
+        loops_[0]->spawn_task(run_shutdown_task(handler(mode)));
       });
-      shutdown_task_.reset();
       wait_for_signal();
     });
   }
@@ -134,7 +135,7 @@ class AsioRuntime : public ProcessRuntime {
   // Runs on the thread that calls run_loops, and only waits for signals.
   boost::asio::io_context main_context_;
   boost::asio::signal_set signals_;
-  std::optional<Task<>> shutdown_task_;
+  std::function<Task<>(ShutdownMode)> shutdown_handler_;
 };
 
 }  // namespace

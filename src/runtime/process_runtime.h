@@ -43,9 +43,9 @@ class ProcessRuntime : public Runtime {
   virtual void run_loops() = 0;
   // Thread-safe. It may precede run_loops.
   virtual void request_stop() = 0;
-  // Runs `task` on loop 0 after SIGTERM, and stops when the task has ended or a second
-  // signal arrives. SIGINT stops without it. Call it before run_loops. The task must not throw.
-  virtual void set_shutdown_task(Task<> task) = 0;
+  // Runs `handler` on loop 0 after SIGTERM or SIGINT, and stops when its task has ended or a second
+  // signal arrives. Call it before run_loops. The task must not throw.
+  virtual void set_shutdown_handler(std::function<Task<>(ShutdownMode)> handler) = 0;
 };
 
 // Throws std::system_error if `options.data_directory` cannot be created.

@@ -8,6 +8,13 @@
 
 namespace tessera {
 
+enum class ShutdownMode : uint8_t {
+  // After SIGTERM: the role first moves its work to other nodes, or finishes it.
+  kGraceful,
+  // After SIGINT.
+  kFast,
+};
+
 // The environment of one node process. A role (Worker, Coordinator, Controller) is constructed on
 // one thread before the loops run, when it may call any loop's methods, and is destroyed after
 // they have stopped.

@@ -83,6 +83,10 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
 
 Worker::~Worker() = default;
 
-Task<> Worker::hand_over_primaries() { return components_->cluster_client->hand_over_primaries(); }
+Task<> Worker::prepare_exit(ShutdownMode mode) {
+  if (mode == ShutdownMode::kGraceful) co_await components_->cluster_client->hand_over_primaries();
+  const uint64_t log_id = co_await components_->replication->close_log();
+  if (log_id != 0) co_await components_->cluster_client->record_clean_stop(log_id);
+}
 
 }  // namespace tessera

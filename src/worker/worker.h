@@ -24,8 +24,9 @@ class Worker {
   Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options);
   ~Worker();
 
-  // Prepares an exit that clients do not notice: see ClusterClient. Run it on loop 0.
-  Task<> hand_over_primaries();
+  // Hands over the primaries if `mode` is graceful, and records a clean stop. The worker
+  // acknowledges no entry afterwards. Run it on loop 0.
+  Task<> prepare_exit(ShutdownMode mode);
 
  private:
   struct Components;

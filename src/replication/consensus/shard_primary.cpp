@@ -28,12 +28,13 @@ ShardPrimary::ShardPrimary(ReplicationLoop& loop, ShardReplica& replica,
   loop_.use_ceiling(0, loop_.get_time());
 }
 
-void ShardPrimary::append_membership(const std::vector<NodeId>& members) {
+void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block) {
   must_repeat_membership_ =
       !std::ranges::all_of(log_.get_members(replica_.get_commit_index()),
                            [&](NodeId node_id) { return contains_node(members, node_id); });
   proto::LogEntry entry;
   entry.mutable_members()->Add(members.begin(), members.end());
+  entry.set_lost_id_block(lost_id_block);
   replica_.append_local_entry(std::move(entry));
   update_followers();
   replicate_entries();
@@ -338,8 +339,9 @@ void ShardPrimary::change_membership() {
   bool has_learner = false;
   for (const NodeId node_id : replicas) {
     if (contains_node(members, node_id)) continue;
-    has_learner = true;
     const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+    if (follower != followers_.end() && follower->link == nullptr) continue;
+    has_learner = true;
     if (follower == followers_.end() ||
         (follower->match_index >= follower->catch_up_index &&
          follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
@@ -350,9 +352,10 @@ void ShardPrimary::change_membership() {
     }
   }
   // Members are removed only after their replacements have been added.
-  if (has_learner) return;
-  members.erase(std::ranges::find_if(
-      members, [&](NodeId node_id) { return !contains_node(replicas, node_id); }));
+  const auto surplus_member = std::ranges::find_if(
+      members, [&](NodeId node_id) { return !contains_node(replicas, node_id); });
+  if (has_learner || surplus_member == members.end()) return;
+  members.erase(surplus_member);
   unreported_membership_index_ = log_.get_last_index() + 1;
   append_membership(members);
 }

@@ -27,7 +27,7 @@ class ShardPrimary {
   // append_membership must follow, for the first entry of the epoch.
   ShardPrimary(ReplicationLoop& loop, ShardReplica& replica, EarlierLeases earlier_leases);
 
-  void append_membership(const std::vector<NodeId>& members);
+  void append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
   void replicate_entries();
   // Makes the followers equal to the members and the replicas of the placement.
@@ -68,7 +68,7 @@ class ShardPrimary {
   // One process of another replica.
   struct Follower {
     NodeId node_id = 0;
-    // Null if the cluster map does not list the node.
+    // Null if the cluster map does not list the node, or it is abandoned.
     PeerLink* link = nullptr;
     // Replaced when `next_index` moves back, which invalidates the appends in flight.
     uint64_t stream_id = 0;

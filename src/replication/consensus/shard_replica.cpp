@@ -31,7 +31,7 @@ const ShardPlacement& ShardReplica::get_placement() const {
 bool ShardReplica::is_lagging() const {
   const bool has_apply_backlog =
       is_apply_queued_ && loop_.get_memory_usage().unapplied_byte_count > kLaggingBacklogBytes;
-  return !is_current_ || is_behind_ || is_data_missing_ || has_apply_backlog ||
+  return log_status_ != LogStatus::kCaughtUp || data_status_.is_missing() || has_apply_backlog ||
          !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
 }
 
@@ -144,8 +144,8 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
   }
   if (takeover_ != nullptr) takeover_->handle_tick();
   advance_takeover();
-  if (is_removal_check_due && !is_appointed() && !is_copying_ &&
-      (log_.get_last_index() > 0 || is_data_missing_) &&
+  if (is_removal_check_due && !is_appointed() && !is_copying() &&
+      (log_.get_last_index() > 0 || data_status_.is_missing()) &&
       !contains_node(get_placement().replicas, loop_.get_local_node_id())) {
     if (PeerLink* link = loop_.find_link(get_placement().primary, shard_id_)) {
       link->enqueue_removal_query(*this);
@@ -155,13 +155,12 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
 
 void ShardReplica::advance_takeover() {
   if (takeover_ == nullptr) return;
-  const std::optional<std::vector<NodeId>> members = takeover_->advance_takeover();
-  if (!members) return;
-  is_current_ = true;
-  is_behind_ = false;
+  const std::optional<ShardTakeover::Result> result = takeover_->advance_takeover();
+  if (!result) return;
+  log_status_ = LogStatus::kCaughtUp;
   primary_ = std::make_unique<ShardPrimary>(loop_, *this, takeover_->get_earlier_leases());
   takeover_.reset();
-  primary_->append_membership(*members);
+  primary_->append_membership(result->members, result->lost_id_block);
 }
 
 void ShardReplica::handle_vote(PeerLink& link, const proto::ShardFence& fence,
@@ -180,8 +179,9 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_last_epoch(log_.get_last_epoch());
   for (const NodeId member : log_.get_latest_members()) vote.add_members(member);
   for (const NodeId member : log_.get_members(commit_index_)) vote.add_committed_members(member);
-  vote.set_is_current(is_current_);
-  vote.set_is_data_missing(is_data_missing_);
+  vote.set_is_current(is_current(log_status_));
+  vote.set_is_current_at_stop(log_status_ == LogStatus::kCurrentAtStop);
+  vote.set_is_data_missing(data_status_.is_missing());
   *vote.mutable_lease() = lease_history_.create_report(epoch_, loop_.get_time());
   return vote;
 }
@@ -191,7 +191,7 @@ void ShardReplica::handle_fence(const proto::ShardFence& fence, proto::ShardVote
   ++request_count_;
   raise_epoch(fence.epoch());
   vote = create_vote();
-  if (fence.epoch() != epoch_ || !fence.is_fetch() || is_data_missing_ ||
+  if (fence.epoch() != epoch_ || !fence.is_fetch() || data_status_.is_missing() ||
       entry_byte_count >= kMaxMessageEntryBytes) {
     return;
   }
@@ -220,9 +220,12 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
     const LogIndex last_index = append.previous_index() + append.entries_size();
     const bool is_accepted = accept_entries(append, sender_id);
     // A delayed append must not leave the replica of an idle shard marked as behind.
-    is_behind_ = commit_index_ < append.commit_index();
+    if (is_current(log_status_) ||
+        (is_accepted && append.completes_catch_up() && last_index >= removal_index_)) {
+      log_status_ =
+          commit_index_ < append.commit_index() ? LogStatus::kBehind : LogStatus::kCaughtUp;
+    }
     if (is_accepted) {
-      is_current_ |= append.completes_catch_up() && last_index >= removal_index_;
       set_replicated_index(append.replicated_index());
       return std::nullopt;
     }
@@ -232,16 +235,16 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
   rejection.set_last_index(log_.get_last_index());
   rejection.set_last_epoch(log_.get_last_epoch());
   rejection.set_commit_index(commit_index_);
-  rejection.set_is_copying(is_copying_);
+  rejection.set_is_copying(is_copying());
   return rejection;
 }
 
 bool ShardReplica::accept_entries(proto::ShardAppend& append, NodeId sender_id) {
-  if (is_copying_) return false;
+  if (is_copying()) return false;
   // The entries up to the base are committed, and so equal to the sender's.
   const bool is_match = append.previous_index() < log_.get_base_index() ||
                         log_.contains_entry(append.previous_index(), append.previous_epoch());
-  if (is_data_missing_ || (!is_match && append.is_log_start())) {
+  if (data_status_.is_missing() || (!is_match && append.is_log_start())) {
     if (PeerLink* link = loop_.find_link(sender_id, shard_id_)) start_copy(*link);
     return false;
   }
@@ -281,7 +284,7 @@ void ShardReplica::enqueue_apply() {
 
 void ShardReplica::apply_queued_entries(TimePoint deadline) {
   is_apply_queued_ = false;
-  if (is_data_missing_) return;
+  if (data_status_.is_missing()) return;
   apply_entries(deadline);
   if (log_.get_applied_index() < commit_index_) enqueue_apply();
   if (primary_ != nullptr) primary_->start_serving_if_ready();
@@ -294,6 +297,8 @@ void ShardReplica::apply_entries(TimePoint deadline) {
     const proto::LogEntry& entry = log_.get_entry(log_.get_applied_index());
     if (entry.members().empty()) {
       state_machine_->apply_entry(log_.get_applied_index(), entry.epoch(), entry.payload());
+    } else if (entry.lost_id_block() != 0) {
+      state_machine_->record_data_loss(entry.lost_id_block());
     }
     if (log_.get_applied_index() < commit_index_ && loop_.get_time() >= deadline) break;
   }

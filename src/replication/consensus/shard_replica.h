@@ -6,6 +6,7 @@
 #include <string>
 
 #include "replication/consensus/lease.h"
+#include "replication/consensus/replica_status.h"
 #include "replication/consensus/shard_primary.h"
 #include "replication/consensus/shard_takeover.h"
 #include "replication/log/shard_log.h"
@@ -42,6 +43,8 @@ class ShardReplica final : public Replica {
   Task<> recover_state(std::optional<std::string> encoded_checkpoint, std::string records);
   // Writes a checkpoint to the store unless nothing has changed since the last one.
   void write_checkpoint();
+  // Writes the last record of this process, which tells the next one whether the log is current.
+  void write_stop_record();
   // Replaces the data by a copy from `source`, unless a copy is running.
   void start_copy(PeerLink& source);
   // Deletes the data if `removal` is of this epoch and get_request_count is still `request_count`.
@@ -86,7 +89,7 @@ class ShardReplica final : public Replica {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] const ShardPlacement& get_placement() const;
-  [[nodiscard]] bool is_copying() const { return is_copying_; }
+  [[nodiscard]] bool is_copying() const { return data_status_.is_replacing(); }
   [[nodiscard]] bool is_appointed() const { return takeover_ != nullptr || primary_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return primary_ != nullptr && primary_->is_serving(); }
   [[nodiscard]] bool is_lagging() const;
@@ -134,16 +137,8 @@ class ShardReplica final : public Replica {
   LogIndex removal_index_ = 0;
   CatchUpTracker catch_up_tracker_{log_};
 
-  // The log has every entry that this worker has ever acknowledged and that can be committed. False
-  // from the start of the process until a catch-up: the disk can be old or empty.
-  bool is_current_ = false;
-  // The last append showed that committed entries are missing here.
-  bool is_behind_ = false;
-  // The store and the state machine are invalid until a copy ends. The log is kept, across restarts
-  // too: its membership can be a takeover's only reference to the replicas that have the data.
-  bool is_data_missing_ = false;
-  // A copy or a deletion is running, during which no entries are accepted.
-  bool is_copying_ = false;
+  LogStatus log_status_ = LogStatus::kUnverified;
+  DataStatus data_status_;
   bool needs_checkpoint_ = false;
   bool is_apply_queued_ = false;
 

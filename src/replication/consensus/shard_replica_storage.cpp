@@ -71,8 +71,8 @@ std::string ShardReplica::encode_checkpoint() {
   checkpoint.set_version(kCheckpointVersion);
   checkpoint.set_sequence(record_sequence_);
   checkpoint.set_epoch(epoch_);
-  checkpoint.set_is_data_missing(is_data_missing_);
-  if (!is_data_missing_) checkpoint.set_state(state_machine_->save_state());
+  checkpoint.set_is_data_missing(data_status_.is_missing());
+  if (!data_status_.is_missing()) checkpoint.set_state(state_machine_->save_state());
   *checkpoint.mutable_base() = log_.describe_applied_entry();
   log_.lend_entries(log_.get_applied_index() + 1, std::numeric_limits<size_t>::max(),
                     *checkpoint.mutable_entries());
@@ -87,6 +87,19 @@ std::string ShardReplica::encode_checkpoint() {
 
 void ShardReplica::write_checkpoint() {
   if (needs_checkpoint_) store_checkpoint(encode_checkpoint());
+}
+
+void ShardReplica::write_stop_record() {
+  const auto& nodes = loop_.get_view().get_map().nodes;
+  const auto local_node = nodes.find(loop_.get_local_node_id());
+  proto::LogRecord record;
+  record.set_sequence(++record_sequence_);
+  record.set_epoch(epoch_);
+  record.set_is_current_at_stop(is_current(log_status_) ||
+                                (log_status_ == LogStatus::kCurrentAtStop &&
+                                 local_node != nodes.end() && local_node->second.has_verified_log));
+  loop_.get_log_writer().write_record(shard_id_, record);
+  needs_checkpoint_ = true;
 }
 
 void ShardReplica::store_checkpoint(std::string_view encoded) {
@@ -132,16 +145,16 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
 }
 
 Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
-  is_data_missing_ = checkpoint.is_data_missing();
+  if (checkpoint.is_data_missing()) data_status_.mark_missing();
   record_sequence_ = checkpoint.sequence();
   epoch_ = checkpoint.epoch();
   log_.install_base(checkpoint.base());
   commit_index_ = log_.get_applied_index();
   for (proto::LogEntry& entry : *checkpoint.mutable_entries()) log_.append_entry(std::move(entry));
   // An empty store is the valid state of an empty log.
-  if (is_data_missing_ && log_.get_last_index() == 0) {
+  if (data_status_.is_missing() && log_.get_last_index() == 0) {
     co_await loop_.get_store().clear_shard(shard_id_);
-    is_data_missing_ = false;
+    data_status_.mark_valid();
   }
   state_machine_->restore_state(checkpoint.state());
 }
@@ -168,6 +181,7 @@ void ShardReplica::replay_record(proto::LogRecord record) {
   }
   needs_checkpoint_ = true;
   epoch_ = record.epoch();
+  log_status_ = record.is_current_at_stop() ? LogStatus::kCurrentAtStop : LogStatus::kUnverified;
   if (record.first_index() == 0) return;
   if (record.first_index() <= commit_index_ || record.first_index() > log_.get_last_index() + 1) {
     throw CorruptionError(fmt::format("log record {} starts at index {}; expected {} to {}",
@@ -181,23 +195,25 @@ void ShardReplica::replay_record(proto::LogRecord record) {
 
 std::optional<std::pair<proto::LogBase, std::string>> ShardReplica::save_state_for_copy(
     LogIndex commit_index, Epoch commit_epoch) {
-  if (is_data_missing_ || is_copying_) return std::nullopt;
+  if (data_status_.is_missing() || is_copying()) return std::nullopt;
   if (log_.contains_entry(commit_index, commit_epoch)) raise_commit_index(commit_index);
   if (log_.get_applied_index() < commit_index) return std::nullopt;
   return std::pair(log_.describe_applied_entry(), state_machine_->save_state());
 }
 
 Task<> ShardReplica::mark_data_missing() {
-  if (is_data_missing_) co_return;
+  if (data_status_.is_missing()) co_return;
   co_await state_machine_->detach_readers();
-  is_data_missing_ = true;
+  data_status_.mark_missing();
   state_machine_->restore_state({});
   co_await write_replacement({});
   co_await wait_until_durable(loop_);
 }
 
 void ShardReplica::start_copy(PeerLink& source) {
-  if (!std::exchange(is_copying_, true)) loop_.get_event_loop().spawn_task(copy_shard(source));
+  if (is_copying()) return;
+  data_status_.start_replacement();
+  loop_.get_event_loop().spawn_task(copy_shard(source));
 }
 
 // Discarding the data loses nothing. A copy starts only if a committed entry is missing here, so a
@@ -218,10 +234,10 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
     log_.install_base(copy->base);
     commit_index_ = log_.get_applied_index();
     state_machine_->restore_state(std::exchange(copy->state, {}));
-    is_data_missing_ = false;
+    data_status_.mark_valid();
     co_await write_replacement(std::move(copy->replacement));
   }
-  is_copying_ = false;
+  data_status_.finish_replacement();
   if (takeover_ != nullptr) takeover_->handle_copy_end(source);
   advance_takeover();
 }
@@ -230,15 +246,15 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
 // counts on what the replica has acknowledged.
 void ShardReplica::handle_removal(const proto::ReplicaRemoval& removal, uint64_t request_count) {
   if (removal.epoch() != epoch_ || request_count != request_count_ || is_appointed() ||
-      is_copying_ || contains_node(get_placement().replicas, loop_.get_local_node_id())) {
+      is_copying() || contains_node(get_placement().replicas, loop_.get_local_node_id())) {
     return;
   }
   loop_.get_event_loop().spawn_task(delete_data(removal.index()));
 }
 
 Task<> ShardReplica::delete_data(LogIndex removal_index) {
-  is_copying_ = true;
-  is_current_ = false;
+  data_status_.start_replacement();
+  log_status_ = LogStatus::kUnverified;
   removal_index_ = removal_index;
   co_await mark_data_missing();
   // A log that starts at index 1 matches the empty base, which would keep its entries.
@@ -246,11 +262,11 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   log_.install_base({});
   commit_index_ = 0;
   co_await loop_.get_store().clear_shard(shard_id_);
-  is_data_missing_ = false;
+  data_status_.mark_valid();
   proto::ReplicaReplacement deletion;
   deletion.set_clears_store(true);
   co_await write_replacement(std::move(deletion));
-  is_copying_ = false;
+  data_status_.finish_replacement();
   advance_takeover();
 }
 

@@ -22,7 +22,7 @@ ShardTakeover::ShardTakeover(ReplicationLoop& loop, ShardReplica& replica)
   earlier_leases_.add_report(replica.create_vote().lease(), loop.get_time());
 }
 
-std::optional<std::vector<NodeId>> ShardTakeover::advance_takeover() {
+std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
   const proto::ShardVote local_vote = replica_.create_vote();
   const proto::ShardVote* best_vote = &local_vote;
   Voter* best_voter = nullptr;
@@ -43,14 +43,21 @@ std::optional<std::vector<NodeId>> ShardTakeover::advance_takeover() {
   all_nodes.insert(all_nodes.end(), best_vote->committed_members().begin(),
                    best_vote->committed_members().end());
   request_votes(all_nodes);
-  if (!has_quorum(members, all_nodes, local_vote) || replica_.is_copying()) return std::nullopt;
+  std::optional<Result> result = count_votes(std::move(members), all_nodes, local_vote);
+  if (!result || replica_.is_copying()) return std::nullopt;
+  // Not even an operator can turn an existing shard into a new one.
+  if (result->lost_id_block != 0 && best_vote->last_index() == 0) return std::nullopt;
 
   // A replica whose data is missing lacks a committed entry, so it is never the best of a quorum.
   if (best_voter == nullptr) {
     if (local_vote.is_data_missing() || replica_.get_unsynced_record_count() > 0) {
       return std::nullopt;
     }
-    return members;
+    if (result->lost_id_block != 0) {
+      spdlog::warn("shard {} continues after entry {} without its abandoned replicas",
+                   replica_.get_shard_id(), local_vote.last_index());
+    }
+    return result;
   }
   if (fetch_source_ != best_voter->link) {
     fetch_source_ = best_voter->link;
@@ -81,8 +88,14 @@ void ShardTakeover::send_fence(Voter& voter, bool is_fetch) {
   voter.link->enqueue_fence(replica_, fence);
 }
 
-bool ShardTakeover::has_quorum(MemberList members, MemberList all_nodes,
-                               const proto::ShardVote& local_vote) const {
+const NodeInfo* ShardTakeover::find_node(NodeId node_id) const {
+  const auto& nodes = loop_.get_view().get_map().nodes;
+  const auto position = nodes.find(node_id);
+  return position == nodes.end() ? nullptr : &position->second;
+}
+
+std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
+    std::vector<NodeId> members, MemberList all_nodes, const proto::ShardVote& local_vote) const {
   const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
     if (node_id == loop_.get_local_node_id()) return &local_vote;
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
@@ -90,9 +103,20 @@ bool ShardTakeover::has_quorum(MemberList members, MemberList all_nodes,
   };
   const size_t current_count = std::ranges::count_if(members, [&](NodeId node_id) {
     const proto::ShardVote* vote = find_vote(node_id);
-    return vote != nullptr && vote->is_current();
+    return vote != nullptr && (vote->is_current() || (vote->is_current_at_stop() &&
+                                                      find_node(node_id)->has_verified_log));
   });
-  return current_count > members.size() / 2 || std::ranges::all_of(all_nodes, find_vote);
+  Result result{.members = std::move(members)};
+  if (current_count > result.members.size() / 2) return result;
+  for (const NodeId node_id : all_nodes) {
+    if (find_vote(node_id) != nullptr) continue;
+    const NodeInfo* node = find_node(node_id);
+    if (node == nullptr || !node->is_abandoned) return std::nullopt;
+    result.lost_id_block = std::max(result.lost_id_block, node->lost_id_block);
+    std::erase(result.members, node_id);
+  }
+  if (result.members.empty()) result.members = {loop_.get_local_node_id()};
+  return result;
 }
 
 void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {

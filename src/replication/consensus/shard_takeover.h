@@ -19,13 +19,21 @@ namespace tessera {
 // - All members. A committed entry was on a majority of disks, one of which is assumed to have
 //   survived. This includes the replicas of the placement, since an old disk can name an old
 //   membership, and the last committed membership, under which later epochs can have committed.
+//
+// A forced takeover has the votes of all of those that are not abandoned. It can lose entries.
 class ShardTakeover {
  public:
+  struct Result {
+    std::vector<NodeId> members;
+    // Of LogEntry; 0 unless the takeover is forced.
+    uint64_t lost_id_block = 0;
+  };
+
   ShardTakeover(ReplicationLoop& loop, ShardReplica& replica);
 
-  // Sends the requests that are due. Returns the membership once the local log is the adopted one
+  // Sends the requests that are due. Returns a result once the local log is the adopted one
   // and is durable.
-  std::optional<std::vector<NodeId>> advance_takeover();
+  std::optional<Result> advance_takeover();
   // `vote` is null if the request failed.
   void handle_vote(PeerLink& link, proto::ShardVote* vote);
   void handle_copy_end(PeerLink& source);
@@ -35,7 +43,7 @@ class ShardTakeover {
 
  private:
   struct Voter {
-    // Null if the cluster map does not list the node.
+    // Null if the cluster map does not list the node, or it is abandoned.
     PeerLink* link = nullptr;
     std::optional<proto::ShardVote> vote;
     bool is_request_pending = false;
@@ -45,8 +53,10 @@ class ShardTakeover {
 
   void request_votes(MemberList nodes);
   void send_fence(Voter& voter, bool is_fetch);
-  [[nodiscard]] bool has_quorum(MemberList members, MemberList all_nodes,
-                                const proto::ShardVote& local_vote) const;
+  [[nodiscard]] const NodeInfo* find_node(NodeId node_id) const;
+  // Returns nothing unless the votes suffice to adopt a log with `members`.
+  [[nodiscard]] std::optional<Result> count_votes(std::vector<NodeId> members, MemberList all_nodes,
+                                                  const proto::ShardVote& local_vote) const;
 
   ReplicationLoop& loop_;
   ShardReplica& replica_;

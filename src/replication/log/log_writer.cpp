@@ -54,7 +54,13 @@ Duration LogWriter::sample_sync_delay(EventLoop& loop) {
 
 void LogWriter::submit_batch() {
   if (!std::exchange(is_batch_open_, false)) return;
-  shared_log_.submit_batch(loop_index_, std::exchange(records_, {}), ceiling_);
+  std::string records = std::exchange(records_, {});
+  if (!is_closed_) shared_log_.submit_batch(loop_index_, std::move(records), ceiling_);
+}
+
+void LogWriter::close_log() {
+  submit_batch();
+  is_closed_ = true;
 }
 
 void LogWriter::handle_durable_batches(size_t batch_count) {

@@ -26,6 +26,8 @@ class LogWriter {
   Duration sample_sync_delay(EventLoop& loop);
 
   void submit_batch();
+  // Submits the last batch. Later records never become durable, so nothing acknowledges them.
+  void close_log();
   void handle_durable_batches(size_t batch_count);
 
  private:
@@ -43,6 +45,7 @@ class LogWriter {
   Timestamp ceiling_;
   Timestamp durable_ceiling_;
   bool is_batch_open_ = false;
+  bool is_closed_ = false;
   uint64_t opened_batch_count_ = 0;
   uint64_t durable_batch_count_ = 0;
   std::deque<Waiter> waiters_;

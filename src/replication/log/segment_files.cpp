@@ -28,6 +28,10 @@ std::string SegmentFiles::Segment::get_path() const {
   return fmt::format("{}/{:020}.{}.segment", kLogDirectory, number, salt);
 }
 
+uint64_t SegmentFiles::Segment::compute_frame_id(uint64_t frame_sequence) const {
+  return XXH3_64bits_withSeed(&frame_sequence, sizeof(frame_sequence), salt);
+}
+
 SegmentFiles::SegmentFiles(FileSystem& file_system, const ReplicationOptions& options,
                            uint64_t random_seed, RecoveredLog& recovered)
     : file_system_(file_system),
@@ -78,6 +82,7 @@ void SegmentFiles::recover_segment(const Segment& segment, RecoveredLog& recover
                                         last_frame_sequence_ + 1));
     }
     last_frame_sequence_ = frame.sequence;
+    recovered.frame_id = segment.compute_frame_id(frame.sequence);
     recovered.timestamp_ceiling = std::max(recovered.timestamp_ceiling, frame.timestamp_ceiling);
     split_records(frame.body, [&](ShardId shard_id, std::string_view record) {
       recovered.shard_records[shard_id] += record;
@@ -97,7 +102,8 @@ SegmentFiles::WriteResult SegmentFiles::write_frame(std::span<const std::string>
                frame_buffer_);
   current_file_->write_at(write_offset_, frame_buffer_);
   current_file_->sync_data();
-  const WriteResult result{current_segment_.number, frame_buffer_.size()};
+  const WriteResult result{current_segment_.number, frame_buffer_.size(),
+                           current_segment_.compute_frame_id(last_frame_sequence_)};
   write_offset_ += result.byte_count;
   if (frame_buffer_.capacity() > kMaxRetainedBufferSize) std::string().swap(frame_buffer_);
   return result;

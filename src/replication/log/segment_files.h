@@ -19,6 +19,8 @@ struct RecoveredLog {
   std::vector<std::string> shard_records;
   Timestamp timestamp_ceiling = 0;
   size_t file_byte_count = 0;
+  // Of the last frame, or 0.
+  uint64_t frame_id = 0;
 };
 
 // The files of the shared log. Frames overwrite prewritten or recycled files, so that a sync does
@@ -34,6 +36,8 @@ class SegmentFiles {
   struct WriteResult {
     uint64_t segment_number = 0;
     size_t byte_count = 0;
+    // No other frame has it, even in a log that continues an older image of this one.
+    uint64_t frame_id = 0;
   };
   // Writes and syncs one frame. A full segment grows until a spare file is available.
   WriteResult write_frame(std::span<const std::string> body_parts, Timestamp timestamp_ceiling);
@@ -48,6 +52,7 @@ class SegmentFiles {
     uint64_t number = 0;
     uint64_t salt = 0;
     [[nodiscard]] std::string get_path() const;
+    [[nodiscard]] uint64_t compute_frame_id(uint64_t frame_sequence) const;
   };
 
   void recover_segments(RecoveredLog& recovered);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/corruption_error.h"
-
 #include "common/metrics.h"
 
 namespace tessera {
@@ -19,9 +18,6 @@ void record_frame(uint64_t byte_count, std::chrono::duration<double> duration) {
   byte_counter.Increment(static_cast<double>(byte_count));
   histogram.Observe(duration.count());
 }
-
-}  // namespace
-namespace {
 
 // A frame takes no further batch once it has this size, which bounds the latency of one sync.
 constexpr size_t kTargetFrameSize = size_t{4} << 20;
@@ -72,6 +68,7 @@ void SharedLog::write_batches() {
 
     const auto start_time = std::chrono::steady_clock::now();
     const SegmentFiles::WriteResult result = files_.write_frame(body_parts, timestamp_ceiling);
+    frame_id_ = result.frame_id;
     record_frame(result.byte_count, std::chrono::steady_clock::now() - start_time);
     for (size_t loop_index = 0; loop_index < listeners_.size(); ++loop_index) {
       const size_t batch_count = std::exchange(batch_counts[loop_index], 0);

@@ -36,6 +36,9 @@ class SharedLog {
   // Returns the encoded records of `shard_id` that were on disk at startup. Once per shard.
   std::string take_recovered_records(ShardId shard_id);
   [[nodiscard]] Timestamp get_recovered_ceiling() const { return recovered_.timestamp_ceiling; }
+  // These return the id of the last durable frame, at startup and now, or 0 without one.
+  [[nodiscard]] uint64_t get_recovered_log_id() const { return recovered_.frame_id; }
+  [[nodiscard]] uint64_t get_log_id() const { return frame_id_; }
 
   // Makes `records` and `timestamp_ceiling` durable, atomically. Call it on loop `loop_index`.
   void submit_batch(size_t loop_index, std::string records, Timestamp timestamp_ceiling);
@@ -62,6 +65,7 @@ class SharedLog {
   RecoveredLog recovered_;
   SegmentFiles files_;
   std::vector<SharedLogListener*> listeners_;
+  std::atomic<uint64_t> frame_id_ = recovered_.frame_id;
 
   std::mutex mutex_;
   std::deque<Batch> waiting_batches_;

@@ -16,6 +16,8 @@ class ShardSet::StateMachine final : public ShardStateMachine {
     if (primary_) primary_->report_applied(index);
   }
 
+  void record_data_loss(uint64_t lost_id_block) override { state_.record_data_loss(lost_id_block); }
+
   std::string save_state() override { return state_.save_state(); }
   [[nodiscard]] size_t get_transient_state_size() const override {
     return state_.count_prepared_bytes();

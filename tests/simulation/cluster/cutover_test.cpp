@@ -158,7 +158,8 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
 // Does what SIGTERM does, and returns its duration.
 Duration stop_worker(CutoverCluster& cluster, SimulatedCluster::WorkerNode& worker) {
   const Duration start_time = cluster.simulator.get_elapsed_time();
-  cluster.simulator.run_task(worker.process.get_loop(0), worker.role->hand_over_primaries());
+  cluster.simulator.run_task(worker.process.get_loop(0),
+                             worker.role->prepare_exit(ShutdownMode::kGraceful));
   worker.process.crash_process();
   return cluster.simulator.get_elapsed_time() - start_time;
 }

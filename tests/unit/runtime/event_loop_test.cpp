@@ -178,7 +178,7 @@ Task<> set_flag(bool& flag) {
 TEST(ProcessRuntime, RunsShutdownTaskAfterSignal) {
   const auto runtime = create_process_runtime({});
   bool has_shut_down = false;
-  runtime->set_shutdown_task(set_flag(has_shut_down));
+  runtime->set_shutdown_handler([&](ShutdownMode) { return set_flag(has_shut_down); });
   runtime->get_loop(0).post_callback([] { std::raise(SIGTERM); });
   runtime->run_loops();
   EXPECT_TRUE(has_shut_down);

@@ -149,11 +149,13 @@ void DecisionLog::save_state(proto::SavedShardState& state) const {
   *state.mutable_recent_decisions() = encode_batch(recent_decisions_);
   state.mutable_commit_barrier_ids()->Assign(barrier_ids_.begin(), barrier_ids_.end());
   for (const auto& [block, mark] : expiry_marks_) state.add_expiry_marks(mark);
+  state.set_lost_id_block(lost_id_block_);
 }
 
 void DecisionLog::restore_state(const proto::SavedShardState& state) {
   recent_decisions_ = decode_batch(state.recent_decisions());
   barrier_ids_ = {state.commit_barrier_ids().begin(), state.commit_barrier_ids().end()};
+  lost_id_block_ = state.lost_id_block();
   expiry_marks_.clear();
   for (const TransactionId mark : state.expiry_marks()) expiry_marks_[get_id_block(mark)] = mark;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -30,6 +31,9 @@ class DecisionLog {
   }
   // True if a commit of `id` can have been deleted.
   [[nodiscard]] bool is_expired(TransactionId id) const;
+  void record_data_loss(uint64_t id_block) { lost_id_block_ = std::max(lost_id_block_, id_block); }
+  // True if a commit of `id` can have been lost with abandoned replicas.
+  [[nodiscard]] bool is_lost(TransactionId id) const { return get_id_block(id) <= lost_id_block_; }
   // Finds every unexpired commit that was recorded before the call. This object may be destroyed
   // while this task, or the next one, is suspended.
   [[nodiscard]] Task<std::optional<Timestamp>> find_commit(TransactionId id) const;
@@ -49,6 +53,8 @@ class DecisionLog {
   absl::btree_set<TransactionId> barrier_ids_;
   // Maps an id block to its highest expired id.
   absl::btree_map<uint64_t, TransactionId> expiry_marks_;
+  // No transaction has an id of block 0.
+  uint64_t lost_id_block_ = 0;
 };
 
 }  // namespace tessera

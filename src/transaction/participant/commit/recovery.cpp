@@ -48,7 +48,8 @@ bool is_final(const proto::TransactionStatus& status) {
          status.code() != proto::TransactionStatus::IN_PROGRESS;
 }
 
-// `status` is final. No participant is prepared for a commit that has expired.
+// `status` is final. No participant is prepared for a commit that has expired. One that was lost
+// with abandoned replicas is presumed to have aborted.
 TransactionOutcome get_outcome(const proto::TransactionStatus& status) {
   return status.code() == proto::TransactionStatus::COMMITTED
              ? TransactionOutcome::make_commit(status.commit_timestamp())

@@ -52,7 +52,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
     }
     if (had_barrier) {
       if (const auto transaction = locks_.find_transaction(id)) abort_transaction(*transaction);
-      co_return make_status(state_.get_decisions().is_expired(id)
+      co_return make_status(state_.get_decisions().is_expired(id) ||
+                                    state_.get_decisions().is_lost(id)
                                 ? proto::TransactionStatus::EXPIRED
                                 : proto::TransactionStatus::ABORTED);
     }

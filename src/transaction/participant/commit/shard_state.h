@@ -75,6 +75,7 @@ class ShardState {
   // entry, or the commit vote of every shard, is durable. That makes these writes part of every
   // future of this shard.
   void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
+  void record_data_loss(uint64_t lost_id_block) { decisions_.record_data_loss(lost_id_block); }
   [[nodiscard]] std::string save_state() const;
   [[nodiscard]] size_t count_prepared_bytes() const;
   void restore_state(std::string_view bytes);

@@ -1,0 +1,79 @@
+#include "controller/abandonment.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+// Outlasts every lease that the worker has granted or held, counted from its last heartbeat.
+constexpr Duration kLeaseExpiryDelay = 3s;
+// Covers the id blocks that were allocated after the last heartbeats.
+constexpr uint64_t kIdBlockMargin = 1024;
+
+bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) {
+  return std::ranges::count(shard.replicas(), node_id) > 0;
+}
+
+}  // namespace
+
+bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
+  if (worker.is_alive()) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(worker "{}" is running)",
+                   worker.name());
+  }
+  ClusterState& state = change.next;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    if (std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
+          return id == worker.id() || change.get_node(id).is_abandoned();
+        })) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())
+          .with_hint("Start the worker, or restore a backup into a new cluster.");
+    }
+  }
+  if (change.monitor.get_heartbeat_age(worker) < kLeaseExpiryDelay) return false;
+  state.max_id_block =
+      std::max(state.max_id_block, change.monitor.get_reported_maxima().id_block) + kIdBlockMargin;
+  worker.set_is_abandoned(true);
+  proto::WorkerAbandonment& abandonment = *worker.mutable_abandonment();
+  abandonment.set_map_version(state.version);
+  abandonment.set_max_epoch(state.max_epoch);
+  abandonment.set_max_id_block(state.max_id_block);
+  change.mark_changed(worker);
+  spdlog::warn("abandoning the data of {}", worker.name());
+  return true;
+}
+
+bool has_abandoned_data(const proto::ClusterNodeRecord& node,
+                        const proto::NodeHeartbeatRequest& heartbeat) {
+  // A worker saves its map before it writes its log, and an abandoned process gets no later map.
+  return heartbeat.max_map_version() < node.abandonment().map_version() &&
+         (heartbeat.max_map_version() > 0 || heartbeat.recovered_log_id() != 0);
+}
+
+bool needs_forced_takeover(const StateChange& change, const proto::ClusterShardRecord& shard) {
+  return change.monitor.is_stalled(change.get_node(shard.primary()), shard.id()) &&
+         std::ranges::any_of(shard.replicas(), [&](NodeId id) {
+           const proto::ClusterNodeRecord& node = change.get_node(id);
+           return node.is_abandoned() && shard.epoch() <= node.abandonment().max_epoch();
+         });
+}
+
+void readmit_abandoned_workers(StateChange& change) {
+  for (auto& [id, node] : change.next.nodes) {
+    if (!node.is_abandoned() || is_abandoned_process(node)) continue;
+    if (std::ranges::any_of(change.next.shards, [&](const proto::ClusterShardRecord& shard) {
+          return has_replica(shard, id) &&
+                 !change.monitor.is_serving(change.get_node(shard.primary()), shard);
+        })) {
+      continue;
+    }
+    node.set_is_abandoned(false);
+    change.mark_changed(node);
+    spdlog::info("{} has returned without its abandoned data", node.name());
+  }
+}
+
+}  // namespace tessera

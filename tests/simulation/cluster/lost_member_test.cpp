@@ -1,0 +1,239 @@
+// Shards that cannot get all their members back: clean stops, and the abandonment of workers.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "metadata/admin_client.h"
+#include "simulation/cluster/scenario_cluster.h"
+#include "worker/worker.h"
+
+namespace tessera {
+namespace {
+
+using testing::HasSubstr;
+
+// Each of the three workers has a replica of every shard.
+class LostMember : public testing::Test, public ScenarioCluster {
+ protected:
+  struct DiskImage {
+    SimulatedDisk::Image files;
+    SimulatedKeyValueStore store{1};
+  };
+
+  WorkerNode& find_worker(const SimulatedProcess& process) {
+    return *std::ranges::find(workers, &process, [](WorkerNode& node) { return &node.process; });
+  }
+  DiskImage save_disk(WorkerNode& worker) {
+    return {worker.process.get_disk().save_image(), worker.key_value_store};
+  }
+  void restart_with_disk(WorkerNode& worker, const DiskImage& image) {
+    worker.process.crash_process();
+    worker.process.get_disk().restore_image(image.files);
+    worker.key_value_store = image.store;
+    worker.process.restart_process();
+  }
+  void stop_cleanly(WorkerNode& worker) {
+    simulator.run_task(worker.process.get_loop(0), worker.role->prepare_exit(ShutdownMode::kFast));
+    worker.process.crash_process({.is_power_loss = true});
+  }
+  // Returns the error message, or an empty string.
+  std::string abandon_worker(WorkerNode& worker) {
+    proto::AdminRequest request;
+    request.set_kind(proto::AdminRequest::ABANDON_WORKER);
+    request.set_node_name(worker.process.get_name());
+    try {
+      simulator.run_task(
+          operator_process.get_loop(0),
+          run_admin_request(operator_server.get_node(0), request,
+                            {.controller_addresses = {"controller0:1", "controller1:1"}}));
+      return "";
+    } catch (const SqlError& error) {
+      return error.message;
+    }
+  }
+  std::string read_balance_once() {
+    simulator.run_for(5s);
+    return run_query(open_client(*this), make_balance_query(account));
+  }
+  // Returns the id of a transaction that makes a deposit and ends with `last_command`.
+  std::string run_deposit(const std::string& last_command = "COMMIT") {
+    SqlClient& client = open_client(*this);
+    std::string id = run_query(client, "BEGIN;" + make_deposit(account) + "SELECT txid_current()");
+    EXPECT_EQ(run_query(client, last_command), "");
+    return id;
+  }
+  std::string get_status(const std::string& id) {
+    return run_with_retries(fmt::format("SELECT txid_status({})", id));
+  }
+  // Commits a deposit without `survivor`, and loses the two workers that have it.
+  std::string lose_deposit() {
+    survivor.process.crash_process();
+    simulator.run_for(1s);
+    std::string id = run_deposit();
+    first.process.crash_process();
+    second.process.crash_process();
+    survivor.process.restart_process();
+    simulator.run_for(2s);
+    return id;
+  }
+
+  const Account& account = accounts[0];
+  WorkerNode& first = find_worker(*account.primary);
+  WorkerNode& second = find_worker(*account.followers[0]);
+  WorkerNode& survivor = find_worker(*account.followers[1]);
+  SimulatedProcess& operator_process = simulator.add_process("operator");
+  RpcServer& operator_server =
+      operator_process.own_object(create_rpc_server(operator_process, "", "tessera"));
+};
+
+TEST_F(LostMember, CleanlyStoppedMajorityServes) {
+  run_deposit();
+  for (WorkerNode& worker : workers) stop_cleanly(worker);
+  second.process.restart_process();
+  simulator.run_for(1s);
+  // It has had no chance to catch up.
+  stop_cleanly(second);
+  second.process.restart_process();
+  survivor.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(LostMember, CleanStopDoesNotVerifyAnOlderDisk) {
+  stop_cleanly(second);
+  const DiskImage image = save_disk(second);
+  second.process.restart_process();
+  simulator.run_for(1s);
+  stop_cleanly(survivor);
+  run_deposit();
+  first.process.crash_process();
+  for (const bool is_clean : {true, false}) {
+    if (is_clean) stop_cleanly(second);
+    restart_with_disk(second, image);
+    start_process(survivor.process);
+    EXPECT_EQ(read_balance_once(), "error 40001");
+  }
+  first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(LostMember, StartDeletesTheRecordOfACleanStop) {
+  stop_cleanly(second);
+  const DiskImage image = save_disk(second);
+  second.process.restart_process();
+  simulator.run_for(1s);
+  stop_cleanly(survivor);
+  run_deposit();
+  first.process.crash_process();
+  restart_with_disk(second, image);
+  survivor.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+TEST_F(LostMember, CleanStopDoesNotVerifyAReplicaThatWasNotCurrent) {
+  const DiskImage image = save_disk(second);
+  stop_cleanly(survivor);
+  run_deposit();
+  first.process.crash_process();
+  restart_with_disk(second, image);
+  simulator.run_for(1s);
+  stop_cleanly(second);
+  second.process.restart_process();
+  survivor.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+TEST_F(LostMember, ClosedLogAcknowledgesNothing) {
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  simulator.run_task(second.process.get_loop(0), second.role->prepare_exit(ShutdownMode::kFast));
+  const Reply reply = start_query(open_client(*this), make_deposit(account));
+  simulator.run_for(1s);
+  EXPECT_NE(*reply, "");
+}
+
+TEST_F(LostMember, AbandonmentOfAMinorityLosesNothing) {
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  const std::string id = run_deposit();
+  for (WorkerNode& worker : workers) worker.process.crash_process({.is_power_loss = true});
+  second.process.restart_process();
+  survivor.process.restart_process();
+  ASSERT_EQ(read_balance_once(), "error 40001");
+  EXPECT_THAT(abandon_worker(second), HasSubstr("is running"));
+  ASSERT_EQ(abandon_worker(first), "");
+  EXPECT_EQ(read_balance_once(), "1");
+  EXPECT_EQ(get_status(id), "committed");
+}
+
+TEST_F(LostMember, AbandonmentReportsLostCommitsAsUnknown) {
+  const std::string kept_id = run_deposit();
+  simulator.run_for(1s);
+  const std::string lost_id = lose_deposit();
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(read_balance_once(), "error 40001");
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(read_balance_once(), "1");
+  EXPECT_EQ(get_status(kept_id), "committed");
+  EXPECT_EQ(get_status(lost_id), "");
+  EXPECT_EQ(get_status(run_deposit("ROLLBACK")), "aborted");
+
+  // The copies take the record of the loss with them.
+  restart_with_disk(first, {});
+  restart_with_disk(second, {});
+  simulator.run_for(10s);
+  survivor.process.crash_process();
+  EXPECT_EQ(read_balance_once(), "1");
+  EXPECT_EQ(get_status(lost_id), "");
+}
+
+TEST_F(LostMember, AbandonmentRevivesARunningPrimary) {
+  run_deposit();
+  second.process.crash_process();
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(abandon_worker(survivor), "");
+  EXPECT_EQ(read_balance_once(), "1");
+  first.process.crash_process();
+  simulator.run_for(2s);
+  EXPECT_THAT(abandon_worker(first), HasSubstr("last replica"));
+}
+
+TEST_F(LostMember, AbandonedDataCannotReturn) {
+  lose_deposit();
+  const DiskImage image = save_disk(first);
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  for (const bool has_old_disk : {true, false, true}) {
+    restart_with_disk(first, has_old_disk ? image : DiskImage());
+    simulator.run_for(5s);
+    EXPECT_EQ(first.process.is_running(), !has_old_disk);
+  }
+  restart_with_disk(first, {});
+  EXPECT_EQ(read_balance_once(), "0");
+}
+
+TEST_F(LostMember, AbandonedProcessCannotResume) {
+  first.process.pause_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(first), "");
+  first.process.resume_process();
+  simulator.run_for(2s);
+  EXPECT_THAT(first.process.get_termination_reason(), HasSubstr("abandoned"));
+}
+
+TEST_F(LostMember, EmptyReplacementsDoNotHideTheLoss) {
+  const std::string lost_id = lose_deposit();
+  survivor.process.crash_process();
+  for (WorkerNode* worker : {&first, &second}) {
+    ASSERT_EQ(abandon_worker(*worker), "");
+    restart_with_disk(*worker, {});
+  }
+  simulator.run_for(2s);
+  survivor.process.restart_process();
+  ASSERT_EQ(read_balance_once(), "0");
+  EXPECT_EQ(get_status(lost_id), "");
+}
+
+}  // namespace
+}  // namespace tessera
