@@ -151,8 +151,11 @@ class StatePlanner {
 
   void update_transfer_targets() {
     std::map<NodeId, int> transfer_counts;
+    std::map<NodeId, int> arrival_counts;
     for (const proto::ClusterShardRecord& shard : next_.shards) {
-      if (shard.transfer_target() != 0) ++transfer_counts[shard.primary()];
+      if (shard.transfer_target() == 0) continue;
+      ++transfer_counts[shard.primary()];
+      ++arrival_counts[shard.transfer_target()];
     }
     for (proto::ClusterShardRecord& shard : next_.shards) {
       const auto move = next_.active_moves.find(shard.id());
@@ -162,7 +165,7 @@ class StatePlanner {
           is_moving ? choose_move_primary(change_, move->second, shard) : shard.replicas(0);
       if (target == shard.primary() || !monitor_.accepts_primaries(next_.nodes.at(target)) ||
           (!is_moving && target != shard.transfer_target() &&
-           !is_caught_up(target, shard, kFailbackDelay))) {
+           !can_start_failback(target, shard, arrival_counts[target]))) {
         target = 0;
       }
       if (target == 0 && monitor_.is_stopping(next_.nodes.at(shard.primary()))) {
@@ -174,8 +177,16 @@ class StatePlanner {
       }
       if (target == shard.transfer_target()) continue;
       shard.set_transfer_target(target);
+      ++arrival_counts[target];
       change_.mark_changed(shard);
     }
+  }
+
+  // The caches of `target` can be empty, so it gets its shards at the pace of a rebalance.
+  [[nodiscard]] bool can_start_failback(NodeId target, const proto::ClusterShardRecord& shard,
+                                        int arrival_count) const {
+    return is_caught_up(target, shard, kFailbackDelay) &&
+           arrival_count < monitor_.get_move_capacity(next_.nodes.at(target));
   }
 
   // True if the primary has drained the shard, or does not serve it and so has nothing to drain.

@@ -12,6 +12,8 @@ namespace tessera {
 enum class NodeRole : uint8_t { kWorker, kCoordinator, kController };
 
 struct NodeInfo {
+  bool operator==(const NodeInfo&) const = default;
+
   // Never 0. Stable for a node name.
   NodeId id = 0;
   std::string name;
@@ -36,6 +38,8 @@ struct NodeInfo {
 };
 
 struct ShardPlacement {
+  bool operator==(const ShardPlacement&) const = default;
+
   // Raised whenever `primary` changes or its process restarts. The first epoch is 1.
   Epoch epoch = 0;
   NodeId primary = 0;

@@ -20,6 +20,7 @@ class ClusterView {
   [[nodiscard]] bool has_map() const { return map_ != nullptr; }
   // The reference is valid until the caller suspends.
   [[nodiscard]] const ClusterMap& get_map() const { return *map_; }
+  [[nodiscard]] std::shared_ptr<const ClusterMap> share_map() const { return map_; }
   [[nodiscard]] uint32_t get_shard_count() const { return map_->shards.size(); }
   [[nodiscard]] NodeId get_local_node_id() const { return local_node_id_; }
   [[nodiscard]] uint64_t get_local_incarnation() const { return local_incarnation_; }

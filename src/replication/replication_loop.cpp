@@ -26,6 +26,8 @@ constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
 constexpr Duration kCheckpointBacklogTimeout = 5s;
 // Leaves room above every timestamp for the ceilings of later primaries.
 constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
+// Each step of a move causes a report. More frequent ones than this skip the settled shards.
+constexpr Duration kMinFullReportInterval = 50ms;
 
 }  // namespace
 
@@ -112,11 +114,17 @@ void ReplicationLoop::handle_map_change() {
     return;
   }
   if (!is_recovered_) return;
+  const auto previous_map = std::exchange(handled_map_, get_view().share_map());
+  const bool has_same_nodes = previous_map != nullptr && previous_map->nodes == map.nodes;
   for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
+    if (!owns_shard(shard_id) ||
+        (has_same_nodes && previous_map->shards[shard_id] == map.shards[shard_id])) {
+      continue;
+    }
+    unsettled_shard_ids_.insert(shard_id);
     if (ShardReplica* replica = find_replica(shard_id)) {
       replica->handle_map_change();
-    } else if (owns_shard(shard_id) &&
-               contains_node(map.shards[shard_id].replicas, get_local_node_id())) {
+    } else if (contains_node(map.shards[shard_id].replicas, get_local_node_id())) {
       get_or_create_replica(shard_id);
     }
   }
@@ -346,27 +354,33 @@ void ReplicationLoop::fill_report(LoopReport& report) {
   report.is_active |= !is_idle(get_time());
   report.is_disk_full = get_store().is_disk_full();
   report.sync_delay = log_writer_.sample_sync_delay(event_loop_);
-  const ClusterMap& map = get_view().get_map();
-  for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
-    if (!owns_shard(shard_id)) continue;
-    ShardReplica* replica = find_replica(shard_id);
-    if (replica != nullptr) {
-      report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
-    }
-    if (replica != nullptr && replica->is_serving()) {
-      if (auto progress = replica->get_primary()->create_progress_report()) {
-        report.shard_progress.push_back(std::move(*progress));
-      }
-    }
-    if (map.shards[shard_id].primary == get_local_node_id() &&
-        (replica == nullptr || !replica->is_serving())) {
-      report.unserved_shards.push_back(shard_id);
-    }
-    if (contains_node(map.shards[shard_id].replicas, get_local_node_id()) &&
-        (replica == nullptr || replica->is_lagging())) {
-      report.lagging_shards.push_back(shard_id);
+  if (is_recovered_ && get_time() - kMinFullReportInterval < full_report_time_) {
+    std::erase_if(unsettled_shard_ids_, [&](ShardId id) { return !add_shard_report(id, report); });
+    return;
+  }
+  full_report_time_ = get_time();
+  unsettled_shard_ids_.clear();
+  for (ShardId shard_id = 0; shard_id < get_view().get_shard_count(); ++shard_id) {
+    if (owns_shard(shard_id) && add_shard_report(shard_id, report)) {
+      unsettled_shard_ids_.insert(shard_id);
     }
   }
+}
+
+bool ReplicationLoop::add_shard_report(ShardId shard_id, LoopReport& report) {
+  const ShardPlacement& placement = get_view().get_map().shards[shard_id];
+  ShardReplica* replica = find_replica(shard_id);
+  if (replica != nullptr) report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
+  const bool is_serving = replica != nullptr && replica->is_serving();
+  const std::optional<ShardProgress> progress =
+      is_serving ? replica->get_primary()->create_progress_report() : std::nullopt;
+  const bool is_unserved = placement.primary == get_local_node_id() && !is_serving;
+  const bool is_lagging = contains_node(placement.replicas, get_local_node_id()) &&
+                          (replica == nullptr || replica->is_lagging());
+  if (progress) report.shard_progress.push_back(*progress);
+  if (is_unserved) report.unserved_shards.push_back(shard_id);
+  if (is_lagging) report.lagging_shards.push_back(shard_id);
+  return progress || is_unserved || is_lagging;
 }
 
 }  // namespace tessera

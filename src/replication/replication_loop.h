@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -88,6 +89,8 @@ class ReplicationLoop final : public SharedLogListener {
   ShardReplica& create_replica(ShardId shard_id);
   ShardReplica& get_or_create_replica(ShardId shard_id);
   void handle_map_change();
+  // Returns false if `report` needs nothing for the shard.
+  bool add_shard_report(ShardId shard_id, LoopReport& report);
   Task<> recover_replicas();
   Task<> write_checkpoints();
   void handle_tick();
@@ -118,6 +121,11 @@ class ReplicationLoop final : public SharedLogListener {
   ShardId next_recovered_shard_ = 0;
   size_t recovery_task_count_ = 0;
   bool is_recovered_ = false;
+  // The map that the replicas have last seen.
+  std::shared_ptr<const ClusterMap> handled_map_;
+  // The shards of the last report, and those whose placement has changed since.
+  std::set<ShardId> unsettled_shard_ids_;
+  TimePoint full_report_time_ = TimePoint::min();
 
   std::map<PeerKey, PeerLink> links_;
   // Sessions are never removed: a primary can return at any time, and must see its revocations.

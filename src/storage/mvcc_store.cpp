@@ -82,6 +82,8 @@ class BufferedMvccStore final : public MvccStore {
     return row_reader_.scan_records(make_record_prefix(space, shard_id), range, records);
   }
 
+  void pace_cache_fills() override { row_reader_.pace_fills(); }
+
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
 
   [[nodiscard]] bool has_write_backlog() const override {

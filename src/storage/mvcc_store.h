@@ -90,6 +90,9 @@ class MvccStore {
                                                         const KeyRange& range,
                                                         RowBuffer& records) = 0;
 
+  // Call it when a shard starts to get reads, so that caching its rows does not delay the others.
+  virtual void pace_cache_fills() = 0;
+
   // Returns when all earlier writes through this object are durable.
   virtual Task<> flush_writes() = 0;
   // True well before is_overloaded. Bulk writers pause then, so that other writers need not.

@@ -223,17 +223,19 @@ bool RowReader::should_fill_cache() {
 }
 
 Task<> RowReader::fill_cache_near(TableShard table, std::string_view key) {
+  const TimePoint start_time = loop_.get_time();
+  if (!fill_pacer_.try_start_fill(start_time)) co_return;
   const bool has_free_space = cache_.has_free_space();
   const ScanLimits limits{has_free_space ? kFillKeyCount : kAdmittedKeyCount,
                           cache_.get_page_size()};
   KeyRange gap = cache_.find_gap(table, key);
   // Fills that all start at their missing key would leave many small gaps before them.
-  if (has_free_space) {
-    co_await fill_cache(table, gap, limits, /*is_short=*/true);
-    if (cache_.find_page(table, key) != nullptr) co_return;
+  if (has_free_space) co_await fill_cache(table, gap, limits, /*is_short=*/true);
+  if (!has_free_space || cache_.find_page(table, key) == nullptr) {
+    gap.start = key;
+    co_await fill_cache(table, std::move(gap), limits, /*is_short=*/true);
   }
-  gap.start = key;
-  co_await fill_cache(table, std::move(gap), limits, /*is_short=*/true);
+  fill_pacer_.record_fill(start_time, loop_.get_time());
 }
 
 Task<> RowReader::fill_cache(TableShard table, KeyRange range, ScanLimits limits, bool is_short) {

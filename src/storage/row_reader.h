@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "storage/deleted_ranges.h"
+#include "storage/fill_pacer.h"
 #include "storage/row_cache.h"
 #include "storage/version_reader.h"
 
@@ -35,6 +36,7 @@ class RowReader {
   void invalidate_shard(ShardId shard_id);
   // Frees the memory that transactions have taken from the cache.
   void shrink_cache() { cache_.evict_pages(); }
+  void pace_fills() { fill_pacer_.start_pacing(loop_.get_time()); }
 
  private:
   class Scan;
@@ -54,6 +56,7 @@ class RowReader {
   EventLoop& loop_;
   VersionReader& version_reader_;
   RowCache cache_;
+  FillPacer fill_pacer_;
   DeletedRanges deleted_ranges_;
   // A fill during which this changes is discarded, because an import bypasses the write buffers.
   uint64_t invalidation_count_ = 0;

@@ -31,6 +31,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   void start_primary(Epoch epoch) override {
     primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
     shards_.primaries_[state_.get_shard_id()] = primary_;
+    shards_.environment_.store.pace_cache_fills();
     if (!state_.get_prepared_transactions().empty()) shards_.recovery_queue_.notify_all();
   }
 
