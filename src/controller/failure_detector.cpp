@@ -156,7 +156,12 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
     if (evidence.is_unreachable && monitor.record_exit_if_disconnected(worker)) {
       evaluation.has_new_failure = true;
     } else if (confirm_suspicion(evidence, live_coordinator_count, episode, now)) {
-      suspect_worker(worker, "it does not respond to the probes of other nodes in time");
+      // A new leader would otherwise wait for the first heartbeat of a worker that has failed.
+      if (monitor.record_absence_if_silent(worker)) {
+        evaluation.has_new_failure = true;
+      } else {
+        suspect_worker(worker, "it does not respond to the probes of other nodes in time");
+      }
     }
   }
   for (const NodeId worker_id : find_slow_disks(state, monitor, now)) {

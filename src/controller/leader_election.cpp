@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "controller/controller_records.pb.h"
 
@@ -12,9 +13,11 @@ constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
-constexpr Duration kRejectionLifetime = 600ms;
-// Longer than the workers take to find a new leader.
-constexpr Duration kPreemptionDelay = 2s;
+constexpr Duration kRejectionLifetime = 400ms;
+// A standby replaces a leader that most workers have not reached for this long.
+constexpr Duration kPreemptionDelay = 400ms;
+// But not a younger one than this, which is longer than the workers take to find it.
+constexpr Duration kMinTermDuration = 2s;
 
 }  // namespace
 
@@ -29,6 +32,8 @@ LeaderElection::LeaderElection(EventLoop& loop, MetadataStore& store, std::strin
 Task<bool> LeaderElection::acquire_leadership() {
   std::optional<std::string> observed_value;
   TimePoint observation_time;
+  uint64_t observed_token = 0;
+  TimePoint term_start_time = loop_.get_time();
   TimePoint last_unneeded_time = loop_.get_time();
   bool is_continuous = true;
   for (;; co_await loop_.sleep_for(kRetryInterval)) {
@@ -44,6 +49,9 @@ Task<bool> LeaderElection::acquire_leadership() {
     proto::ControllerLeaderRecord leader;
     const bool is_vacant = value.empty() || !leader.ParseFromString(value);
     const bool is_own = !is_vacant && leader.process_token() == process_token_;
+    if (std::exchange(observed_token, leader.process_token()) != leader.process_token()) {
+      term_start_time = loop_.get_time();
+    }
     if (!is_own) {
       is_continuous = false;
       lease_expiry_ = TimePoint::min();
@@ -52,11 +60,14 @@ Task<bool> LeaderElection::acquire_leadership() {
     // processes with one name do not keep deposing each other.
     const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
     if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration ||
-        read_time - last_unneeded_time >= kPreemptionDelay) {
+        (read_time - last_unneeded_time >= kPreemptionDelay &&
+         read_time - term_start_time >= kMinTermDuration)) {
       expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
-    } else {
-      co_await loop_.sleep_for(kStandbyPollInterval - kRetryInterval);
+    } else if (!is_needed_by_majority()) {
+      co_await majority_reached_.wait_for_notification(
+          loop_, loop_.get_time() + kStandbyPollInterval - kRetryInterval);
+      last_unneeded_time = loop_.get_time();
     }
   }
 }
@@ -65,6 +76,7 @@ void LeaderElection::record_rejected_worker(NodeId worker_id, size_t worker_coun
   if (worker_count == 0) return;
   rejection_times_[worker_id] = loop_.get_time();
   worker_count_ = worker_count;
+  if (is_needed_by_majority()) majority_reached_.notify_all();
 }
 
 bool LeaderElection::is_needed_by_majority() const {

@@ -6,7 +6,7 @@
 
 #include "common/ids.h"
 #include "metadata/metadata_store.h"
-#include "runtime/event_loop.h"
+#include "runtime/wait_queue.h"
 
 namespace tessera {
 
@@ -44,6 +44,7 @@ class LeaderElection {
   TimePoint lease_expiry_ = TimePoint::min();
   std::map<NodeId, TimePoint> rejection_times_;
   size_t worker_count_ = 0;
+  WaitQueue majority_reached_;
 };
 
 }  // namespace tessera

@@ -73,6 +73,12 @@ bool NodeMonitor::record_exit_if_disconnected(const proto::ClusterNodeRecord& no
   return true;
 }
 
+bool NodeMonitor::record_absence_if_silent(const proto::ClusterNodeRecord& node) {
+  if (statuses_.contains(node.id())) return false;
+  absent_ids_.insert(node.id());
+  return true;
+}
+
 void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node) {
   if (find_status(node) == nullptr) return;
   NodeStatus& status = statuses_.at(node.id());
@@ -137,13 +143,16 @@ bool NodeMonitor::has_initial_reports(const ClusterState& state) const {
   // The metadata is lost, so the nodes that have yet to report are unknown.
   if (state.shards.empty() && maxima_.epoch > 0) return false;
   return std::ranges::all_of(state.nodes, [this](const auto& entry) {
-    return !entry.second.is_alive() || statuses_.contains(entry.first);
+    return !entry.second.is_alive() || statuses_.contains(entry.first) ||
+           absent_ids_.contains(entry.first);
   });
 }
 
 bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
   const NodeStatus* status = find_status(node);
-  if (status == nullptr) return node.is_alive() && time_ < kFailureTimeout;
+  if (status == nullptr) {
+    return node.is_alive() && time_ < kFailureTimeout && !absent_ids_.contains(node.id());
+  }
   return !status->has_exited && time_ - status->heartbeat_time < kFailureTimeout;
 }
 

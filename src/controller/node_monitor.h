@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 
 #include "controller/cluster_state.h"
 #include "controller/move_pacer.h"
@@ -32,6 +33,8 @@ class NodeMonitor {
   // If the connection of `node` has closed, returns true and makes is_alive false until its next
   // heartbeat.
   bool record_exit_if_disconnected(const proto::ClusterNodeRecord& node);
+  // If `node` has not reported to this leader, returns true and makes is_alive false until it does.
+  bool record_absence_if_silent(const proto::ClusterNodeRecord& node);
   // Makes is_suspected true for the next second.
   void record_suspicion(const proto::ClusterNodeRecord& node);
 
@@ -104,6 +107,7 @@ class NodeMonitor {
 
   Duration time_{};
   std::map<NodeId, NodeStatus> statuses_;
+  std::set<NodeId> absent_ids_;
   ReportedMaxima maxima_;
 };
 

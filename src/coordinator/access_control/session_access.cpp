@@ -38,7 +38,9 @@ Task<> SessionAccess::verify_revision() {
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
-  if (session_.get_time() >= session_.loop.role_cache.refresh_time) co_await verify_revision();
+  if (session_.get_time() >= session_.loop.role_cache.refresh_time &&
+      !session_.catalog.is_unavailable())
+    co_await verify_revision();
   co_return decode_roles(
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));
 }

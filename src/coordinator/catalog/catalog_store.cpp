@@ -123,6 +123,11 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
   }
 }
 
+bool CatalogStore::is_unavailable() const {
+  constexpr ShardId kCatalogShardId = 0;
+  return !has_live_majority(loop_.cluster_view.get_map(), kCatalogShardId);
+}
+
 Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                              TimePoint min_read_time) {
   if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
@@ -133,7 +138,9 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
       const bool is_recent = now - cached->read_time < kUncheckedEntryLifetime;
-      return is_recent || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
+      return is_recent || is_checked_by_shards(key, cached->descriptor) || is_unavailable()
+                 ? cached
+                 : nullptr;
     };
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
     cache.import_entry(key);

@@ -42,6 +42,9 @@ class CatalogStore {
   CatalogStore(LoopContext& loop, SessionTransaction& transaction)
       : loop_(loop), transaction_(transaction) {}
 
+  // True while the catalog's shard has no majority. No entry can change then, so cached ones do not
+  // expire.
+  [[nodiscard]] bool is_unavailable() const;
   // Both return null if there is no such entry. One that was cached before `min_read_time` is read
   // again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,

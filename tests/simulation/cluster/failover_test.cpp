@@ -88,6 +88,19 @@ TEST(Failover, FollowsAPowerLossOrPauseWithin300Milliseconds) {
   });
 }
 
+TEST(Failover, FollowsTheLossOfAWorkerAndAControllerWithinTwoSeconds) {
+  for (const bool is_silent : {false, true}) {
+    for (const size_t controller_index : {0, 1}) {
+      LoadedCluster cluster;
+      cluster.simulator.run_for(1s);
+      cluster.controllers[controller_index]->crash_process({.is_silent = is_silent});
+      cluster.worker.crash_process({.is_silent = is_silent});
+      const Duration latency = cluster.measure_max_latency(2500ms);
+      EXPECT_LT(latency / 1ms, is_silent ? 1800 : 1200);
+    }
+  }
+}
+
 TEST(Failover, FollowsAPartialPartitionWithinASecond) {
   for (const std::string role : {"coordinator", "worker"}) {
     expect_max_latency(1s, [&role](LoadedCluster& cluster) {
@@ -208,6 +221,9 @@ TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
         return account.primary != worker && std::ranges::count(account.followers, worker) == 0;
       });
     });
+    SqlClient& clerk = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(clerk, "CREATE ROLE clerk; GRANT SELECT ON accounts TO clerk"), "");
+    ASSERT_EQ(cluster.run_query(clerk, "SET ROLE clerk;" + make_balance_query(healthy)), "0");
     cluster.simulator.run_for(2s);
     for (SimulatedProcess* worker : lost_workers) worker->crash_process({.is_silent = true});
     cluster.simulator.run_for(7s);
@@ -219,6 +235,8 @@ TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
       cluster.simulator.run_for(50ms);
       EXPECT_EQ(reply->value_or("timeout"), expected) << query;
     }
+    EXPECT_EQ(cluster.run_query(clerk, make_balance_query(healthy)), "1");
+    EXPECT_EQ(cluster.run_query(clerk, make_deposit(healthy)), "error 42501");
   }
 }
 
