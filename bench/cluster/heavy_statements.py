@@ -22,8 +22,11 @@ def read_peak_memory_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
 
 
-def run_heavy_statements(cluster: LocalCluster, session_count: int, seconds: float) -> None:
-    """Each session runs STATEMENTS in turn, each for at most an equal share of `seconds`."""
+def run_heavy_statements(cluster: LocalCluster, session_count: int, seconds: float) -> str:
+    """Each session runs STATEMENTS in turn, each for at most an equal share of `seconds`.
+
+    Returns a summary of their outcomes and of the nodes' memory.
+    """
     endpoints = get_endpoints(cluster)
     deadline = time.monotonic() + seconds
 
@@ -45,4 +48,5 @@ def run_heavy_statements(cluster: LocalCluster, session_count: int, seconds: flo
         outcomes: Counter[str] = sum(pool.map(run_session, range(session_count)), Counter())
     peaks = {role: max(read_peak_memory_mib(node["pid"]) for node in cluster.get_nodes(role))
              for role in ("coordinator", "worker")}
-    print(f"  statements: {dict(outcomes)}; peak MiB: {peaks}", flush=True)
+    return ", ".join([*(f"{count} x {outcome}" for outcome, count in outcomes.items()),
+                      *(f"{role} {peak} MiB" for role, peak in peaks.items())])

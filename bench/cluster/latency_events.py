@@ -1,16 +1,22 @@
 #!/usr/bin/python3
 """Measures the skewed mix with escrow, in an open loop, through failures, moves and heavy queries.
 
-Each event has a run of its own, whose audit must be exact. The output is a Markdown table.
+Each event has a new cluster, so that no earlier one has filled the followers' caches, and its audit
+must be exact. The output is a Markdown table. A timeline has one line per 100 ms, with thousands of
+transactions/s and the p99 in ms. This also draws docs/latency.svg:
+
+  bench/cluster/latency_events.py --output bench/results/latency && \\
+    gnuplot bench/cluster/latency_plot.gnuplot
 """
 
 import argparse
+import io
 import json
 import signal
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext, redirect_stdout
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +28,7 @@ from harness import (
 from heavy_statements import run_heavy_statements
 
 OFFERED_SHARE = 0.6
+REBALANCE_RATE = 40000
 SAMPLE_SECONDS = 0.1
 LEAD_SECONDS = 2
 PAUSE_SECONDS = 4
@@ -66,28 +73,21 @@ class EventBenchmark:
         with use_cores(self.arguments.server_cores):
             self.cluster.start_nodes()
 
-    def restore_cluster(self) -> None:
-        """Starts the stopped nodes, and waits until every shard has its preferred primary."""
-        self.start_nodes()
-        query = r"SELECT 1 FROM tessera_shards WHERE replica_workers !~ ('^\W*' || primary_worker)"
-        while self.run_client("psql", "-XAtc", query):
-            time.sleep(0.2)
-
     def pause_worker(self) -> None:
         self.cluster.signal_nodes(signal.SIGSTOP, WORKER)
         time.sleep(PAUSE_SECONDS)
         self.cluster.signal_nodes(signal.SIGCONT, WORKER)
 
-    def slow_worker(self, slow_process: Callable[[int], AbstractContextManager[None]]) -> None:
+    def slow_worker(self, slow_process: Callable[[int], AbstractContextManager[None]]) -> str:
         query = f"SELECT 1 FROM tessera_nodes WHERE name = '{WORKER}' AND is_suspected"
         with slow_process(self.cluster.get_pids()[WORKER]):
             start_time = time.monotonic()
             end_time = start_time + PAUSE_SECONDS
             while time.monotonic() < end_time and not self.run_client("psql", "-XAtc", query):
                 time.sleep(0.1)
-            if (now := time.monotonic()) < end_time:
-                print(f"  suspected after {now - start_time:.1f} s", flush=True)
-                time.sleep(end_time - now)
+            now = time.monotonic()
+            time.sleep(max(0, end_time - now))
+        return f"suspected after {now - start_time:.1f} s" if now < end_time else "not suspected"
 
     def partition_worker(self, peer_role: str | None = None) -> None:
         assert isinstance(self.cluster, NamespaceCluster)
@@ -97,71 +97,70 @@ class EventBenchmark:
         time.sleep(PAUSE_SECONDS)
         self.cluster.heal_network()
 
-    def move_shards(self) -> None:
-        with move_shards_continuously(self.endpoints[0]):
+    def move_shards(self) -> str:
+        with redirect_stdout(io.StringIO()) as summary, move_shards_continuously(self.endpoints[0]):
             time.sleep(self.arguments.seconds - LEAD_SECONDS)
+        return summary.getvalue().strip()
 
-    def run_queries(self, session_count: int) -> None:
-        run_heavy_statements(self.cluster, session_count, self.arguments.seconds - LEAD_SECONDS)
+    def run_queries(self, session_count: int) -> str:
+        seconds = self.arguments.seconds - LEAD_SECONDS
+        return run_heavy_statements(self.cluster, session_count, seconds)
 
-    def add_worker(self) -> None:
+    def add_worker(self) -> str:
         self.cluster.settings["workers"] = len(self.cluster.get_nodes("worker")) + 1
         self.start_nodes()
         start_time = time.monotonic()
         with self.cluster.open_connection() as connection:
             connection.execute("SELECT tessera_rebalance()")
-        print(f"  rebalanced in {time.monotonic() - start_time:.0f} s", flush=True)
+        return f"rebalanced in {time.monotonic() - start_time:.0f} s"
 
-    def measure_event(self, name: str, rate: int) -> Any:
-        self.restore_cluster()
+    def kill_worker_and_leader(self) -> None:
+        leader = next(node["name"] for node in self.cluster.get_nodes("controller")
+                      if "is the leader" in self.cluster.read_log(node["name"]))
+        self.cluster.kill_nodes(WORKER, leader)
+
+    def measure_event(self, name: str) -> Any:
+        """Prints a row of the table, and returns the timeline."""
+        self.run_client(str(TESSERA_BINARY), "bench", "load", "--escrow",
+                        f"--buyers={self.arguments.buyers}")
+        peak_rate = self.run_mix(self.arguments.rate or 0, 5, lambda: None)["total"]["tps"]
+        rate = self.arguments.rate or int(peak_rate * OFFERED_SHARE)
+        seconds = self.arguments.seconds * (3 if name == "add_worker" else 1)
+        if name == "add_worker":
+            rate = min(rate, REBALANCE_RATE)
         if name == "rejoin":
             self.cluster.kill_nodes(WORKER)
-            time.sleep(PAUSE_SECONDS)
-        seconds = self.arguments.seconds * (3 if name == "add_worker" else 1)
-        report = self.run_mix(rate, seconds, lambda: EVENTS[name](self))
+            self.run_mix(rate, PAUSE_SECONDS, lambda: None)
+        notes: list[object] = []
+        report = self.run_mix(rate, seconds, lambda: notes.append(EVENTS[name](self)))
         timeline = [sample for sample in report["timeline"] if sample["time"] > 0]
-        counts = [sum(sample[key] for sample in timeline)
-                  for key in ("retries", "unknown", "failed")]
-        print(f"| {name} | {report['total']['tps'] / rate:.0%} | {report['total']['p99_ms']:.1f}"
-              f" | {max(sample['max_ms'] or 0 for sample in timeline):.0f}"
-              f" | {', '.join(map(str, counts))} |", flush=True)
+        total = report["total"]
+        print(f"| {name} | {rate} | {total['tps'] / rate:.0%} | {total['p99_ms']:.1f}"
+              f" | {total['max_ms']:.0f} | {total['retries']}, {total['unknown']},"
+              f" {total['failed']} | {notes[0] or ''} |", flush=True)
         return timeline
 
 
+# An event can return a note for the table.
 EVENTS: dict[str, Callable[[EventBenchmark], object]] = {
     "none": lambda benchmark: None,
-    "heavy_1": lambda benchmark: benchmark.run_queries(1),
-    "heavy_40": lambda benchmark: benchmark.run_queries(40),
     "kill": lambda benchmark: benchmark.cluster.kill_nodes(WORKER),
+    "kill_with_leader": EventBenchmark.kill_worker_and_leader,
     "pause": EventBenchmark.pause_worker,
-    "throttle": lambda benchmark: benchmark.slow_worker(throttle_process),
-    "hung_disk": lambda benchmark: benchmark.slow_worker(hang_disk),
     "isolate": EventBenchmark.partition_worker,
     "cut_from_coordinators": lambda benchmark: benchmark.partition_worker("coordinator"),
+    "throttle": lambda benchmark: benchmark.slow_worker(throttle_process),
+    "hung_disk": lambda benchmark: benchmark.slow_worker(hang_disk),
     "sigterm": lambda benchmark: benchmark.cluster.signal_nodes(signal.SIGTERM, WORKER),
     "rejoin": EventBenchmark.start_nodes,
     "kill_coordinator": lambda benchmark: benchmark.cluster.kill_nodes("coordinator-2"),
     "moves": EventBenchmark.move_shards,
     "add_worker": EventBenchmark.add_worker,
+    "heavy_1": lambda benchmark: benchmark.run_queries(1),
+    "heavy_40": lambda benchmark: benchmark.run_queries(40),
 }
-# These run on a second cluster, with one network namespace per node and TLS for the clients.
+# These have one network namespace per node, and TLS for the clients.
 NETWORK_EVENTS = {"isolate", "cut_from_coordinators"}
-
-
-def measure_events(arguments: argparse.Namespace, uses_namespaces: bool) -> dict[str, Any]:
-    """Returns the timeline of each selected event that needs this kind of cluster."""
-    names = [name for name in arguments.events if (name in NETWORK_EVENTS) == uses_namespaces]
-    if not names:
-        return {}
-    with enable_hung_disks(), run_default_cluster(arguments, uses_namespaces) as cluster:
-        benchmark = EventBenchmark(cluster, arguments)
-        benchmark.run_client(str(TESSERA_BINARY), "bench", "load", "--escrow",
-                             f"--buyers={arguments.buyers}")
-        peak_rate = benchmark.run_mix(arguments.rate or 0, 6, lambda: None)["total"]["tps"]
-        rate = arguments.rate or int(peak_rate * OFFERED_SHARE)
-        print(f"| Event | Of {rate} tps | p99, ms | Slowest, ms | Retried, unknown, failed |")
-        print("|---" * 5 + "|", flush=True)
-        return {name: benchmark.measure_event(name, rate) for name in names}
 
 
 def main() -> None:
@@ -169,17 +168,21 @@ def main() -> None:
     add_core_arguments(parser)
     parser.add_argument("--events", nargs="+", choices=EVENTS, default=list(EVENTS))
     parser.add_argument("--seconds", type=int, default=8, help="per event")
-    parser.add_argument("--buyers", type=int, default=1000000)
+    parser.add_argument("--buyers", type=int, default=500000)
     parser.add_argument("--clients", type=int, default=512)
     parser.add_argument("--rate", type=int, help="offered tps; by default 60%% of the peak")
-    parser.add_argument("--output", type=Path, help="a file for the timelines, to plot")
+    parser.add_argument("--output", type=Path, help="a directory for the timelines, to plot")
     arguments = parser.parse_args()
-    timelines = measure_events(arguments, uses_namespaces=False)
-    timelines |= measure_events(arguments, uses_namespaces=True)
-    if arguments.output:
-        arguments.output.write_text("event\tseconds\ttps\tp99_ms\n" + "".join(
-            f"{name}\t{sample['time']:.1f}\t{sample['tps']:.0f}\t{sample['p99_ms'] or 0:.1f}\n"
-            for name, timeline in timelines.items() for sample in timeline))
+    print("| Event | Offered tps | Served | p99, ms | Slowest, ms | Retried, unknown, failed | |")
+    print("|---" * 7 + "|", flush=True)
+    for name in arguments.events:
+        with (enable_hung_disks() if name == "hung_disk" else nullcontext(),
+              run_default_cluster(arguments, name in NETWORK_EVENTS) as cluster):
+            timeline = EventBenchmark(cluster, arguments).measure_event(name)
+        if arguments.output:
+            arguments.output.mkdir(parents=True, exist_ok=True)
+            (arguments.output / f"{name}.txt").write_text("".join(
+                f"{sample['tps'] / 1000:.0f} {sample['p99_ms'] or 0:.0f}\n" for sample in timeline))
 
 
 if __name__ == "__main__":

@@ -43,7 +43,9 @@ ClientGroup::ClientGroup(const RunOptions& options, const Scripts& scripts, size
       random_(generate_seed()),
       generator_(options.mix, generate_seed()) {
   for (size_t index = group_index; index < options.client_count; index += options.thread_count) {
-    clients_.emplace_back(static_cast<ClientOwner&>(*this), options, scripts, index);
+    // Each group uses every endpoint, so that it keeps part of its clients when one fails.
+    clients_.emplace_back(static_cast<ClientOwner&>(*this), options, scripts,
+                          group_index + clients_.size());
   }
   offered_rate_ = options.offered_rate * static_cast<double>(clients_.size()) /
                   static_cast<double>(options.client_count);
