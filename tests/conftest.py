@@ -55,10 +55,16 @@ def cluster(create_cluster: ClusterFactory) -> LocalCluster:
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    """A running cluster for the tests of one module, which must leave its nodes running."""
+def create_shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
+    """Like `create_cluster`, for clusters that last until the module's tests have run."""
     with manage_clusters(tmp_path_factory) as factory:
-        yield factory()
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_shared_cluster: ClusterFactory) -> LocalCluster:
+    """A running cluster for the tests of one module, which must leave its nodes running."""
+    return create_shared_cluster()
 
 
 @pytest.fixture(scope="session")

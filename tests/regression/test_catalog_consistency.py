@@ -7,8 +7,6 @@ import time
 import psycopg
 import pytest
 
-from local_cluster import reserve_ports
-from servers import LocalCluster
 from sql_client import wait_until
 
 LOCK_WAIT_SECONDS = 1
@@ -16,14 +14,8 @@ database_numbers = itertools.count()
 
 
 @pytest.fixture(name="connection_parameters", scope="module")
-def start_single_loop_cluster(tmp_path_factory):
-    data_directory = tmp_path_factory.mktemp("catalog") / "cluster"
-    cluster = LocalCluster(data_directory, reserve_ports()[0], {"coordinators": 1, "threads": 1})
-    try:
-        cluster.start_server()
-        yield cluster.get_connection_parameters(0)
-    finally:
-        cluster.stop_server()
+def start_single_loop_cluster(create_shared_cluster):
+    return create_shared_cluster(coordinators=1, threads=1, shards=16).get_connection_parameters()
 
 
 @pytest.fixture

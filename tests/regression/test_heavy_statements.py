@@ -48,7 +48,7 @@ def test_expensive_expression_leaves_event_loops_responsive(server):
 
 def test_sigterm_interrupts_an_expensive_expression(cluster):
     cluster.open_session().start_query(SLOW_STATEMENTS[0])
-    cluster.send_signal("coordinator-1", signal.SIGTERM)
+    cluster.signal_nodes(signal.SIGTERM, "coordinator-1")
     assert wait_until(lambda: "coordinator-1" in cluster.get_stopped_nodes(), 60)
 
 

@@ -135,6 +135,6 @@ def test_cleanup_keeps_the_rows_of_an_open_transaction(cluster):
     cluster.kill_nodes("coordinator-2")
     cluster.start_nodes()
     session.run_query("COMMIT")
-    cluster.kill_nodes(*cluster.nodes)
+    cluster.kill_nodes()
     cluster.start_nodes()
     assert retry_query(cluster.open_session(1), SUMMARY_QUERY, 30).rows == [(ROW_COUNT, ID_SUM)]

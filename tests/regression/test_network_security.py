@@ -26,6 +26,6 @@ def test_remote_login_needs_tls_and_revoke_reaches_partitioned_coordinator(netwo
 
     with psycopg.connect(**parameters) as client:
         assert not is_denied()
-        network_cluster.set_links_blocked([("coordinator-1", "coordinator-2")], True)
+        network_cluster.drop_packets(["coordinator-1"], ["coordinator-2"])
         admin.run_query("REVOKE SELECT ON notes FROM clerk")
         wait_until(is_denied, timeout_seconds=20)
