@@ -55,10 +55,6 @@ Neither version crashed. Most other rows are catalog contents, printed definitio
 depend on an unspecified row order. Three `FULL JOIN` results looked like a bug in our planner, but
 the extra rows satisfy the `WHERE` clause.
 
-These differences remain:
-
-- A `FOR UPDATE` cursor reads at `DECLARE`, so it returns a row that its own transaction then updates.
-
 ## A second run
 
 A new runner follows the same method with plain tables, and splits the files into 38,807 statements.

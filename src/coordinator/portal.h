@@ -37,7 +37,7 @@ struct Portal {
   std::unique_ptr<StatementExecution> execution;
   // For DECLARE: receives the rows instead of the client.
   Cursor* cursor = nullptr;
-  // For a cursor that starts at its first FETCH: what DECLARE saw.
+  // For a query that locks rows after other statements have run: what it saw at its start.
   std::optional<StatementView> view = std::nullopt;
   // For EXPLAIN ANALYZE, whose rows are discarded.
   PlanStatistics* statistics = nullptr;

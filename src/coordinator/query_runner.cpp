@@ -24,11 +24,11 @@ class ResultWriter {
         discards_rows_(portal.statistics != nullptr),
         sends_description_(portal.sends_description && compiled_.returns_rows) {
     if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
-    if (portal.view && !std::ranges::equal(cursor_->get_columns(), compiled_.plan->result_columns,
-                                           [](const ResultColumn& left, const ResultColumn& right) {
-                                             return left.name == right.name &&
-                                                    left.type == right.type;
-                                           })) {
+    if (portal.view && cursor_ != nullptr &&
+        !std::ranges::equal(cursor_->get_columns(), compiled_.plan->result_columns,
+                            [](const ResultColumn& left, const ResultColumn& right) {
+                              return left.name == right.name && left.type == right.type;
+                            })) {
       throw SqlError(SqlState::kSerializationFailure,
                      "the cursor's result columns have changed since DECLARE");
     }
@@ -213,6 +213,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       if (allows_speculation) transaction.allow_speculation();
       // The first query fixes the transaction's snapshot even if it reads no shard.
       if (fixes_snapshot) co_await transaction.acquire_snapshot({}, {});
+    } else if (portal.view) {
+      session.transaction.begin_statement();
+      transaction.adopt_statement_view(*portal.view);
     }
     try {
       bool has_more = true;
@@ -247,6 +250,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         if (!is_select) progress.row_count = portal.execution->get_affected_row_count();
         portal.execution.reset();
         writer.finish_result();
+      } else if (!portal.view && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan)) {
+        portal.view = transaction.get_statement_view();
       }
       co_return progress;
     } catch (SqlError& error) {

@@ -28,8 +28,8 @@ const ast::Statement* find_query(const ast::Statement& statement) {
     query = explain->statement.get();
   } else if (const auto* copy = std::get_if<ast::CopyStatement>(&statement.node)) {
     query = copy->query.get();
-  } else if (const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node)) {
-    query = cursor->query.get();
+  } else if (std::holds_alternative<ast::DeclareCursorStatement>(statement.node)) {
+    return query;
   }
   return query != nullptr && query->is_plannable() ? query : nullptr;
 }

@@ -140,7 +140,8 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
     PreparedStatement& query = *cursor->source->statement;
     if (!compiler_.is_current(query)) co_await compiler_.refresh_statement(query);
     co_await authorize_statement(session_, query.compiled);
-    // The first FETCH locks the rows, and skips those that the transaction has changed by then.
+    co_await session_.access_share_locks.lock_tables(query.compiled->plan->relations);
+    // FETCH locks the rows, and skips those that the transaction has changed by then.
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     session_.transaction.begin_statement(/*is_last_statement=*/false);
     // The plan can be stale, so the snapshot covers all relations and shards.
@@ -176,7 +177,8 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
 Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
     const ast::FetchStatement& fetch) {
   Cursor& cursor = session_.cursors.get_cursor(fetch.name);
-  if (cursor.source && !cursor.source->has_started) {
+  if (cursor.source && !cursor.source->has_started &&
+      !can_suspend_plan(*cursor.source->statement->compiled->plan)) {
     // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.
     portals_.attach_to_savepoint(*cursor.source);
     session_.cursors.attach_to_savepoint(fetch.name, cursor.source->savepoint_number);

@@ -1,4 +1,4 @@
-"""FOR UPDATE cursors, which lock all of their rows in the first FETCH."""
+"""FOR UPDATE cursors, which start at their first FETCH."""
 
 DECLARE = "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE"
 CREATE_JOBS = "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)"
@@ -7,9 +7,11 @@ CREATE_JOBS = "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (
 def test_cursor_returns_no_row_whose_lock_was_rolled_back(cluster):
     session = cluster.open_session()
     session.run_query(CREATE_JOBS)
-    session.run_query(f"{DECLARE}; SAVEPOINT first; FETCH all_jobs; RELEASE first")
+    # A locking subquery locks all of its rows at once.
+    declare = "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM (TABLE jobs FOR UPDATE) locked"
+    session.run_query(f"{declare}; SAVEPOINT first; FETCH all_jobs; RELEASE first")
     assert session.run_query("SAVEPOINT second; ROLLBACK TO second; FETCH all_jobs") == [(2,)]
-    session.run_query(f"COMMIT; {DECLARE}; SAVEPOINT first; FETCH all_jobs; ROLLBACK TO first")
+    session.run_query(f"COMMIT; {declare}; SAVEPOINT first; FETCH all_jobs; ROLLBACK TO first")
     assert session.try_query("FETCH all_jobs").sqlstate == "34000"
 
 
@@ -39,3 +41,10 @@ def test_cursor_fails_after_its_transaction_changes_the_relation(cluster):
         DECLARE first_job CURSOR FOR SELECT id FROM first_jobs FOR UPDATE;
         CREATE OR REPLACE VIEW first_jobs AS SELECT id FROM jobs WHERE id = 2""")
     assert session.try_query("FETCH first_job").sqlstate == "55006"
+
+
+def test_cursor_locks_fetched_rows_of_reference_table(server):
+    session, other = server.open_session(0), server.open_session(1)
+    session.run_query(f"{CREATE_JOBS}; SELECT create_reference_table('jobs')")
+    assert session.run_query(f"{DECLARE}; FETCH all_jobs") == [(1,)]
+    assert other.run_query("TABLE jobs FOR UPDATE SKIP LOCKED") == [(2,)]

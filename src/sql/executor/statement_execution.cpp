@@ -139,12 +139,27 @@ class PlanExecution final : public StatementExecution {
   bool is_complete_ = false;
 };
 
+// Unlike the other operators that lock rows, a Gather keeps its request open between two batches.
+bool has_locking_gather(const PlanNodePtr& node) {
+  if (!node) return false;
+  const auto* gather = std::get_if<GatherNode>(&node->operation);
+  return gather != nullptr ? gather->fragment.takes_locks
+                           : std::ranges::any_of(node->inputs, has_locking_gather);
+}
+
 }  // namespace
 
 // A request after the first row would get the snapshot of whichever statement the session has run
 // since. Only an operator with one input is certain to read it before it returns a row.
 bool can_suspend_plan(const StatementPlan& plan) {
-  if (plan.takes_locks || plan.has_several_cursors) return false;
+  if (plan.takes_locks) {
+    return plan.command == CommandKind::kSelect && !plan.has_session_calls &&
+           !has_locking_gather(plan.root) &&
+           std::ranges::none_of(plan.ctes, &CtePlan::is_modifying) &&
+           std::ranges::none_of(plan.ctes, has_locking_gather, &CtePlan::root) &&
+           std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
+  }
+  if (plan.has_several_cursors) return false;
   const PlanNode* node = plan.root.get();
   while (!std::holds_alternative<GatherNode>(node->operation)) {
     if (node->inputs.size() != 1) return plan.scans.empty();

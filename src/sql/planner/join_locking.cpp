@@ -50,7 +50,8 @@ struct LockedJoin {
 
 }  // namespace
 
-Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context) {
+Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
+                          bool locks_on_demand) {
   LockedJoin join{.locked_tables = select.locked_tables};
   if (std::holds_alternative<BoundTable>(select.source)) join.locked_tables = {0};
   join.add_source(select.source, 0, /*is_nullable=*/false);
@@ -100,7 +101,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
     for (const ExpressionPtr& input : scan.get_inputs()) inputs.push_back(map_columns(input));
     pipeline.project_rows(std::move(inputs));
     pipeline.add_keyed_gather(
-        {.is_ordered = !select.order_by.empty() || select.limit != nullptr},
+        {.is_ordered = locks_on_demand || !select.order_by.empty() || select.limit != nullptr},
         make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, scan.take_scan())));
   }
   return pipeline;

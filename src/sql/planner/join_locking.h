@@ -8,6 +8,7 @@ namespace tessera {
 // Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join or whose
 // condition has correlated subqueries. `select.outputs` are changed to be over the result's
 // columns. Throws SqlError.
-Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context);
+Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
+                          bool locks_on_demand);
 
 }  // namespace tessera

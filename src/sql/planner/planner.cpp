@@ -168,7 +168,8 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 // fallback has no broadcasts, and the last has semi-joins instead of the value sets of IN.
 std::shared_ptr<const StatementPlan> plan_bound_statement(
     BoundStatement statement, const BindingContext& binding_context,
-    const StatementBinder& bind_again = nullptr, bool allows_broadcasts = false) {
+    const StatementBinder& bind_again = nullptr, bool allows_broadcasts = false,
+    bool is_cursor = false) {
   // Within a correlated query, a semi-join would read its subquery for each outer row.
   const bool can_use_semi_joins =
       bind_again && statement.variable_count == 0 &&
@@ -177,6 +178,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count};
   context.allows_broadcasts = allows_broadcasts;
+  context.locks_on_demand = is_cursor;
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   StatementDefinition definition = plan_command(statement.node, context);
@@ -214,13 +216,16 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy) {
+  const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
+  const ast::Statement& query = cursor != nullptr ? *cursor->query : statement;
   const auto bind_syntax = [&](const BindingContext& binding_context) {
-    return bind_statement(statement, binding_context, declared_parameter_types,
+    return bind_statement(query, binding_context, declared_parameter_types,
                           parameter_policy == ParameterPolicy::kInferUndeclared);
   };
   BoundStatement bound = bind_syntax(context);
   const bool is_cacheable = !bound.depends_on_session;
-  return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true),
+  return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true,
+                               cursor != nullptr),
           is_cacheable};
 }
 

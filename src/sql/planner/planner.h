@@ -29,7 +29,8 @@ enum class ParameterPolicy : uint8_t {
   kInferUndeclared,
 };
 
-// Plans a statement for which is_plannable() holds. A parameter type of kUnknown is inferred.
+// Plans DECLARE CURSOR, or a statement for which is_plannable() holds. A parameter type of kUnknown
+// is inferred.
 PlannedStatement plan_statement(
     const ast::Statement& statement, const BindingContext& context,
     std::span<const DataType> declared_parameter_types = {},

@@ -89,7 +89,9 @@ Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& contex
 class SelectPlanner {
  public:
   SelectPlanner(BoundSelect& select, PlanningContext& context)
-      : select_(select), pipeline_(plan_source(select, context)) {}
+      : select_(select),
+        locks_on_demand_(std::exchange(context.locks_on_demand, false)),
+        pipeline_(plan_source(select, context, locks_on_demand_)) {}
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses() {
@@ -119,7 +121,7 @@ class SelectPlanner {
 
  private:
   // Leaves in `select.where` the conditions that the source does not evaluate.
-  static Pipeline plan_source(BoundSelect& select, PlanningContext& context) {
+  static Pipeline plan_source(BoundSelect& select, PlanningContext& context, bool locks_on_demand) {
     const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
     if (select.lock_policy && (is_join || has_subplan)) {
@@ -128,7 +130,7 @@ class SelectPlanner {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
         }
       }
-      Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context);
+      Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context, locks_on_demand);
       select.where = nullptr;
       select.order_by.clear();
       select.lock_policy.reset();
@@ -390,7 +392,9 @@ class SelectPlanner {
       }
     }
     std::vector<SortKey> keys = list_sort_keys();
-    if (!is_on_several_shards() || (keys.empty() && !has_limit())) {
+    const bool is_routed = (is_on_several_shards() && (!keys.empty() || has_limit())) ||
+                           (locks_on_demand_ && pipeline_.find_top_scan() != nullptr);
+    if (!is_routed) {
       add_sort(std::move(keys));
       pipeline_.add_operator(LockNode{policy});
       return;
@@ -412,6 +416,7 @@ class SelectPlanner {
   }
 
   BoundSelect& select_;
+  bool locks_on_demand_;
   Pipeline pipeline_;
 };
 
