@@ -63,3 +63,14 @@ now does so only with `ORDER BY` or `LIMIT`.
   statement: children legitimately have old values again. The rows are locked and counted at both
   snapshots before the action instead.
 - A stale plan in a check must not reach the session, which would run the client's statement again.
+
+## Row order
+
+PostgreSQL runs every key for one deleted row before the next row, so a cascade can remove a row that
+another key's check would find, or not. Row by row would cost a round trip each. The order matters only for a
+check and a cascade from the same referencing table, and only while the check finds a row, so the
+sorted values are halved until it finds none or one value is left.
+
+A deferred check by value also found the rows that a `NOT VALID` key exempts. Comparing counts with
+the committed rows would accept an orphan that replaces an exempt one. A locking read with the view of
+the transaction's first command skips exactly the rows that it has written, so the two counts are compared.

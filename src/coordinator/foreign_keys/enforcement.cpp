@@ -9,6 +9,7 @@
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
+#include "types/comparison.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -78,6 +79,27 @@ ReferentialAction get_action(const ReferenceChange& change) {
                                                 : change.get_key().on_delete;
 }
 
+// Whether both are for the same deleted rows, and for keys of the same referencing table.
+bool are_parallel_deletions(const ReferenceChange& left, const ReferenceChange& right) {
+  return left.kind == Kind::kReferencedDelete && right.kind == left.kind &&
+         left.relation->oid == right.relation->oid &&
+         get_referencing_table(left) == get_referencing_table(right) &&
+         left.get_key().referenced_columns == right.get_key().referenced_columns &&
+         left.values == right.values;
+}
+
+// Returns one of `values`, which have no referenced row, that the transaction has left in a row.
+Task<const Row*> find_unreferenced_value(KeyStatements& statements, const ForeignKey& key,
+                                         std::span<const Row> values) {
+  const Row* stored_value = co_await statements.find_stored_value(values);
+  if (stored_value == nullptr || key.is_validated) co_return stored_value;
+  // The key exempts rows that are older than itself.
+  for (const Row& value : values) {
+    if (co_await statements.has_written_row(value)) co_return &value;
+  }
+  co_return nullptr;
+}
+
 // Whether the transaction has dropped the key of `change` since it made the change.
 bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change) {
   const auto is_same_key = [&old_key = change.get_key()](const ForeignKey& key) {
@@ -131,18 +153,75 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes)
     queued_changes_.clear();
     is_enforcing_ = has_run_action_ = false;
   };
-  while (!queued_changes_.empty()) {
-    changes = std::exchange(queued_changes_, {});
-    for (ReferenceChange& change : changes) co_await enforce_change(std::move(change));
+  while (!queued_changes_.empty()) co_await enforce_first_changes();
+}
+
+Task<> ForeignKeyEnforcer::enforce_first_changes() {
+  std::vector<ReferenceChange> group;
+  group.push_back(std::move(queued_changes_.front()));
+  queued_changes_.pop_front();
+  const auto is_in_group = [&](const ReferenceChange& change) {
+    return are_parallel_deletions(group.front(), change);
+  };
+  const auto has_change = [&](const auto& predicate) {
+    return predicate(group.front()) ||
+           std::ranges::any_of(queued_changes_, [&](const ReferenceChange& change) {
+             return predicate(change) && is_in_group(change);
+           });
+  };
+  if (!has_change([&](const ReferenceChange& change) { return is_immediate_check(change); }) ||
+      !has_change([](const ReferenceChange& change) {
+        return get_action(change) == ReferentialAction::kCascade;
+      })) {
+    co_return co_await enforce_change(std::move(group.front()));
   }
+  std::vector<ReferenceChange> others;
+  std::ranges::copy_if(queued_changes_, std::back_inserter(others), is_in_group);
+  std::erase_if(queued_changes_, is_in_group);
+  std::ranges::move(others, std::back_inserter(group));
+  std::vector<Row> values = co_await decode_values(session_, group.front());
+  std::ranges::sort(values, [](const Row& left, const Row& right) {
+    return std::ranges::lexicographical_compare(
+        left, right,
+        [](const Value& one, const Value& other) { return compare_values(one, other) < 0; });
+  });
+  for (ReferenceChange& change : group) change.values.clear();
+  co_await enforce_in_row_order(group, values);
+}
+
+// PostgreSQL runs all keys for one row before the next row. That matters only while a check would
+// still find a row, so other ranges of values run as one batch.
+Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange> changes,
+                                                std::span<const Row> values) {
+  for (const ReferenceChange& change : changes) {
+    if (values.size() == 1 || !is_immediate_check(change)) continue;
+    KeyStatements statements = create_statements(session_, change);
+    if (co_await statements.find_referenced_value(values) == nullptr) continue;
+    co_await enforce_in_row_order(changes, values.first(values.size() / 2));
+    co_return co_await enforce_in_row_order(changes, values.subspan(values.size() / 2));
+  }
+  for (ReferenceChange change : changes) {
+    for (const Row& value : values) {
+      std::string encoded;
+      encode_row(value, encoded);
+      change.values.insert(std::move(encoded));
+    }
+    co_await enforce_change(std::move(change));
+  }
+}
+
+bool ForeignKeyEnforcer::is_immediate_check(const ReferenceChange& change) const {
+  const ReferentialAction action = get_action(change);
+  return action == ReferentialAction::kRestrict ||
+         (action == ReferentialAction::kNoAction && !deferred_.is_deferred(change));
 }
 
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
   const ReferentialAction action = get_action(change);
-  if (action == ReferentialAction::kNoAction && deferred_.is_deferred(change)) {
-    deferred_.add_check(std::move(change));
-  } else if (action == ReferentialAction::kNoAction || action == ReferentialAction::kRestrict) {
+  if (is_immediate_check(change)) {
     co_await run_check(change, has_run_action_);
+  } else if (action == ReferentialAction::kNoAction) {
+    deferred_.add_check(std::move(change));
   } else {
     co_await run_action(change, action);
   }
@@ -177,8 +256,9 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
     if (values.empty()) co_return;
     if (is_serializable)
       co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);
-    const Row* value =
-        can_be_outdated ? co_await statements.find_stored_value(values) : values.data();
+    const Row* value = can_be_outdated
+                           ? co_await find_unreferenced_value(statements, change.get_key(), values)
+                           : values.data();
     if (value != nullptr) throw statements.make_missing_row_error(*value);
     co_return;
   }

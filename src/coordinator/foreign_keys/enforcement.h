@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <span>
 #include <vector>
 
 #include "coordinator/foreign_keys/deferred_checks.h"
@@ -24,6 +26,12 @@ class ForeignKeyEnforcer {
   DeferredChecks& get_deferred_checks() { return deferred_; }
 
  private:
+  // Dequeues and enforces the first change, and those whose result depends on its row order.
+  Task<> enforce_first_changes();
+  // All `changes` are deletions of the rows with `values`, which are sorted.
+  Task<> enforce_in_row_order(std::span<const ReferenceChange> changes,
+                              std::span<const Row> values);
+  [[nodiscard]] bool is_immediate_check(const ReferenceChange& change) const;
   Task<> enforce_change(ReferenceChange change);
   Task<> run_action(const ReferenceChange& change, ReferentialAction action);
   // `can_be_outdated`: a later statement can have changed the rows again.
@@ -33,7 +41,7 @@ class ForeignKeyEnforcer {
   SessionContext& session_;
   DeferredChecks deferred_;
   // The changes of a statement and of its actions, which are enforced breadth first.
-  std::vector<ReferenceChange> queued_changes_;
+  std::deque<ReferenceChange> queued_changes_;
   bool is_enforcing_ = false;
   bool has_run_action_ = false;
 };

@@ -72,13 +72,14 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
   const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
+  // PostgreSQL's lock order.
+  co_await change_table(session, name,
+                        [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
   co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
     changed.referencing_keys.push_back({name, key});
   });
-  table = co_await change_table(
-      session, name, [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
   if (key.is_validated) co_await validate_rows(session, name, key);
-  co_return table;
+  co_return co_await lock_named_table(session, name);
 }
 
 Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,

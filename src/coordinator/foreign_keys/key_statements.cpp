@@ -117,6 +117,17 @@ Task<const Row*> KeyStatements::find_stored_value(std::span<const Row> values) {
   co_return nullptr;
 }
 
+Task<bool> KeyStatements::has_written_row(const Row& value) {
+  if (std::ranges::any_of(value, &Value::is_null))
+    co_return co_await find_stored_value({&value, 1}) != nullptr;
+  const std::vector<size_t> all =
+      co_await run_for_values(Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted);
+  if (all.empty()) co_return false;
+  const std::vector<size_t> unwritten =
+      co_await run_for_values(Kind::kLockUnwritten, {&value, 1}, IsolationLevel::kReadCommitted);
+  co_return unwritten.size() < all.size();
+}
+
 Task<> KeyStatements::run_action(std::span<const Row> values, bool is_update,
                                  bool has_old_snapshot) {
   if (has_old_snapshot) {
@@ -184,8 +195,10 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     try {
       plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
       co_await session_.access_share_locks.lock_tables(plan->relations);
+      const StatementView first_view{transaction.get_statement_view().snapshot, /*command_id=*/1};
       const auto execution =
           session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level);
+      if (kind == Kind::kLockUnwritten) transaction.adopt_statement_view(first_view);
       co_return co_await read_all_rows(*execution);
     } catch (SqlError& error) {
       error.position = 0;
@@ -266,9 +279,9 @@ std::string KeyStatements::format_statement(Kind kind, Form form) const {
       quote_table(table),
       format_match(table, is_referenced ? key_.referenced_columns : key_.columns, form,
                    kind == Kind::kFindStored ? "IS NOT DISTINCT FROM" : "="),
-      is_referenced                    ? "FOR KEY SHARE"
-      : kind == Kind::kLockReferencing ? "FOR NO KEY UPDATE"
-                                       : "LIMIT 1 FOR KEY SHARE");
+      is_referenced                                                    ? "FOR KEY SHARE"
+      : kind == Kind::kLockReferencing || kind == Kind::kLockUnwritten ? "FOR NO KEY UPDATE"
+                                                                       : "LIMIT 1 FOR KEY SHARE");
 }
 
 std::string KeyStatements::format_action(bool is_update, Form form) const {

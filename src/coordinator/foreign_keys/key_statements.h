@@ -27,6 +27,8 @@ class KeyStatements {
                                          IsolationLevel level = IsolationLevel::kReadCommitted);
   // Returns a value that a row of the table has, where NULL equals NULL, or null.
   Task<const Row*> find_stored_value(std::span<const Row> values);
+  // Whether a row that the transaction has written has `value`. With a NULL, any row counts.
+  Task<bool> has_written_row(const Row& value);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
   // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
   Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
@@ -47,6 +49,8 @@ class KeyStatements {
     kFindReferencing,
     kFindStored,
     kLockReferencing,
+    // The same, but skips the rows that the transaction has written.
+    kLockUnwritten,
     kDeleteAction,
     kUpdateAction,
     kValidate,

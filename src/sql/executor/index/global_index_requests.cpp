@@ -44,6 +44,21 @@ class ChangeCollectingStream final : public ShardStream {
   ExecutionContext& context_;
 };
 
+// An UPDATE of one table visits its rows in key order, as it does on a single shard, so a row
+// cannot take the unique key of a later one. Without the deletion, the insertion gives 23505.
+void remove_late_deletions(std::vector<GlobalEntryOperation>& operations) {
+  absl::btree_map<std::string, std::string> row_keys_by_inserted_key;
+  for (const GlobalEntryOperation& operation : operations) {
+    if (operation.kind == Kind::kInsert && !operation.row_key.empty())
+      row_keys_by_inserted_key.emplace(operation.key, operation.row_key);
+  }
+  std::erase_if(operations, [&](const GlobalEntryOperation& operation) {
+    const auto inserted = row_keys_by_inserted_key.find(operation.key);
+    return operation.kind == Kind::kDelete && inserted != row_keys_by_inserted_key.end() &&
+           inserted->second < operation.row_key;
+  });
+}
+
 }  // namespace
 
 std::vector<ShardInput> list_shard_inputs(absl::btree_map<ShardId, std::string> data_by_shard) {
@@ -95,7 +110,11 @@ Task<> write_global_entries(ExecutionContext& context) {
       operations_by_index[operation.index_id].push_back(std::move(operation));
     }
   }
+  const StatementPlan& plan = *context.plan;
+  const bool has_key_order = plan.command == CommandKind::kUpdate && plan.ctes.empty() &&
+                             std::holds_alternative<GatherNode>(plan.root->operation);
   for (auto& [index_id, operations] : operations_by_index) {
+    if (has_key_order) remove_late_deletions(operations);
     co_await run_global_operations(std::move(operations), context);
   }
 }

@@ -98,6 +98,7 @@ void GlobalEntryOperation::encode_operation(std::string& output) const {
   encode_value(Value::from_string(key), output);
   encode_value(Value::from_integer(std::ssize(values)), output);
   for (const Value& value : values) encode_value(value, output);
+  encode_value(Value::from_string(row_key), output);
 }
 
 GlobalEntryOperation GlobalEntryOperation::decode_operation(std::string_view& input) {
@@ -110,6 +111,7 @@ GlobalEntryOperation GlobalEntryOperation::decode_operation(std::string_view& in
   operation.key = decode_value(input).get_string();
   for (int64_t count = decode_value(input).get_integer(); count > 0; --count)
     operation.values.push_back(decode_value(input));
+  operation.row_key = decode_value(input).get_string();
   return operation;
 }
 

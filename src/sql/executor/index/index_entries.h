@@ -105,6 +105,8 @@ struct GlobalEntryOperation {
   int64_t ordinal = -1;
   // For kVerify and for an insertion into a unique index: the key values, for the error.
   Row values;
+  // For an update of a unique entry: the row's key before the update.
+  std::string row_key;
 };
 
 }  // namespace tessera

@@ -49,8 +49,10 @@ Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row)
     const bool is_inserted =
         new_entry_.is_present() && co_await insert_local_entry(index, shard_id, new_key_);
     if (has_same_key && is_deleted && is_inserted) continue;
-    if (is_deleted) add_global_change(Kind::kDelete, index, shard_id, old_entry);
-    if (is_inserted) add_global_change(Kind::kInsert, index, shard_id, new_entry_);
+    if (is_deleted)
+      add_global_change(Kind::kDelete, index, shard_id, old_entry, /*ordinal=*/-1, old_key_);
+    if (is_inserted)
+      add_global_change(Kind::kInsert, index, shard_id, new_entry_, /*ordinal=*/-1, old_key_);
   }
 }
 
@@ -123,7 +125,8 @@ GlobalEntryOperation IndexWriter::make_value_operation(Kind kind, const BoundInd
 }
 
 void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId shard_id,
-                                    const IndexEntry& entry, int64_t ordinal) {
+                                    const IndexEntry& entry, int64_t ordinal,
+                                    std::string_view row_key) {
   if (!entry.has_global_entry(index)) return;
   GlobalEntryOperation{
       .kind = kind,
@@ -132,7 +135,8 @@ void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId 
       .key = entry.make_global_key(shard_id),
       .row_shard = shard_id,
       .ordinal = ordinal,
-      .values = kind == Kind::kInsert && entry.is_unique() ? entry.get_values() : Row()}
+      .values = kind == Kind::kInsert && entry.is_unique() ? entry.get_values() : Row(),
+      .row_key = std::string(entry.is_unique() ? row_key : "")}
       .encode_operation(context_.global_entry_changes);
 }
 

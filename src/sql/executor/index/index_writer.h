@@ -38,7 +38,8 @@ class IndexWriter {
                                                           const BoundIndex& index, ShardId shard_id,
                                                           const IndexEntry& entry) const;
   void add_global_change(GlobalEntryOperation::Kind kind, const BoundIndex& index, ShardId shard_id,
-                         const IndexEntry& entry, int64_t ordinal = -1);
+                         const IndexEntry& entry, int64_t ordinal = -1,
+                         std::string_view row_key = {});
 
   const RelationDescriptor& table_;
   const IndexList& indexes_;
