@@ -150,3 +150,19 @@ def test_large_escrow_increments_keep_worker_running(cluster):
     assert cluster.get_stopped_nodes() == [], result
     row_count = session.fetch_value("SELECT count(*) FROM counters WHERE amount > 0")
     assert (result.sqlstate, row_count) in [(None, 1300), ("53200", 0), ("54000", 0)]
+
+
+def test_multi_row_update_yields_to_equally_ordered_updates(server):
+    bulk, single = server.open_sessions(2)
+    bulk.run_query("""
+        CREATE TABLE counters (id int PRIMARY KEY, total int);
+        SELECT create_distributed_table('counters', 'id');
+        INSERT INTO counters SELECT generate_series(0, 5), 0""")
+    bulk.run_query("BEGIN; UPDATE counters SET total = 1 WHERE id = 0")
+    single.run_query("BEGIN; UPDATE counters SET total = total + 1 WHERE id = 1")
+    update = bulk.start_query("UPDATE counters SET total = total * 10 WHERE id > 0; COMMIT")
+    for row_id in range(2, 6):
+        single.run_query(f"UPDATE counters SET total = total + 1 WHERE id = {row_id}")
+    single.run_query("COMMIT")
+    assert update.result().sqlstate is None
+    assert bulk.fetch_value("SELECT sum(total) FROM counters") == 51

@@ -12,7 +12,7 @@ namespace {
 
 // DDL is a deadlock's victim only if the cycle has nothing else.
 constexpr uint64_t kOrdinaryVictimRank = uint64_t{1} << 63;
-// A statement that can repeat its writes in row order is preferred, because no client sees that.
+// A statement that can be undone and run again is preferred, because no client sees that.
 constexpr uint64_t kRetryableVictimRank = uint64_t{1} << 62;
 
 constexpr size_t kMaxWithheldByteCount = size_t{1} << 20;
@@ -69,8 +69,8 @@ void RequestStream::choose_undo_mark() {
 
 uint64_t RequestStream::get_victim_rank() const {
   const TransactionRecord& transaction = session_.transaction;
-  const bool is_retryable = request_.has_ordered_rows && shard_count_ > 1 &&
-                            transaction.retry_policy.has_ordered_retry(command_id_);
+  const bool is_retryable = shard_count_ > 1 && transaction.retry_policy.is_preferred_victim(
+                                                    command_id_, request_.has_ordered_rows);
   const bool is_ddl = transaction.has_changed_relation || request_.waits_for_writers_of != 0;
   // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;

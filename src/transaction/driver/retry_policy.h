@@ -14,9 +14,15 @@ namespace tessera {
 class RetryPolicy {
  public:
   // The command begins a statement that the session can run again.
-  void record_attempt(uint32_t command_id) { attempt_command_id_ = command_id; }
+  void record_attempt(uint32_t command_id) {
+    attempt_command_id_ = command_id;
+    if (!follows_deadlock(command_id)) deadlock_retry_count_ = 0;
+  }
   // The command repeats the victim of a deadlock.
-  void record_deadlock_retry(uint32_t command_id) { deadlock_retry_command_id_ = command_id; }
+  void record_deadlock_retry(uint32_t command_id) {
+    deadlock_retry_command_id_ = command_id;
+    ++deadlock_retry_count_;
+  }
   // For a locking request whose shard keeps no undo mark.
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
@@ -43,9 +49,11 @@ class RetryPolicy {
   [[nodiscard]] bool follows_deadlock(uint32_t command_id) const {
     return command_id == deadlock_retry_command_id_;
   }
-  // Whether a deadlock would make the command run again, with its rows in order for the first time.
-  [[nodiscard]] bool has_ordered_retry(uint32_t command_id) const {
-    return command_id == attempt_command_id_ && !follows_deadlock(command_id);
+  // Whether the command, which locks several shards at once, should be a deadlock's victim because
+  // it can run again. With `has_ordered_rows`, its second attempt locks the rows in order.
+  [[nodiscard]] bool is_preferred_victim(uint32_t command_id, bool has_ordered_rows) const {
+    return command_id == attempt_command_id_ &&
+           deadlock_retry_count_ < (has_ordered_rows ? 1 : kMaxPreferredRetryCount);
   }
   // Whether a deadlock in any later request of the current attempt would make it run again.
   [[nodiscard]] bool is_attempt_unordered() const {
@@ -59,6 +67,11 @@ class RetryPolicy {
   }
 
  private:
+  // After that many, a statement wins by its age, so that short transactions cannot starve it.
+  static constexpr uint32_t kMaxPreferredRetryCount = 16;
+
+  // Of the current statement.
+  uint32_t deadlock_retry_count_ = 0;
   // The latest such commands, or 0.
   uint32_t attempt_command_id_ = 0;
   uint32_t deadlock_retry_command_id_ = 0;

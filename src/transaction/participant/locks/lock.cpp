@@ -134,18 +134,14 @@ bool Lock::has_contenders(size_t count) const {
 }
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
+  if (!has_conflicting_holder(waiter.transaction, waiter.mode)) return is_relation_ || is_advisory_;
   if (waiter.mode != LockMode::kRowExclusive) return false;
-  bool has_tentative_blocker = false;
-  for (const auto& [holder, modes, is_suspended] : holders_) {
-    const LockSet::TentativeLock& tentative = holder->locks.tentative_lock;
-    const LockModes conflicts =
-        holder == &waiter.transaction ? 0 : modes & get_conflicting_modes(waiter.mode);
-    if ((conflicts & ~(tentative.lock == this ? tentative.modes : 0)) != 0) return false;
-    has_tentative_blocker |= conflicts != 0;
-  }
-  const LockWaiter* earlier = find_conflicting_waiter(waiter.mode);
-  return has_tentative_blocker ||
-         (earlier != nullptr && earlier->transaction.locks.tentative_lock.lock == this);
+  return std::ranges::all_of(holders_, [&](const Holder& holder) {
+    const LockSet::TentativeLock& tentative = holder.transaction->locks.tentative_lock;
+    const LockModes final_modes = holder.modes & ~(tentative.lock == this ? tentative.modes : 0);
+    return holder.transaction == &waiter.transaction ||
+           (final_modes & get_conflicting_modes(waiter.mode)) == 0;
+  });
 }
 
 void Lock::overtake_blockers(LockWaiter& waiter) {

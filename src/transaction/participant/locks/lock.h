@@ -73,6 +73,7 @@ class Lock {
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
   // Holders of one lock group do not conflict in an advisory lock.
   void mark_advisory() { is_advisory_ = true; }
+  void mark_relation() { is_relation_ = true; }
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
@@ -82,9 +83,10 @@ class Lock {
   // several holders can upgrade in turn. Its request keeps transactions that are no holders out.
   void suspend_holder(const ShardTransaction& transaction);
 
-  // Whether `waiter` writes rows and is blocked only by a tentative holder or by the queue behind a
-  // tentative request. DDL locks a table's shards one by one, so a writer that it waits for on one
-  // shard can wait for it on another. Overtaking resolves that cycle without a victim.
+  // Whether `waiter` can resolve a cycle without a victim. It requests a relation or advisory lock,
+  // and is blocked only by the queue, or writes rows and is blocked by a tentative holder. DDL
+  // locks a table's shards one by one, so a writer that it waits for on one shard can wait for it
+  // on another.
   [[nodiscard]] bool can_overtake(const LockWaiter& waiter) const;
   // Grants such a request. The tentative holder waits for it in its next request.
   void overtake_blockers(LockWaiter& waiter);
@@ -127,6 +129,7 @@ class Lock {
   // The requests that have been queued since the lock was last free, up to a threshold.
   uint8_t wait_count_ = 0;
   bool is_advisory_ = false;
+  bool is_relation_ = false;
 };
 
 }  // namespace tessera

@@ -44,7 +44,11 @@ class LockTable {
   HotRowSet& get_hot_rows() { return hot_rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);
-  Lock& open_relation_lock(RelationId relation_id) { return relation_locks_[relation_id]; }
+  Lock& open_relation_lock(RelationId relation_id) {
+    Lock& lock = relation_locks_[relation_id];
+    lock.mark_relation();
+    return lock;
+  }
 
   // Return the undecided transactions with a timestamp at or below `timestamp` that wrote the given
   // rows, or changed the given relation. Empty `relation_ids` means all relations.
