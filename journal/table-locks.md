@@ -28,16 +28,32 @@ With the third, a statement pays one lookup in an empty map and one in a short v
 
 - **The announcing coordinator fails.** Each loop polls the transaction's home shard, so the
   announcement needs no message to end. A lease would have let readers through during a pause.
-- **Another coordinator does not respond.** Waiting for it would block `LOCK TABLE` for as long as a
-  machine is down. The statement instead increments `lock_revocation_count` in a new version of the
-  table. The shards reject the old plan, and the reader finds the higher count and gets 40001.
-- **A coordinator starts while the lock is held.** Its readers ran before the repeated announcement
-  arrived, and lost the holder's update. Each of its loops now fetches the announcements of all other
-  coordinators before any session uses a table.
-- **Not covered.** A reader whose lock is revoked can still commit writes to other tables. New readers on
-  an unreachable coordinator are not blocked until the announcement arrives. A starting coordinator
-  misses a lock if no coordinator that knows it responds within 2 s, or if the holder's coordinator
-  receives no cluster maps and so never learns the new address.
+- **Another coordinator does not respond.** The first version proceeded after 2 s and incremented
+  `lock_revocation_count` in a new version of the table, so that the reader got 40001 at its next use of
+  the table. That reader could still write what it had read into another table. `LOCK TABLE` now gives
+  40001 instead, unless the process has provably exited: it is marked as dead and its port refuses.
+- **A coordinator starts while the lock is held.** Asking the other coordinators failed when the holder's
+  did not respond, or had a map without the new one. Announcements and the newest starting
+  coordinator's map version are now catalog rows. Each side writes its own and then reads the other's.
 
-DDL does not use the announcement. Its readers see a consistent old version, or get 40001, and blocking
-them would stall traffic behind each migration.
+Two designs that would keep `LOCK TABLE` available while a coordinator's machine is down were rejected
+from the code:
+
+| Design | Why not |
+|---|---|
+| A lease for the fast path | A pause between the check of the lease and the commit defeats it |
+| An epoch on every shard, which each locking request and commit carries | Sound, but it changes the commit path and the replicated state for a rare case |
+
+## DDL
+
+DDL at first did not use the announcement, so that it would not stall readers. But a transaction that
+read 100 and wrote 70 undid a concurrent `ALTER TYPE ... USING value * 100`, and one that counted a table
+twice saw a `TRUNCATE` in between. Revoking the readers' locks in every DDL would have been five lines,
+but would give 40001 to `READ COMMITTED` transactions during each `ADD COLUMN`.
+
+`ALTER TABLE`, `TRUNCATE` and `DROP TABLE` now take the lock, before their catalog locks: a concurrent
+index build holds `ACCESS SHARE` across its transactions and needs the catalog entry in each of them. The
+announcement is withdrawn at commit, because polling would leave the table on the slow path for up to 1 s.
+
+Migrations must work while a machine is down, so DDL keeps the revocation for an unreachable
+coordinator, and with it the reader that writes another table. The epoch above would remove that.

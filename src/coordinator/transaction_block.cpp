@@ -141,7 +141,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   } else {
     session_.transaction.abort_transaction();
   }
-  session_.access_share_locks.release_locks();
+  session_.access_share_locks.end_transaction(/*is_outcome_known=*/!error);
   session_.cursors.end_transaction(!error);
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
@@ -179,7 +179,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   session_.transaction.abort_transaction();
   session_.foreign_keys.end_transaction();
   session_.deferrable_keys.end_transaction();
-  session_.access_share_locks.release_locks();
+  session_.access_share_locks.end_transaction(/*is_outcome_known=*/true);
   session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
   session_.catalog.discard_changes();

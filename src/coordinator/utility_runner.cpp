@@ -15,6 +15,7 @@
 #include "coordinator/ddl/definition_runner.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/explain_runner.h"
+#include "coordinator/locks/definition_locks.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/shared_snapshots.h"
@@ -61,7 +62,9 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
   }
+  co_await lock_owned_tables(session_, *compiled.syntax);
   co_await authorize_command(session_, *compiled.syntax);
+  co_await lock_altered_tables(session_, *compiled.syntax);
   if (const auto tag = co_await run_definition(session_, block_, compiled, parameters))
     co_return *tag;
   if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {

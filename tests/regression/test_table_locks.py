@@ -50,13 +50,24 @@ def test_concurrent_lockers_and_reader_lose_no_update(server):
     assert session.fetch_value("SELECT balance FROM accounts") == 280
 
 
-def test_lock_table_revokes_lock_of_paused_coordinator(cluster):
+def test_lock_table_fails_while_coordinator_is_paused(cluster):
     locker, reader = cluster.open_session(0), cluster.open_session(1)
     locker.run_query(CREATE_ACCOUNTS)
+    reader.run_query("BEGIN; SELECT balance FROM accounts")
+    with cluster.pause_node("coordinator-2"):
+        assert locker.try_query(LOCKED_DEPOSIT).sqlstate == "40001"
+    cluster.kill_nodes("coordinator-2")
+    assert locker.fetch_value(f"ROLLBACK; {LOCKED_DEPOSIT}; SELECT balance FROM accounts") == 110
+
+
+def test_ddl_revokes_lock_of_paused_coordinator(cluster):
+    migration, reader = cluster.open_session(0), cluster.open_session(1)
+    migration.run_query(CREATE_ACCOUNTS)
     balance = reader.fetch_value("BEGIN; SELECT balance FROM accounts")
     with cluster.pause_node("coordinator-2"):
-        locker.run_query(LOCKED_DEPOSIT)
-    assert reader.try_query(f"UPDATE accounts SET balance = {balance - 30}").sqlstate == "40001"
+        migration.run_query("ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 10")
+    result = reader.try_query(f"UPDATE accounts SET balance = {balance - 30}; COMMIT")
+    assert result.sqlstate == "40001"
     assert reader.fetch_value("ROLLBACK; SELECT balance FROM accounts") == 110
 
 
@@ -111,6 +122,17 @@ def test_concurrent_index_build_waits_for_writers_as_for_a_lock(server, is_deadl
     assert sqlstates == ({None, "40P01"} if is_deadlock else {"55P03"})
     writer.run_query("ROLLBACK")
     migration.run_query("DROP INDEX CONCURRENTLY by_balance")
+
+
+def test_rewrite_waits_for_concurrent_index_build(cluster):
+    writer, builder, migration = cluster.open_sessions(3)
+    writer.run_query(CREATE_ACCOUNTS)
+    writer.run_query("BEGIN; INSERT INTO accounts VALUES (2, 1)")
+    build = builder.start_query("CREATE INDEX CONCURRENTLY by_balance ON accounts (balance)")
+    rewrite = migration.start_query("ALTER TABLE accounts ALTER balance TYPE numeric")
+    writer.run_query("COMMIT")
+    assert (build.result().sqlstate, rewrite.result().sqlstate) == (None, None)
+    assert writer.fetch_value("SELECT bool_and(indisvalid) FROM pg_index")
 
 
 def test_share_update_exclusive_ddl_does_not_block_writers(server):

@@ -31,6 +31,14 @@ struct CatalogPlans {
   // Inserts four rows, of four parameters each, unless this plan has ever committed.
   std::shared_ptr<const StatementPlan> insert_initial_rows;
 
+  // Negative database OIDs have the rows of locks/announcement_store.h. An announcement is a table
+  // OID ($1) and a transaction id ($2). A map version ($1) is a decimal number of fixed width.
+  std::shared_ptr<const StatementPlan> insert_announcement;
+  std::shared_ptr<const StatementPlan> delete_announcement;
+  std::shared_ptr<const StatementPlan> select_announcements;
+  std::shared_ptr<const StatementPlan> raise_map_version;
+  std::shared_ptr<const StatementPlan> select_map_version;
+
   // A second built-in table has the state of each sequence that has been used, by its id ($1): the
   // number of setval calls, a base value, and how many values from there on have been reserved.
   // Reserves $3 values, initially from base $2, and returns the three columns.

@@ -2,6 +2,7 @@
 
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/locks/definition_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
 
@@ -14,8 +15,9 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     tables.push_back(co_await lock_existing_table(session, name));
   }
   co_await add_truncated_tables(session, tables, statement.is_cascading);
-  for (const DescriptorPtr& table : tables) {
+  for (DescriptorPtr& table : tables) {
     co_await session.access.require_privilege(table, kTruncatePrivilege);
+    if (statement.is_cascading) table = co_await exclude_table_readers(session, table);
     co_await replace_with_empty_table(session, table);
     if (!statement.restarts_identity) continue;
     if (!table->owned_sequences.empty())

@@ -128,7 +128,9 @@ Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> 
                      failure.sqlstate == SqlState::kDeadlockDetected;
     }
     session.transaction.abort_transaction();
-    session.access_share_locks.release_locks();
+    // The statement's ACCESS SHARE lock spans its transactions, unless a failover has lost it.
+    if (is_retryable && session.access_share_locks.has_transferred_lock())
+      session.access_share_locks.release_locks();
     // After an error, the outcome can be unknown.
     if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
     if (!error) co_return;

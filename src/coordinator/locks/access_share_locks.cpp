@@ -1,11 +1,10 @@
 #include "coordinator/locks/access_share_locks.h"
 
 #include "coordinator/locks/advisory_locks.h"
+#include "coordinator/locks/lock_announcements.h"
 
 namespace tessera {
 namespace {
-
-constexpr Duration kStartupPollInterval = 1ms;
 
 // No database has the OID 0, so clients cannot name this key.
 AdvisoryLocks::LockId make_lock_id(uint32_t table_oid, bool is_shared) {
@@ -29,14 +28,35 @@ Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
 }
 
 Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPolicy wait_policy) {
-  while (!loop_.has_fetched_lock_announcements)
-    co_await transaction_.sleep_for(kStartupPollInterval);
+  co_await fetch_lock_announcements(loop_, transaction_);
   if (try_lock_table(table)) co_return;
   transaction_.begin_statement();
   Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
                                                wait_policy == LockWaitPolicy::kWait);
   if (!holder) throw make_table_lock_error(table);
   add_lock(table, std::make_shared<Holder>(std::move(holder)));
+}
+
+Task<bool> AccessShareLocks::announce_lock(const RelationDescriptor& table, Duration timeout) {
+  transaction_.begin_statement();
+  const TransactionId id =
+      co_await transaction_.get_distributed_transaction().acquire_transaction_id();
+  const LockAnnouncement announcement{table.oid, id};
+  auto own = std::ranges::find(announcements_, announcement, &OwnAnnouncement::announcement);
+  if (own == announcements_.end()) {
+    own = announcements_.insert(own, {announcement});
+  } else if (own->is_complete || timeout == Duration::zero()) {
+    co_return own->is_complete;
+  }
+  own->is_complete = co_await announce_exclusive_lock(loop_, transaction_, announcement, timeout);
+  co_return own->is_complete;
+}
+
+void AccessShareLocks::end_transaction(bool is_outcome_known) {
+  release_locks();
+  for (const OwnAnnouncement& own : std::exchange(announcements_, {})) {
+    if (is_outcome_known) withdraw_announcement(loop_, own.announcement);
+  }
 }
 
 Task<> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
@@ -74,7 +94,7 @@ bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
     if (lock->statement_number != transaction_.get_statement_number()) {
       throw SqlError(SqlState::kSerializationFailure,
                      R"(the transaction lost its lock on table "{}")", table.name)
-          .with_detail("LOCK TABLE in another session could not reach this coordinator.");
+          .with_detail("DDL in another session could not reach this coordinator.");
     }
     lock->revocation_count = table.lock_revocation_count;
   }

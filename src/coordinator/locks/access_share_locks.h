@@ -1,17 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "coordinator/session_transaction.h"
+#include "coordinator/locks/announcement_store.h"
 
 namespace tessera {
 
 // The ACCESS SHARE locks of a session's transaction, one for each table that it has used. They
-// conflict only with LOCK TABLE in ACCESS EXCLUSIVE mode (journal/table-locks.md).
+// conflict only with ACCESS EXCLUSIVE, of LOCK TABLE or DDL (journal/table-locks.md).
 //
-// A lock is normally just an entry here: the fast path. LOCK TABLE first announces itself to every
+// A lock is normally just an entry here: the fast path. A locker first announces itself to every
 // coordinator loop (lock_announcements.h), which transfers these entries to the table's advisory
 // lock, in shared mode. It then takes that lock exclusively.
 //
@@ -29,6 +30,9 @@ class AccessShareLocks {
   Task<> lock_tables(std::span<const DescriptorPtr> tables);
   Task<> lock_table(const RelationDescriptor& table,
                     LockWaitPolicy wait_policy = LockWaitPolicy::kWait);
+  // Returns false if a coordinator can have other users of `table` that hold no advisory lock.
+  // `timeout` is as in announce_exclusive_lock.
+  Task<bool> announce_lock(const RelationDescriptor& table, Duration timeout);
   // Takes the advisory lock exclusively, in the session's transaction.
   Task<> exclude_other_sessions(const RelationDescriptor& table, LockWaitPolicy wait_policy);
   // `table` is the version with which this transaction has revoked the locks of the others.
@@ -39,7 +43,13 @@ class AccessShareLocks {
 
   [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
   [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
+  [[nodiscard]] bool has_transferred_lock() const {
+    return std::ranges::any_of(locks_,
+                               [](const TableLock& lock) { return lock.holder != nullptr; });
+  }
   void release_locks(size_t kept_count = 0) { locks_.resize(kept_count); }
+  // Releases all locks. If the transaction can still commit, its announcements expire by polling.
+  void end_transaction(bool is_outcome_known);
 
  private:
   // The member of the session's lock group that holds an advisory lock.
@@ -54,6 +64,11 @@ class AccessShareLocks {
     std::shared_ptr<Holder> holder;
   };
 
+  struct OwnAnnouncement {
+    LockAnnouncement announcement;
+    bool is_complete = false;
+  };
+
   bool try_lock_table(const RelationDescriptor& table);
   TableLock* find_lock(uint32_t table_oid);
   void add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder);
@@ -65,6 +80,7 @@ class AccessShareLocks {
   const SessionSettings& settings_;
   // In order of acquisition.
   std::vector<TableLock> locks_;
+  std::vector<OwnAnnouncement> announcements_;
 };
 
 SqlError make_table_lock_error(const RelationDescriptor& table);

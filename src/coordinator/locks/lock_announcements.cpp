@@ -1,6 +1,9 @@
 #include "coordinator/locks/lock_announcements.h"
 
+#include <system_error>
+
 #include "coordinator/coordinator_loops.h"
+#include "coordinator/ddl/background_transaction.h"
 #include "coordinator/locks/lock_announcements.pb.h"
 #include "coordinator/session_context.h"
 #include "runtime/task_group.h"
@@ -15,13 +18,25 @@ constexpr Duration kRetransmissionInterval = 20ms;
 constexpr Duration kFirstPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 1s;
 
-Duration get_call_timeout(const CoordinatorLoop& recipient) {
-  return recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout;
+template <typename Request>
+Request encode_announcement(LockAnnouncement announcement) {
+  Request request;
+  request.set_table_oid(announcement.table_oid);
+  request.set_transaction_id(announcement.transaction_id);
+  return request;
 }
 
-bool is_announced(const LoopContext& loop, const proto::AnnounceLockRequest& request) {
-  const auto table = loop.lock_announcements.find(request.table_oid());
-  return table != loop.lock_announcements.end() && table->second.contains(request.transaction_id());
+bool is_announced(const LoopContext& loop, LockAnnouncement announcement) {
+  const auto table = loop.lock_announcements.find(announcement.table_oid);
+  return table != loop.lock_announcements.end() &&
+         table->second.contains(announcement.transaction_id);
+}
+
+void erase_announcement(LoopContext& loop, LockAnnouncement announcement) {
+  const auto table = loop.lock_announcements.find(announcement.table_oid);
+  if (table == loop.lock_announcements.end()) return;
+  table->second.erase(announcement.transaction_id);
+  if (table->second.empty()) loop.lock_announcements.erase(table);
 }
 
 Task<bool> has_transaction_ended(LoopContext& loop, TransactionId id) {
@@ -36,20 +51,36 @@ Task<bool> has_transaction_ended(LoopContext& loop, TransactionId id) {
 }
 
 // The home shard knows the status even if the announcing coordinator has failed.
-Task<> expire_announcement(LoopContext& loop, uint32_t table_oid, TransactionId id) {
+Task<> expire_announcement(LoopContext& loop, LockAnnouncement announcement) {
   for (Duration interval = kFirstPollInterval;;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await loop.event_loop.sleep_for(interval);
-    if (co_await has_transaction_ended(loop, id)) break;
+    if (!is_announced(loop, announcement) ||
+        co_await has_transaction_ended(loop, announcement.transaction_id)) {
+      break;
+    }
   }
-  const auto table = loop.lock_announcements.find(table_oid);
-  table->second.erase(id);
-  if (table->second.empty()) loop.lock_announcements.erase(table);
+  erase_announcement(loop, announcement);
 }
 
-void record_announcement(LoopContext& loop, uint32_t table_oid, TransactionId id) {
-  if (loop.lock_announcements[table_oid].insert(id).second)
-    loop.event_loop.spawn_task(expire_announcement(loop, table_oid, id));
+Task<> delete_stored_announcement(SessionContext& session, LockAnnouncement announcement) {
+  AnnouncementStore store(session.loop.catalog_plans, session.transaction);
+  co_await store.delete_announcement(announcement);
+}
+
+Task<> expire_stored_announcement(LoopContext& loop, LockAnnouncement announcement) {
+  co_await expire_announcement(loop, announcement);
+  co_await run_in_background(loop, /*database_oid=*/0, "delete a lock announcement",
+                             [announcement](SessionContext& session) {
+                               return delete_stored_announcement(session, announcement);
+                             });
+}
+
+// A loop that has written or read the catalog row passes expire_stored_announcement.
+void record_announcement(LoopContext& loop, LockAnnouncement announcement,
+                         Task<> (*expire)(LoopContext&, LockAnnouncement)) {
+  if (loop.lock_announcements[announcement.table_oid].insert(announcement.transaction_id).second)
+    loop.event_loop.spawn_task(expire(loop, announcement));
 }
 
 Task<> transfer_locks(LoopContext& loop, uint32_t table_oid, RpcCaller caller) {
@@ -66,102 +97,108 @@ Task<> transfer_locks(LoopContext& loop, uint32_t table_oid, RpcCaller caller) {
   }
 }
 
-Task<> send_announcement(CoordinatorLoop recipient, const proto::AnnounceLockRequest& request,
+// A timeout proves nothing. A refused connection alone could come from a firewall.
+bool has_exited(const CoordinatorLoop& recipient, const SqlError& error) {
+  return !recipient.is_alive &&
+         error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
+
+Task<> send_announcement(CoordinatorLoop recipient, LockAnnouncement announcement,
                          std::vector<CoordinatorLoop>& acknowledged_loops) {
+  const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
   const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
-      request, get_call_timeout(recipient));
-  if (result.status == RpcStatus::kOk) acknowledged_loops.push_back(recipient);
-}
-
-// Returns true if `acknowledged_loops` now has every loop.
-Task<bool> broadcast_announcement(LoopContext& loop, const proto::AnnounceLockRequest& request,
-                                  std::vector<CoordinatorLoop>& acknowledged_loops) {
-  size_t expected_count = acknowledged_loops.size();
-  TaskGroup calls(loop.event_loop);
-  for (const CoordinatorLoop& recipient :
-       list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
-    if (std::ranges::count(acknowledged_loops, recipient) > 0) continue;
-    ++expected_count;
-    calls.start_task(send_announcement(recipient, request, acknowledged_loops));
-  }
-  co_await calls.wait_for_tasks();
-  co_return acknowledged_loops.size() == expected_count;
-}
-
-Task<> repeat_announcement(LoopContext& loop, proto::AnnounceLockRequest request,
-                           std::vector<CoordinatorLoop> acknowledged_loops) {
-  while (is_announced(loop, request)) {
-    co_await broadcast_announcement(loop, request, acknowledged_loops);
-    co_await loop.event_loop.sleep_for(kRetransmissionInterval);
+      request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
+  if (result.status == RpcStatus::kOk ||
+      (result.status == RpcStatus::kNotDelivered && has_exited(recipient, *result.error))) {
+    acknowledged_loops.push_back(recipient);
   }
 }
 
-Task<> list_announcements(LoopContext& loop, uint64_t map_version, RpcCaller caller) {
-  ClusterView& view = loop.cluster_view;
-  // A loop that receives no maps must still respond before the caller's timeout.
-  const TimePoint deadline = loop.event_loop.get_time() + kAnnouncementTimeout / 2;
-  while ((!view.has_map() || view.get_map().version < map_version) &&
-         loop.event_loop.get_time() < deadline) {
-    co_await view.wait_for_change(deadline);
-  }
-  proto::ListLockAnnouncementsResponse response;
-  for (const auto& [table_oid, transaction_ids] : loop.lock_announcements) {
-    for (const TransactionId id : transaction_ids) {
-      proto::AnnounceLockRequest& announcement = *response.add_announcements();
-      announcement.set_table_oid(table_oid);
-      announcement.set_transaction_id(id);
+// Sends one announcement to the loops that have yet to acknowledge it.
+struct Broadcast {
+  LoopContext& loop;
+  LockAnnouncement announcement;
+  // An older map can lack a coordinator that has not read the stored announcement.
+  uint64_t min_map_version = 0;
+  std::vector<CoordinatorLoop> acknowledged_loops{};
+
+  // Returns true if no loop is left.
+  Task<bool> run_round() {
+    const bool has_current_map = loop.cluster_view.get_map().version >= min_map_version;
+    size_t expected_count = acknowledged_loops.size();
+    TaskGroup calls(loop.event_loop);
+    for (const CoordinatorLoop& recipient :
+         list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
+      if (std::ranges::count(acknowledged_loops, recipient) > 0) continue;
+      ++expected_count;
+      calls.start_task(send_announcement(recipient, announcement, acknowledged_loops));
     }
+    co_await calls.wait_for_tasks();
+    co_return acknowledged_loops.size() == expected_count&& has_current_map;
   }
-  loop.rpc_node.send_response(caller, response);
+};
+
+Task<> repeat_broadcast(Broadcast broadcast) {
+  while (is_announced(broadcast.loop, broadcast.announcement) && !co_await broadcast.run_round())
+    co_await broadcast.loop.event_loop.sleep_for(kRetransmissionInterval);
 }
 
-Task<> fetch_announcements(LoopContext& loop, CoordinatorLoop source) {
-  proto::ListLockAnnouncementsRequest request;
-  request.set_map_version(loop.cluster_view.get_map().version);
-  const auto result = co_await source.peer->call_method<proto::ListLockAnnouncementsResponse>(
-      request, get_call_timeout(source));
-  for (const proto::AnnounceLockRequest& announcement : result.response.announcements())
-    record_announcement(loop, announcement.table_oid(), announcement.transaction_id());
-}
-
-// A repeated announcement could arrive after this loop's sessions have read the table.
-Task<> fetch_all_announcements(LoopContext& loop) {
-  ClusterView& view = loop.cluster_view;
-  while (!view.has_map()) co_await view.wait_for_change();
-  TaskGroup calls(loop.event_loop);
-  for (const CoordinatorLoop& source : list_coordinator_loops(loop.rpc_node, view)) {
-    if (source.node_id != view.get_local_node_id())
-      calls.start_task(fetch_announcements(loop, source));
-  }
-  co_await calls.wait_for_tasks();
-  loop.has_fetched_lock_announcements = true;
+Task<> fetch_initial_announcements(LoopContext& loop) {
+  while (!loop.cluster_view.has_map()) co_await loop.cluster_view.wait_for_change();
+  co_await run_in_background(loop, /*database_oid=*/0, "fetch the lock announcements",
+                             [](SessionContext& session) {
+                               return fetch_lock_announcements(session.loop, session.transaction);
+                             });
 }
 
 }  // namespace
 
 void serve_lock_announcements(LoopContext& loop) {
-  loop.event_loop.spawn_task(fetch_all_announcements(loop));
-  loop.rpc_node.register_handler<proto::ListLockAnnouncementsRequest>(
-      [&loop](const proto::ListLockAnnouncementsRequest& request, RpcCaller caller) {
-        loop.event_loop.spawn_task(list_announcements(loop, request.map_version(), caller));
-      });
+  loop.event_loop.spawn_task(fetch_initial_announcements(loop));
   loop.rpc_node.register_handler<proto::AnnounceLockRequest>(
       [&loop](const proto::AnnounceLockRequest& request, RpcCaller caller) {
-        record_announcement(loop, request.table_oid(), request.transaction_id());
+        record_announcement(loop, {request.table_oid(), request.transaction_id()},
+                            expire_announcement);
         loop.event_loop.spawn_task(transfer_locks(loop, request.table_oid(), caller));
+      });
+  loop.rpc_node.register_handler<proto::WithdrawLockRequest>(
+      [&loop](const proto::WithdrawLockRequest& request, RpcCaller /*caller*/) {
+        erase_announcement(loop, {request.table_oid(), request.transaction_id()});
       });
 }
 
-Task<bool> announce_exclusive_lock(LoopContext& loop, uint32_t table_oid,
-                                   TransactionId transaction_id) {
-  proto::AnnounceLockRequest request;
-  request.set_table_oid(table_oid);
-  request.set_transaction_id(transaction_id);
-  record_announcement(loop, table_oid, transaction_id);
-  std::vector<CoordinatorLoop> acknowledged_loops;
-  const bool is_complete = co_await broadcast_announcement(loop, request, acknowledged_loops);
-  loop.event_loop.spawn_task(repeat_announcement(loop, request, std::move(acknowledged_loops)));
-  co_return is_complete;
+Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transaction) {
+  if (loop.has_fetched_lock_announcements) co_return;
+  AnnouncementStore store(loop.catalog_plans, transaction);
+  const std::vector<LockAnnouncement> announcements =
+      co_await store.register_coordinator(loop.cluster_view.get_map().version);
+  for (const LockAnnouncement& announcement : announcements)
+    record_announcement(loop, announcement, expire_stored_announcement);
+  loop.has_fetched_lock_announcements = true;
+}
+
+Task<bool> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
+                                   LockAnnouncement announcement, Duration timeout) {
+  const TimePoint deadline = loop.event_loop.get_time() + timeout;
+  record_announcement(loop, announcement, expire_stored_announcement);
+  AnnouncementStore store(loop.catalog_plans, transaction);
+  const uint64_t min_map_version = co_await store.insert_announcement(announcement);
+  Broadcast broadcast{loop, announcement, min_map_version};
+  while (!co_await broadcast.run_round()) {
+    if (loop.event_loop.get_time() >= deadline) {
+      loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
+      co_return false;
+    }
+    co_await transaction.sleep_for(kRetransmissionInterval);
+  }
+  co_return true;
+}
+
+void withdraw_announcement(LoopContext& loop, LockAnnouncement announcement) {
+  erase_announcement(loop, announcement);
+  const auto request = encode_announcement<proto::WithdrawLockRequest>(announcement);
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(loop.rpc_node, loop.cluster_view))
+    recipient.peer->send_message(request);
 }
 
 }  // namespace tessera

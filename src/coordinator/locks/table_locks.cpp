@@ -1,7 +1,6 @@
 #include "coordinator/locks/table_locks.h"
 
 #include "coordinator/ddl/table_storage.h"
-#include "coordinator/locks/lock_announcements.h"
 #include "coordinator/system_catalogs/system_table.h"
 
 namespace tessera {
@@ -9,34 +8,26 @@ namespace {
 
 // Each further attempt needs another concurrent change of the table's definition.
 constexpr int kMaxAttemptCount = 8;
+// Long enough for the controller to mark a coordinator that has just exited as dead.
+constexpr Duration kCoordinatorTimeout = 5s;
 
-// Returns false if an unreachable coordinator can still have readers of `table`.
-Task<bool> exclude_readers(SessionContext& session, const RelationDescriptor& table,
-                           LockWaitPolicy wait_policy) {
-  session.transaction.begin_statement();
-  const TransactionId id =
-      co_await session.transaction.get_distributed_transaction().acquire_transaction_id();
-  const bool is_complete = co_await announce_exclusive_lock(session.loop, table.oid, id);
+// A transaction that has read `table` on an unreachable coordinator could still commit.
+Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
+                       LockWaitPolicy wait_policy) {
+  if (!co_await session.access_share_locks.announce_lock(table, kCoordinatorTimeout)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(could not lock table "{}": a coordinator is unreachable)", table.name)
+        .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");
+  }
   co_await session.access_share_locks.exclude_other_sessions(table, wait_policy);
-  co_return is_complete;
-}
-
-Task<> revoke_access_share_locks(SessionContext& session, const RelationDescriptor& table) {
-  const ast::TableName name = make_table_name(table.get_qualified_name());
-  const DescriptorPtr locked = co_await lock_existing_table(session, name);
-  RelationDescriptor changed = *locked;
-  ++changed.lock_revocation_count;
-  const DescriptorPtr stored = co_await store_table_version(session, locked, std::move(changed));
-  session.access_share_locks.retain_lock(*stored);
 }
 
 // Returns false if a concurrent change has replaced the descriptor.
 Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& table,
                           LockPolicy policy) {
-  bool has_unknown_readers = false;
   if (policy.mode == LockMode::kAccessExclusive &&
       table.persistence != RelationPersistence::kTemporary) {
-    has_unknown_readers = !co_await exclude_readers(session, table, policy.wait_policy);
+    co_await exclude_readers(session, table, policy.wait_policy);
   } else {
     co_await session.access_share_locks.lock_table(table, policy.wait_policy);
   }
@@ -44,7 +35,6 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   const uint32_t savepoint_id = transaction.get_savepoint_id();
   try {
     co_await lock_on_shards(session, table, policy);
-    if (has_unknown_readers) co_await revoke_access_share_locks(session, table);
     co_return true;
   } catch (SqlError& error) {
     if (error.sqlstate == SqlState::kLockNotAvailable &&

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/session_transaction.h"
+
+namespace tessera {
+
+// A transaction requests ACCESS EXCLUSIVE on a table.
+struct LockAnnouncement {
+  uint32_t table_oid = 0;
+  TransactionId transaction_id = 0;
+
+  bool operator==(const LockAnnouncement&) const = default;
+};
+
+// The catalog rows through which a locker and a starting coordinator find each other, however stale
+// their cluster maps are. The locker stores its announcement and then reads the required map
+// version. The coordinator raises that version and then lists the announcements. At least one of
+// them thus sees the other's write. Each method runs separate transactions.
+class AnnouncementStore {
+ public:
+  AnnouncementStore(const CatalogPlans& plans, SessionTransaction& transaction)
+      : plans_(plans), transaction_(transaction) {}
+
+  // Returns the version from which the map has each coordinator that has missed `announcement`.
+  Task<uint64_t> insert_announcement(LockAnnouncement announcement);
+  Task<> delete_announcement(LockAnnouncement announcement);
+  // The map with `map_version` has the caller's coordinator. Returns the stored announcements.
+  Task<std::vector<LockAnnouncement>> register_coordinator(uint64_t map_version);
+
+ private:
+  Task<uint64_t> fetch_map_version();
+
+  const CatalogPlans& plans_;
+  SessionTransaction& transaction_;
+};
+
+}  // namespace tessera
