@@ -50,19 +50,20 @@ CatalogPlans::CatalogPlans() {
       "($1::int8, $2::text, $3::text, $4::bytea), ($5, $6, $7, $8), ($9, $10, $11, $12), "
       "($13, $14, $15, $16)) initial");
 
+  // The database OID -2 is that of ddl/staging_records.cpp.
   insert_announcement = plan_text(
-      "INSERT INTO tessera_catalog VALUES (-2, $1::int8::text, $2::int8::text, '') "
+      "INSERT INTO tessera_catalog VALUES (-3, $1::int8::text, $2::int8::text, '') "
       "ON CONFLICT DO NOTHING");
   delete_announcement = plan_text(
       "DELETE FROM tessera_catalog "
-      "WHERE database_oid = -2 AND schema = $1::int8::text AND name = $2::int8::text");
+      "WHERE database_oid = -3 AND schema = $1::int8::text AND name = $2::int8::text");
   select_announcements =
-      plan_text("SELECT schema::int8, name::int8 FROM tessera_catalog WHERE database_oid = -2");
+      plan_text("SELECT schema::int8, name::int8 FROM tessera_catalog WHERE database_oid = -3");
   raise_map_version = plan_text(
-      "INSERT INTO tessera_catalog AS stored VALUES (-3, '', '', $1) "
+      "INSERT INTO tessera_catalog AS stored VALUES (-4, '', '', $1) "
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1 "
       "WHERE stored.descriptor < $1");
-  select_map_version = plan_text(query + " WHERE database_oid = -3 AND schema = '' AND name = ''");
+  select_map_version = plan_text(query + " WHERE database_oid = -4 AND schema = '' AND name = ''");
 
   RelationDescriptor sequences{.id = kSequenceStateRelationId,
                                .name = "tessera_sequences",
