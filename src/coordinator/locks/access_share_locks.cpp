@@ -30,7 +30,9 @@ Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
 Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPolicy wait_policy) {
   co_await fetch_lock_announcements(loop_, transaction_);
   if (try_lock_table(table)) co_return;
-  transaction_.begin_statement();
+  // Only a started transaction can be canceled. nextval calls this within a running statement.
+  if (!transaction_.has_started()) transaction_.begin_statement();
+  transaction_.throw_if_canceled();
   Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
                                                wait_policy == LockWaitPolicy::kWait);
   if (!holder) throw make_table_lock_error(table);

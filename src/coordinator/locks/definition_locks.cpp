@@ -18,7 +18,7 @@ bool needs_access_exclusive(const ast::AlterAction& action) {
   return std::ranges::count(kWeakerKinds, action.kind) == 0;
 }
 
-std::vector<ast::TableName> list_altered_tables(const ast::Statement& statement) {
+std::vector<ast::TableName> list_altered_relations(const ast::Statement& statement) {
   if (const auto* truncate = std::get_if<ast::TruncateStatement>(&statement.node))
     return truncate->tables;
   const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
@@ -26,6 +26,9 @@ std::vector<ast::TableName> list_altered_tables(const ast::Statement& statement)
   std::span<const ast::ObjectName> objects;
   if (const auto* drop = std::get_if<ast::DropStatement>(&change->change->node)) {
     objects = drop->objects;
+  } else if (const auto* sequence =
+                 std::get_if<ast::AlterSequenceStatement>(&change->change->node)) {
+    objects = {&sequence->object, 1};
   } else if (const auto* rename = std::get_if<ast::RenameStatement>(&change->change->node)) {
     objects = {&rename->object, 1};
   } else if (const auto* alter = std::get_if<ast::AlterStatement>(&change->change->node);
@@ -34,7 +37,8 @@ std::vector<ast::TableName> list_altered_tables(const ast::Statement& statement)
   }
   std::vector<ast::TableName> names;
   for (const ast::ObjectName& object : objects) {
-    if (object.kind == ast::ObjectKind::kTable) names.push_back(object.name);
+    if (object.kind == ast::ObjectKind::kTable || object.kind == ast::ObjectKind::kSequence)
+      names.push_back(object.name);
   }
   return names;
 }
@@ -49,8 +53,8 @@ const ast::TableName* find_concurrent_target(const ast::Statement& statement) {
   return reindex != nullptr && reindex->is_concurrent ? &reindex->relation : nullptr;
 }
 
-bool is_shared_table(const DescriptorPtr& relation) {
-  return relation && relation->kind == RelationKind::kTable &&
+bool is_shared_relation(const DescriptorPtr& relation) {
+  return relation && (relation->kind == RelationKind::kTable || relation->sequence) &&
          relation->persistence != RelationPersistence::kTemporary;
 }
 
@@ -72,11 +76,11 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
       const CatalogKey key = catalog.make_key({relation->schema, relation->index_table});
       relation = co_await catalog.find_entry(key, Source::kCatalog);
     }
-    if (is_shared_table(relation)) co_await session.access_share_locks.lock_table(*relation);
+    if (is_shared_relation(relation)) co_await session.access_share_locks.lock_table(*relation);
   }
-  for (const ast::TableName& name : list_altered_tables(statement)) {
+  for (const ast::TableName& name : list_altered_relations(statement)) {
     const DescriptorPtr table = co_await catalog.find_relation(name, Source::kCatalog);
-    if (!is_shared_table(table)) continue;
+    if (!is_shared_relation(table)) continue;
     const RoleRights rights = co_await session.access.load_rights();
     if (rights.has_rights_of(get_owner_oid(*table))) co_await wait_for_readers(session, *table);
   }
@@ -84,15 +88,17 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
 
 Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statement) {
   if (session.settings.get_transaction_modes().is_read_only) co_return;
-  for (const ast::TableName& name : list_altered_tables(statement)) {
+  for (const ast::TableName& name : list_altered_relations(statement)) {
     // The statement reports a name that is not that of a table.
-    if (is_shared_table(co_await session.catalog.find_relation(name, Source::kCatalog)))
+    if (is_shared_relation(co_await session.catalog.find_relation(name, Source::kCatalog)))
       co_await exclude_table_readers(session, co_await session.catalog.lock_relation(name));
   }
 }
 
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
-  if (!is_shared_table(table) || co_await wait_for_readers(session, *table)) co_return table;
+  if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
+  // An unreachable coordinator discards its range of a sequence by itself.
+  if (table->sequence) co_return table;
   RelationDescriptor changed = *table;
   ++changed.lock_revocation_count;
   const DescriptorPtr stored = co_await store_table_version(session, table, std::move(changed));

@@ -180,7 +180,8 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string
   if (!resolved.range || resolved.text != text || (checks_schema && !resolved.is_schema_checked) ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
-      resolved.range->verification_time < session.get_time() - kVerificationInterval) {
+      resolved.range->verification_time < session.get_time() - kVerificationInterval ||
+      !session.access_share_locks.try_lock_tables({&resolved.sequence, 1})) {
     return std::nullopt;
   }
   check_writable(session, *resolved.sequence, "nextval()");
@@ -189,6 +190,8 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string
 
 Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, bool checks_schema) {
   const ast::TableName name = parse_table_name(text);
+  const Sequence locked = co_await resolve_sequence(session, name, Source::kCache);
+  co_await session.access_share_locks.lock_table(*locked.relation);
   const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
