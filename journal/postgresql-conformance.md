@@ -79,3 +79,21 @@ that use them only for ordering. A field in each expression node would have had 
 subqueries, `WITH` queries, variables and views. `DataType` already takes those paths, so it has the
 collation, and equality ignores it. The binder chooses an ASCII variant of a function, so plans and workers
 know nothing of collations. Mixing `"C"` and `"POSIX"` is an error in PostgreSQL, and is accepted here.
+
+## PostgreSQL's isolation specs
+
+122 of the 127 specs of `REL_15_STABLE` ran on undistributed tables beside PostgreSQL 15, through two
+coordinators, with `PARTITION BY` removed and at most 60 permutations each (12 if the spec lists none).
+
+| Outcome | Specs |
+|---|---|
+| Equal results and waits | 40 |
+| Equal results, other waits | 5 |
+| `SERIALIZABLE` gives 40001 at another step, or to another transaction | 17 |
+| 0A000 in a step | 17 |
+| The setup did not run, mostly because of functions, types or partitions | 39 |
+| Different: `EXPLAIN` output (2), a PostgreSQL bug with partitions that the spec records, a missing partition | 4 |
+
+They found three faults: `ADD FOREIGN KEY` locked its tables in the opposite order (`alter-table-2`), a cycle
+through a lock's queue had a victim (`deadlock-soft-2`), and `ALTER SEQUENCE` did not wait for `nextval`
+(`sequence-ddl`, one of the five above).
