@@ -118,8 +118,8 @@ def test_waits_for_an_open_writer_and_makes_ddl_wait(cluster):
     session = cluster.open_session()
     create_accounts(session)
     with hold_final_lock(cluster) as distribution:
-        alteration = cluster.open_session().start_query("ALTER TABLE accounts ADD note text")
         assert session.run_query(AUDIT) == [(ACCOUNT_COUNT, 100 * ACCOUNT_COUNT, 0)]
+        alteration = cluster.open_session().start_query("ALTER TABLE accounts ADD note text")
         assert not alteration.done()
     assert (distribution.result().sqlstate, alteration.result().sqlstate) == (None, None)
     assert is_distributed(session)

@@ -122,7 +122,8 @@ std::tuple<RelationId, ShardId, std::string_view> GlobalEntryOperation::split_op
   const RelationId index_id = decode_value(input).get_integer();
   const ShardId entry_shard = decode_value(input).get_integer();
   skip_values(input, 3);
-  skip_values(input, decode_value(input).get_integer());
+  // `values` and `row_key`.
+  skip_values(input, decode_value(input).get_integer() + 1);
   return {index_id, entry_shard, start.substr(0, start.size() - input.size())};
 }
 
