@@ -46,6 +46,12 @@ SET search_path = shop;
 CREATE VIEW paid_orders AS SELECT * FROM orders WHERE status = 'paid';
 CREATE VIEW totals AS SELECT email, sum(quantity) AS quantity
     FROM accounts JOIN paid_orders ON account_id = accounts.id GROUP BY email;
+CREATE SEQUENCE batch_numbers;
+CREATE VIEW next_batch AS SELECT nextval('batch_numbers');
+CREATE TABLE sizes (code varchar(3), width int, height int);
+INSERT INTO sizes VALUES ('EUR', 120, 62);
+CREATE VIEW note_heights AS SELECT c, h, enum_last(NULL::status)
+    FROM (sizes JOIN currencies USING (code)) AS joined (c, w, h);
 RESET search_path;
 ALTER TABLE shop.orders ADD COLUMN later int;
 COMMENT ON TABLE shop.orders IS 'Ticket orders';
