@@ -31,8 +31,8 @@ double read_clock(clockid_t clock_id) {
 
 std::string make_order_key(uint64_t buyer_id, uint64_t order_id) {
   std::string key;
-  key_format_internal::append_big_endian(key, buyer_id);
-  key_format_internal::append_big_endian(key, order_id);
+  append_big_endian(buyer_id, sizeof(buyer_id), key);
+  append_big_endian(order_id, sizeof(order_id), key);
   return key;
 }
 
