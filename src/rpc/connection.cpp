@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "rpc/shared_link_pool.h"
-#include "rpc/transport.pb.h"
 
 namespace tessera {
 namespace {
@@ -19,16 +18,13 @@ constexpr std::string_view kClosedByPeer = "connection closed by the other side"
 
 }  // namespace
 
-void RpcConnection::start_outgoing(std::string address, const RpcMessage& handshake, Duration delay,
-                                   SharedLinkPool* link_pool) {
+void RpcConnection::start_outgoing(std::string address, const proto::RpcHandshake& handshake,
+                                   Duration delay, SharedLinkPool* link_pool) {
   address_ = std::move(address);
-  ByteQueue frame;
-  append_frame(frame, {.type = FrameType::kHandshake}, &handshake);
   // Nothing closes a connection that has no stream, so this object outlives both callbacks.
-  auto handle_connected = [this, frame = std::string(frame.get_bytes())](
-                              std::unique_ptr<Stream> stream, std::string error) {
+  auto handle_connected = [this, handshake](std::unique_ptr<Stream> stream, std::string error) {
     if (!stream) return close_connection(std::move(error));
-    send_handshake(std::move(stream), frame);
+    send_handshake(std::move(stream), handshake);
   };
   loop_.start_timer(loop_.get_time() + delay, [this, link_pool, handle_connected] {
     if (link_pool != nullptr) return link_pool->connect_stream(loop_, address_, handle_connected);
@@ -36,26 +32,44 @@ void RpcConnection::start_outgoing(std::string address, const RpcMessage& handsh
   });
 }
 
-void RpcConnection::send_handshake(std::unique_ptr<Stream> stream,
-                                   std::string_view handshake_frame) {
+void RpcConnection::send_handshake(std::unique_ptr<Stream> stream, proto::RpcHandshake handshake) {
   stream_ = std::move(stream);
   stream_->attach_to_loop(loop_, *this);
-  // The empty send buffer of a new connection has space for the whole frame.
-  if (stream_->write_bytes(handshake_frame).byte_count < handshake_frame.size()) {
-    return close_connection(std::string(kClosedByPeer));
-  }
+  if (handshake.loop_index() != kMonitorLoopIndex)
+    offered_memory_ = SharedMemory::create_offer(*stream_);
+  if (offered_memory_) handshake.set_shared_memory_offer(offered_memory_->get_offer());
+  if (!write_first_frame(FrameType::kHandshake, &handshake)) return;
   handshake_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcConnectTimeout,
                                           [this] { close_connection("handshake timed out"); });
 }
 
-void RpcConnection::start_incoming(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id) {
-  peer_cluster_id_ = peer_cluster_id;
+void RpcConnection::start_incoming(std::unique_ptr<Stream> stream,
+                                   const proto::RpcHandshake& handshake) {
+  peer_cluster_id_ = handshake.cluster_id();
   is_incoming_ = true;
   is_established_ = true;
   stream_ = std::move(stream);
   stream_->attach_to_loop(loop_, *this);
-  append_frame(output_, {.type = FrameType::kAccept}, nullptr);
-  schedule_flush();
+  auto memory = SharedMemory::accept_offer(*stream_, handshake.shared_memory_offer());
+  if (write_first_frame(FrameType::kAccept, nullptr) && memory) {
+    switch_to_shared_memory(std::move(memory));
+  }
+}
+
+bool RpcConnection::write_first_frame(FrameType type, const RpcMessage* payload) {
+  ByteQueue frame;
+  append_frame(frame, {.type = type}, payload);
+  // The empty send buffer of a new connection has space for the whole frame.
+  if (!frame.write_to_stream(*stream_) || !frame.is_empty()) {
+    close_connection(std::string(kClosedByPeer));
+  }
+  return !is_closed_;
+}
+
+void RpcConnection::switch_to_shared_memory(std::unique_ptr<SharedMemory> memory) {
+  stream_->detach_from_loop();
+  stream_ = create_shared_memory_stream(std::move(stream_), std::move(memory));
+  stream_->attach_to_loop(loop_, *this);
 }
 
 void RpcConnection::send_request(MethodId method_id, const RpcMessage& request, Duration timeout,
@@ -203,6 +217,9 @@ bool RpcConnection::handle_handshake_reply(const Frame& frame) {
   if (frame.header.type == FrameType::kAccept) {
     loop_.cancel_timer(handshake_timer_id_);
     is_established_ = true;
+    if (auto memory = std::move(offered_memory_); memory && memory->is_accepted()) {
+      switch_to_shared_memory(std::move(memory));
+    }
     schedule_flush();
     return true;
   }

@@ -9,8 +9,10 @@
 
 #include "rpc/frame.h"
 #include "rpc/rpc_node.h"
+#include "rpc/transport.pb.h"
 #include "runtime/byte_queue.h"
 #include "runtime/network.h"
+#include "runtime/shared_memory_stream.h"
 
 namespace tessera {
 
@@ -43,10 +45,10 @@ class RpcConnection : private StreamObserver {
 
   // Connects after `delay`. Frames are queued until the other side accepts `handshake`.
   // If `link_pool` is null, the connection gets a socket of its own.
-  void start_outgoing(std::string address, const RpcMessage& handshake, Duration delay,
+  void start_outgoing(std::string address, const proto::RpcHandshake& handshake, Duration delay,
                       SharedLinkPool* link_pool);
   // Takes over a detached stream whose handshake has been verified.
-  void start_incoming(std::unique_ptr<Stream> stream, uint64_t peer_cluster_id);
+  void start_incoming(std::unique_ptr<Stream> stream, const proto::RpcHandshake& handshake);
 
   // See RpcPeer::send_raw.
   void send_request(MethodId method_id, const RpcMessage& request, Duration timeout,
@@ -79,7 +81,10 @@ class RpcConnection : private StreamObserver {
   void send_idle_query();
   void handle_readable() override;
   void handle_writable() override;
-  void send_handshake(std::unique_ptr<Stream> stream, std::string_view handshake_frame);
+  void send_handshake(std::unique_ptr<Stream> stream, proto::RpcHandshake handshake);
+  // Writes the first frame of this side. Returns false if it has closed the connection.
+  bool write_first_frame(FrameType type, const RpcMessage* payload);
+  void switch_to_shared_memory(std::unique_ptr<SharedMemory> memory);
   // Handles the complete frames of `input` and returns their total size.
   size_t handle_frames(std::string_view input);
   // These two return false for a protocol violation.
@@ -98,6 +103,8 @@ class RpcConnection : private StreamObserver {
   const ConnectionId id_;
   std::string address_;
   std::unique_ptr<Stream> stream_;
+  // Exists only during an outgoing handshake.
+  std::unique_ptr<SharedMemory> offered_memory_;
   ByteQueue input_;
   ByteQueue output_;
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;

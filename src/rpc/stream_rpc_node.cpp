@@ -138,7 +138,7 @@ void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream,
                                  const proto::RpcHandshake& handshake) {
   RpcConnection& connection = create_connection();
   if (handshake.loop_index() == kMonitorLoopIndex) connection.disable_keepalives();
-  connection.start_incoming(std::move(stream), handshake.cluster_id());
+  connection.start_incoming(std::move(stream), handshake);
 }
 
 void StreamRpcNode::register_raw(MethodId method_id, RawHandler handler) {

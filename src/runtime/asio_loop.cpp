@@ -78,6 +78,7 @@ void AsioLoop::run_iteration() {
   poll_events();
   bool has_foreground_work = !ready_watchers_.empty();
   DescriptorWatcher::dispatch_events(ready_watchers_);
+  has_foreground_work |= memory_watchers_.dispatch_events(get_time());
   has_foreground_work |= run_posted_callbacks();
   timers_.run_expired(get_time(), is_running_);
   ready_queue_.run_all(is_running_);
@@ -98,7 +99,8 @@ void AsioLoop::request_stop() {
 
 void AsioLoop::poll_events() {
   const TimePoint deadline = timers_.get_next_deadline();
-  if (ready_queue_.is_empty() && ready_watchers_.empty() && background_queue_.is_empty()) {
+  if (ready_queue_.is_empty() && ready_watchers_.empty() && background_queue_.is_empty() &&
+      !memory_watchers_.has_event()) {
     wait_for_event(deadline);
   }
   for (size_t count = 0; count < kMaxEventsPerPoll && context_.poll_one() > 0; ++count) {
@@ -108,7 +110,13 @@ void AsioLoop::poll_events() {
 void AsioLoop::wait_for_event(TimePoint deadline) {
   const TimePoint start_time = get_time();
   if (deadline <= start_time) return;
-  if (!poll_without_sleep(start_time, deadline) && prepare_sleep()) {
+  if (!poll_without_sleep(start_time, deadline) && prepare_sleep()) sleep_until_event(deadline);
+  busy_poll_policy_.record_wait(start_time, get_time());
+}
+
+void AsioLoop::sleep_until_event(TimePoint deadline) {
+  memory_watchers_.set_signals_enabled(true);
+  if (!memory_watchers_.has_event()) {
     if (deadline < wake_time_) {
       wake_time_ = deadline;
       wake_timer_.expires_at(deadline);
@@ -118,12 +126,15 @@ void AsioLoop::wait_for_event(TimePoint deadline) {
     }
     context_.run_one();
   }
-  busy_poll_policy_.record_wait(start_time, get_time());
+  memory_watchers_.set_signals_enabled(false);
 }
 
 bool AsioLoop::poll_without_sleep(TimePoint now, TimePoint deadline) {
   for (const TimePoint end_time = now + busy_poll_policy_.get_poll_duration(now); now < end_time;) {
-    if (now >= deadline || context_.poll_one() > 0 || !ready_watchers_.empty()) return true;
+    if (now >= deadline || memory_watchers_.has_event() || context_.poll_one() > 0 ||
+        !ready_watchers_.empty()) {
+      return true;
+    }
     {
       const std::lock_guard lock(posted_mutex_);
       if (!posted_.empty()) return true;

@@ -16,6 +16,7 @@
 #include "runtime/descriptor_watcher.h"
 #include "runtime/event_loop.h"
 #include "runtime/loop_thread.h"
+#include "runtime/memory_watcher.h"
 #include "runtime/network.h"
 #include "runtime/ready_queue.h"
 #include "runtime/timer_queue.h"
@@ -27,7 +28,7 @@ using BlockingThreadPools = std::array<BlockingThreadPool, 4>;
 
 // The EventLoop of a real thread. Private to src/runtime.
 //
-// One iteration polls, then handles socket events, posted callbacks and timers, then runs
+// One iteration polls, then handles I/O events, posted callbacks and timers, then runs
 // coroutines and deferred callbacks. Input that arrives meanwhile waits for the next iteration, so
 // batches grow with the load and no stage starves. It ends with at most one background slice.
 class AsioLoop : public EventLoop {
@@ -66,6 +67,7 @@ class AsioLoop : public EventLoop {
   }
   boost::asio::io_context& get_context() { return context_; }
   DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
+  MemoryWatcherSet& get_memory_watchers() { return memory_watchers_; }
 
  private:
   void post_background(Duration used_time, Callback resume) override {
@@ -80,6 +82,7 @@ class AsioLoop : public EventLoop {
   bool poll_without_sleep(TimePoint now, TimePoint deadline);
   // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
   bool prepare_sleep();
+  void sleep_until_event(TimePoint deadline);
   // Returns whether there were any.
   bool run_posted_callbacks();
 
@@ -93,6 +96,7 @@ class AsioLoop : public EventLoop {
   std::unique_ptr<Network> network_;
   std::mt19937_64 random_;
   DescriptorWatcher::ReadyList ready_watchers_;
+  MemoryWatcherSet memory_watchers_;
   ReadyQueue ready_queue_;
   BackgroundQueue background_queue_;
   LoopThread thread_{*this};
