@@ -85,6 +85,18 @@ void ShardPrimary::replicate_entries() {
   for (Follower& follower : followers_) enqueue_follower(follower);
 }
 
+void ShardPrimary::defer_entry(std::string payload) {
+  deferred_payloads_.push_back(std::move(payload));
+  if (is_moving_) append_deferred_entries();
+}
+
+void ShardPrimary::append_deferred_entries() {
+  if (deferred_payloads_.empty()) return;
+  for (std::string& payload : std::exchange(deferred_payloads_, {})) {
+    replica_.append_entry(std::move(payload));
+  }
+}
+
 void ShardPrimary::enqueue_follower(Follower& follower) {
   if (follower.is_queued || follower.link == nullptr ||
       follower.mode == Follower::Mode::kProbeInFlight ||
@@ -302,11 +314,13 @@ void ShardPrimary::await_lease_expiry(TimePoint expiry) {
 }
 
 void ShardPrimary::stop_serving() {
+  append_deferred_entries();
   cutover_.reset();
   if (std::exchange(is_serving_, false)) replica_.get_state_machine().stop_primary();
 }
 
 void ShardPrimary::handle_tick(TimePoint now) {
+  append_deferred_entries();
   for (Follower& follower : followers_) {
     if (follower.link == nullptr) continue;
     follower.link->mark_used();

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "metadata/cluster_client.h"
@@ -30,6 +31,9 @@ class ShardPrimary {
   void append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
   void replicate_entries();
+  // See Replica::defer_entry.
+  void defer_entry(std::string payload);
+  void append_deferred_entries();
   // Makes the followers equal to the members and the replicas of the placement.
   void update_followers();
   void advance_commit_index();
@@ -127,6 +131,8 @@ class ShardPrimary {
   // The index of the first entry of this epoch.
   const LogIndex start_index_;
   absl::InlinedVector<Follower, 2> followers_;
+  // Empty unless serving. A move waits for the whole log, so its first step empties it too.
+  absl::InlinedVector<std::string, 1> deferred_payloads_;
   size_t majority_size_ = 0;
   bool is_local_member_ = false;
   // The last membership entry removes a member. Once it has committed it is repeated, which logs

@@ -50,6 +50,7 @@ void ShardPrimary::schedule_move_step() {
 }
 
 void ShardPrimary::advance_move() {
+  append_deferred_entries();
   if (unreported_membership_index_ > 0 &&
       unreported_membership_index_ <= replica_.get_commit_index()) {
     unreported_membership_index_ = 0;

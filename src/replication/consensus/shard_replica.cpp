@@ -58,12 +58,18 @@ LogIndex ShardReplica::append_entry(std::string payload) {
   TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
   TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",
                 payload.size());
+  primary_->append_deferred_entries();
   proto::LogEntry entry;
   entry.set_payload(std::move(payload));
   const LogIndex index = append_local_entry(std::move(entry));
   primary_->replicate_entries();
   if (catch_up_tracker_.is_limiting()) catch_up_tracker_.charge_entry(loop_.get_time());
   return index;
+}
+
+void ShardReplica::defer_entry(std::string payload) {
+  TESSERA_CHECK(is_serving(), "defer_entry on shard {}, which is not serving", shard_id_);
+  primary_->defer_entry(std::move(payload));
 }
 
 bool ShardReplica::has_lease(Timestamp timestamp) {

@@ -31,6 +31,7 @@ class ShardReplica final : public Replica {
   ShardReplica(ReplicationLoop& loop, ShardId shard_id);
 
   LogIndex append_entry(std::string payload) override;
+  void defer_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
   bool has_disk_space() override;
   Duration get_write_delay() override;

@@ -43,7 +43,7 @@ void CheckedStateMachine::apply_entry(LogIndex index, Epoch epoch, std::string_v
                      node_id_, shard_id_, index, epoch, expected.index, expected.epoch);
   if (is_primary()) {
     ASSERT_FALSE(pending_entries_.empty());
-    EXPECT_EQ(pending_entries_.front().index, index);
+    EXPECT_TRUE(pending_entries_.front().index == index || pending_entries_.front().index == 0);
     EXPECT_EQ(pending_entries_.front().epoch, epoch);
     EXPECT_EQ(pending_entries_.front().payload, payload);
     pending_entries_.pop_front();
@@ -95,6 +95,11 @@ void CheckedStateMachine::set_draining(bool is_draining) {
 void CheckedStateMachine::append_entry(std::string payload) {
   const LogIndex index = replica_.append_entry(payload);
   pending_entries_.push_back({index, primary_epoch_, std::move(payload)});
+}
+
+void CheckedStateMachine::defer_entry(std::string payload) {
+  replica_.defer_entry(payload);
+  pending_entries_.push_back({0, primary_epoch_, std::move(payload)});
 }
 
 bool CheckedStateMachine::serve_read() {

@@ -43,9 +43,10 @@ class CheckedStateMachine final : public ShardStateMachine {
   void set_draining(bool is_draining) override;
   bool is_drained() override { return pending_entries_.empty(); }
 
-  // These three require is_primary.
+  // These four require is_primary.
   bool admits_writes() { return !is_draining_ && replica_.get_write_delay() == Duration::zero(); }
   void append_entry(std::string payload);
+  void defer_entry(std::string payload);
   // Simulates a read at the current clock value, and returns whether the lease covered it.
   bool serve_read();
   // Checks that the store holds exactly the applied entries.
@@ -74,7 +75,8 @@ class CheckedStateMachine final : public ShardStateMachine {
   bool is_cleared_ = false;
   bool is_draining_ = false;
   Epoch primary_epoch_ = 0;
-  // The entries appended since start_primary and not applied yet, oldest first.
+  // The entries appended since start_primary and not applied yet, oldest first. The index of a
+  // deferred one is 0.
   std::deque<ShardHistory::Entry> pending_entries_;
 };
 

@@ -80,7 +80,8 @@ class RandomFaultRun {
     while (simulator_.get_elapsed_time() < end_time) {
       const ShardId shard_id = generate_index(written_shard_count_);
       for (size_t count = generate_index(4); count > 0; --count) {
-        cluster_.submit_entry(shard_id, generate_index(20) == 0 ? generate_index(20000) : 16);
+        cluster_.submit_entry(shard_id, generate_index(20) == 0 ? generate_index(20000) : 16,
+                              /*is_deferred=*/generate_index(4) == 0);
       }
       cluster_.submit_read(generate_index(options_.shard_count));
       cluster_.appoint_drained_targets();

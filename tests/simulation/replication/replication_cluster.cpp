@@ -154,12 +154,14 @@ void ReplicationCluster::publish_map() {
   }
 }
 
-void ReplicationCluster::submit_entry(ShardId shard_id, size_t payload_size) {
+void ReplicationCluster::submit_entry(ShardId shard_id, size_t payload_size, bool is_deferred) {
   for (CheckedStateMachine* machine : histories_[shard_id].machines) {
     if (!machine->is_primary()) continue;
     std::string payload = fmt::format("{:<{}}", ++payload_count_, payload_size);
-    machine->get_loop().post_callback([machine, payload = std::move(payload)] {
-      if (machine->is_primary() && machine->admits_writes()) machine->append_entry(payload);
+    machine->get_loop().post_callback([machine, is_deferred, payload = std::move(payload)] {
+      if (!machine->is_primary() || !machine->admits_writes()) return;
+      if (is_deferred) return machine->defer_entry(payload);
+      machine->append_entry(payload);
     });
   }
 }

@@ -55,7 +55,7 @@ class ReplicationCluster {
   void appoint_drained_targets();
 
   // Has the serving primaries of the shard, deposed ones included, append an entry on their loops.
-  void submit_entry(ShardId shard_id, size_t payload_size = 16);
+  void submit_entry(ShardId shard_id, size_t payload_size = 16, bool is_deferred = false);
   // Has the serving primaries of the shard check their leases on their loops.
   void submit_read(ShardId shard_id);
   // Appends `entry_count` entries to every shard, and returns whether they commit within `timeout`.

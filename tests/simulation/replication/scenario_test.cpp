@@ -42,6 +42,18 @@ TEST(Replication, StartsWithoutLeaseWaitForEveryReplicaCount) {
   }
 }
 
+// CheckedStateMachine::apply_entry checks the order.
+TEST(Replication, DeferredEntryCommitsWithTheNextEntryOrATick) {
+  ReplicationCluster cluster({.shard_count = 1});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  const CheckedStateMachine& primary = *cluster.find_machine(1, 0);
+  cluster.submit_entry(0, 16, /*is_deferred=*/true);
+  cluster.submit_entry(0);
+  EXPECT_TRUE(cluster.poll_until([&] { return primary.get_applied_count() == 3; }, 30ms));
+  cluster.submit_entry(0, 16, /*is_deferred=*/true);
+  EXPECT_TRUE(cluster.poll_until([&] { return primary.get_applied_count() == 4; }, 130ms));
+}
+
 TEST(Replication, FailsOver2048ShardsInFewRoundTrips) {
   ReplicationCluster cluster({.shard_count = 2048, .replication = {}});
   ASSERT_TRUE(cluster.commit_entries(2));

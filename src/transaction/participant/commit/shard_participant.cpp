@@ -344,7 +344,12 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
     return start_applying(transaction, outcome);
   }
   // If this entry is lost, so is every later one, and the next primary asks the home shard.
-  append_entry(proto::ShardEntry::COMMIT_PREPARED, transaction.id, outcome.get_commit_timestamp());
+  proto::ShardEntry& entry = environment_.entry_buffer;
+  entry.Clear();
+  entry.set_kind(proto::ShardEntry::COMMIT_PREPARED);
+  entry.set_transaction_id(transaction.id);
+  entry.set_timestamp(outcome.get_commit_timestamp());
+  replica_.defer_entry(entry.SerializeAsString());
   state_.apply_commit_early(transaction.id, outcome.get_commit_timestamp());
   end_transaction(transaction, outcome);
 }
