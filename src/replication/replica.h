@@ -24,8 +24,8 @@ class Replica {
   // Appends an entry and returns its index. Only between start_primary and stop_primary. The entry
   // is committed if apply_entry delivers it before stop_primary; otherwise its outcome is unknown.
   virtual LogIndex append_entry(std::string payload) = 0;
-  // The same for an entry that nothing waits for. It keeps its position in the order of entries, but
-  // is appended only with the shard's next one, or within kReplicationTickInterval.
+  // The same for an entry that nothing waits for. It keeps its position in the order of entries,
+  // but is appended only with the shard's next one, or within kReplicationTickInterval.
   virtual void defer_entry(std::string payload) = 0;
   // True if no other primary can have committed an entry by now, and every later primary's clock
   // will start above `timestamp`. Check it after reading and before responding. Cheap. If it

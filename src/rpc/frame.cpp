@@ -12,6 +12,7 @@ constexpr size_t kMethodIdOffset = 5;
 constexpr size_t kRequestIdOffset = 9;
 constexpr size_t kHeaderSize = 17;
 constexpr uint64_t kHasEchoedClock = uint64_t{1} << 32;
+constexpr int kUtilizationShift = 40;
 
 // Returns the space for the payload.
 uint8_t* append_header(ByteQueue& output, const FrameHeader& header, size_t payload_size) {
@@ -27,11 +28,14 @@ uint8_t* append_header(ByteQueue& output, const FrameHeader& header, size_t payl
 
 FrameHeader encode_batch_clocks(const BatchClocks& clocks) {
   return {FrameType::kBatchStart, clocks.sender_clock,
-          clocks.echoed_clock ? kHasEchoedClock | *clocks.echoed_clock : 0};
+          uint64_t{clocks.utilization_percent} << kUtilizationShift |
+              (clocks.echoed_clock ? kHasEchoedClock | *clocks.echoed_clock : 0)};
 }
 
 BatchClocks decode_batch_clocks(const FrameHeader& header) {
-  BatchClocks clocks{.sender_clock = header.method_id};
+  BatchClocks clocks{
+      .sender_clock = header.method_id,
+      .utilization_percent = static_cast<uint8_t>(header.request_id >> kUtilizationShift)};
   if ((header.request_id & kHasEchoedClock) != 0) {
     clocks.echoed_clock = static_cast<uint32_t>(header.request_id);
   }

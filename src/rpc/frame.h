@@ -49,12 +49,14 @@ struct Frame {
   std::string_view payload;
 };
 
-// The contents of a kBatchStart frame, in microseconds.
+// The contents of a kBatchStart frame. The clocks are in microseconds.
 struct BatchClocks {
   uint32_t sender_clock = 0;
   // The receiver's last `sender_clock` plus the time since it arrived, so that the receiver can
   // measure the round trip without the time for which this batch was held.
   std::optional<uint32_t> echoed_clock;
+  // Network::get_utilization_percent of the sender.
+  uint8_t utilization_percent = 0;
 };
 FrameHeader encode_batch_clocks(const BatchClocks& clocks);
 BatchClocks decode_batch_clocks(const FrameHeader& header);

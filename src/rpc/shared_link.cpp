@@ -252,6 +252,8 @@ bool SharedLink::handle_frame(const Frame& frame) {
       const BatchClocks clocks = decode_batch_clocks(frame.header);
       const uint32_t now = get_microseconds(loop_.get_time());
       clock_offset_ = clocks.sender_clock - now;
+      utilization_percent_ = loop_.get_network().get_utilization_percent();
+      pacer_.record_utilization(std::max(utilization_percent_, clocks.utilization_percent));
       if (clocks.echoed_clock) {
         pacer_.record_round_trip(static_cast<int32_t>(now - *clocks.echoed_clock) * 1us);
       }
@@ -329,7 +331,8 @@ bool SharedLink::build_batch(TimePoint now) {
     if (now < pacer_.get_next_write_time()) return false;
     pacer_.record_write(now);
   }
-  BatchClocks clocks{.sender_clock = get_microseconds(now)};
+  BatchClocks clocks{.sender_clock = get_microseconds(now),
+                     .utilization_percent = utilization_percent_};
   if (clock_offset_) clocks.echoed_clock = clocks.sender_clock + *clock_offset_;
   append_raw_frame(output_, encode_batch_clocks(clocks), {});
   while (!send_queue_.empty() && output_.get_size() < kFullBatchSize) {

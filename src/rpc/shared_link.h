@@ -110,6 +110,8 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   WritePacer pacer_;
   // The other side's clock in its last batch, minus this side's when that batch was read.
   std::optional<uint32_t> clock_offset_;
+  // That of `loop_` when it read the last batch.
+  uint8_t utilization_percent_ = 0;
   // A channel stays here until its close has been sent or received.
   absl::btree_map<uint64_t, ChannelPointer> channels_;
   // The channels that have something to send, which take turns.

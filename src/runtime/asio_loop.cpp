@@ -78,7 +78,9 @@ void AsioLoop::run_iteration() {
   poll_events();
   bool has_foreground_work = !ready_watchers_.empty();
   DescriptorWatcher::dispatch_events(ready_watchers_);
-  has_foreground_work |= memory_watchers_.dispatch_events(get_time());
+  const TimePoint now = get_time();
+  utilization_meter_.advance_window(now);
+  has_foreground_work |= memory_watchers_.dispatch_events(now);
   has_foreground_work |= run_posted_callbacks();
   timers_.run_expired(get_time(), is_running_);
   ready_queue_.run_all(is_running_);
@@ -90,7 +92,9 @@ void AsioLoop::run_background_slice(bool has_foreground_work) {
   if (has_foreground_work && !background_queue_.is_slice_due(start_time)) return;
   background_queue_.take_next_task()();
   ready_queue_.run_all(is_running_);
-  background_queue_.record_slice(start_time, get_time());
+  const TimePoint end_time = get_time();
+  background_queue_.record_slice(start_time, end_time);
+  utilization_meter_.record_spare_time(end_time - start_time);
 }
 
 void AsioLoop::request_stop() {
@@ -111,7 +115,9 @@ void AsioLoop::wait_for_event(TimePoint deadline) {
   const TimePoint start_time = get_time();
   if (deadline <= start_time) return;
   if (!poll_without_sleep(start_time, deadline) && prepare_sleep()) sleep_until_event(deadline);
-  busy_poll_policy_.record_wait(start_time, get_time());
+  const TimePoint end_time = get_time();
+  busy_poll_policy_.record_wait(start_time, end_time);
+  utilization_meter_.record_spare_time(end_time - start_time);
 }
 
 void AsioLoop::sleep_until_event(TimePoint deadline) {

@@ -20,6 +20,7 @@
 #include "runtime/network.h"
 #include "runtime/ready_queue.h"
 #include "runtime/timer_queue.h"
+#include "runtime/utilization_meter.h"
 
 namespace tessera {
 
@@ -68,6 +69,7 @@ class AsioLoop : public EventLoop {
   boost::asio::io_context& get_context() { return context_; }
   DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
   MemoryWatcherSet& get_memory_watchers() { return memory_watchers_; }
+  [[nodiscard]] const UtilizationMeter& get_utilization_meter() const { return utilization_meter_; }
 
  private:
   void post_background(Duration used_time, Callback resume) override {
@@ -88,6 +90,7 @@ class AsioLoop : public EventLoop {
 
   BlockingThreadPools& pools_;
   BusyPollPolicy busy_poll_policy_;
+  UtilizationMeter utilization_meter_;
   boost::asio::io_context context_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
   // Armed only before a sleep, and only if it would otherwise expire too late.

@@ -84,6 +84,8 @@ class Network {
   // Calls `callback` once, later, unless the loop stops first.
   virtual void connect_stream(const std::string& address, Duration timeout,
                               ConnectCallback callback) = 0;
+  // Returns the share of the recent time in which the loop had foreground work, from 0 to 100.
+  [[nodiscard]] virtual uint8_t get_utilization_percent() const { return 0; }
 };
 
 }  // namespace tessera

@@ -240,6 +240,10 @@ class TcpNetwork : public Network {
     std::make_shared<ConnectAttempt>(loop_, std::move(callback))->start_attempt(parsed, timeout);
   }
 
+  [[nodiscard]] uint8_t get_utilization_percent() const override {
+    return loop_.get_utilization_meter().get_percent();
+  }
+
  private:
   std::unique_ptr<Listener> open_listener(const std::string& address, bool is_shared,
                                           AcceptCallback callback) {

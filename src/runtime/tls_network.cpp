@@ -38,6 +38,9 @@ class TlsNetwork : public Network {
   }
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override;
+  [[nodiscard]] uint8_t get_utilization_percent() const override {
+    return transport_->get_utilization_percent();
+  }
 
  private:
   class Handshake;

@@ -11,6 +11,7 @@
 #include "rpc/connection.h"
 #include "rpc/rpc_node.h"
 #include "rpc/transport.pb.h"
+#include "rpc/write_pacer.h"
 #include "simulation/runtime/simulator.h"
 
 namespace tessera {
@@ -95,6 +96,29 @@ TEST(SharedLink, WritesFourBatchesPerRoundTripWhenBusy) {
   fixture.simulator.run_for(2 * kRoundTripTime);
   EXPECT_EQ(fixture.large_message_count, 4000);
   EXPECT_NEAR(static_cast<double>(fixture.client_writes.size()), 400, 30);
+}
+
+TEST(WritePacer, LengthensIntervalsWithUtilizationButDelaysNoIdleLink) {
+  for (const auto& [percent, expected_interval] :
+       std::map<int, Duration>{{0, 1ms}, {45, 1ms}, {60, 4ms}, {80, 8ms}, {255, 8ms}}) {
+    WritePacer pacer;
+    for (int count = 0; count < 1000; ++count) pacer.record_round_trip(kRoundTripTime + 15ns);
+    pacer.record_utilization(percent);
+    const TimePoint start_time(1s);
+    for (int count = 0; count < WritePacer::kMaxInFlightBatchCount; ++count) {
+      EXPECT_LE(pacer.get_next_write_time(), start_time);
+      pacer.record_write(start_time);
+    }
+    EXPECT_EQ(pacer.get_next_write_time() - start_time, expected_interval) << percent;
+  }
+}
+
+TEST(SharedLink, BatchHeaderCarriesUtilizationAndClocks) {
+  const BatchClocks clocks = decode_batch_clocks(encode_batch_clocks(
+      {.sender_clock = 7, .echoed_clock = UINT32_MAX, .utilization_percent = 99}));
+  EXPECT_EQ(clocks.sender_clock, 7);
+  EXPECT_EQ(clocks.echoed_clock, UINT32_MAX);
+  EXPECT_EQ(clocks.utilization_percent, 99);
 }
 
 TEST(SharedLink, LargeMessageDoesNotBlockOtherChannels) {
