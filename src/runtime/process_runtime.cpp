@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
 #include <csignal>
@@ -13,17 +14,17 @@
 #include <vector>
 
 #include "common/check.h"
-#include "runtime/asio_loop.h"
 #include "runtime/disk_space_wait.h"
+#include "runtime/epoll_loop.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tls_network.h"
 
 namespace tessera {
 namespace {
 
-class AsioRuntime : public ProcessRuntime {
+class EpollRuntime : public ProcessRuntime {
  public:
-  explicit AsioRuntime(const ProcessRuntimeOptions& options)
+  explicit EpollRuntime(const ProcessRuntimeOptions& options)
       : thread_name_(options.thread_name),
         corruption_handler_(options.corruption_handler),
         pools_{{{"pool-log", options.log_thread_count, ThreadPriority::kLowLatency},
@@ -40,8 +41,8 @@ class AsioRuntime : public ProcessRuntime {
     }
     while (loops_.size() <= options.loop_count) {
       const bool is_monitor = loops_.size() == options.loop_count;
-      loops_.push_back(
-          std::make_unique<AsioLoop>(pools_, is_monitor ? monitor_poll_group_ : busy_poll_group_));
+      loops_.push_back(std::make_unique<EpollLoop>(
+          pools_, is_monitor ? monitor_poll_group_ : busy_poll_group_, main_context_));
       if (options.tls_context == nullptr) continue;
       loops_.back()->wrap_network([&](std::unique_ptr<Network> transport) {
         return create_tls_network(*loops_.back(), std::move(transport), options.tls_context,
@@ -54,7 +55,7 @@ class AsioRuntime : public ProcessRuntime {
     }
   }
   // A callback that is queued on one loop can own a stream of another.
-  ~AsioRuntime() override { drop_queued_work(); }
+  ~EpollRuntime() override { drop_queued_work(); }
 
   [[nodiscard]] size_t get_loop_count() const override { return loops_.size() - 1; }
   EventLoop& get_loop(size_t loop_index) override { return *loops_.at(loop_index); }
@@ -131,8 +132,8 @@ class AsioRuntime : public ProcessRuntime {
   BusyPollGroup busy_poll_group_;
   BusyPollGroup monitor_poll_group_{0ns};
   // The last one is the monitor loop.
-  std::vector<std::unique_ptr<AsioLoop>> loops_;
-  // Runs on the thread that calls run_loops, and only waits for signals.
+  std::vector<std::unique_ptr<EpollLoop>> loops_;
+  // Runs on the thread that calls run_loops, waits for signals and establishes connections.
   boost::asio::io_context main_context_;
   boost::asio::signal_set signals_;
   std::function<Task<>(ShutdownMode)> shutdown_handler_;
@@ -141,7 +142,7 @@ class AsioRuntime : public ProcessRuntime {
 }  // namespace
 
 std::unique_ptr<ProcessRuntime> create_process_runtime(const ProcessRuntimeOptions& options) {
-  return std::make_unique<AsioRuntime>(options);
+  return std::make_unique<EpollRuntime>(options);
 }
 
 void raise_descriptor_limit() {

@@ -3,7 +3,7 @@
 #include <array>
 #include <utility>
 
-#include "runtime/asio_loop.h"
+#include "runtime/epoll_loop.h"
 #include "runtime/shared_ring.h"
 
 namespace tessera {
@@ -21,7 +21,7 @@ class SharedMemoryStream final : public Stream, private StreamObserver, private 
 
   void attach_to_loop(EventLoop& loop, StreamObserver& observer) override {
     observer_ = &observer;
-    watchers_ = &dynamic_cast<AsioLoop&>(loop).get_memory_watchers();
+    watchers_ = &dynamic_cast<EpollLoop&>(loop).get_memory_watchers();
     socket_->attach_to_loop(loop, *this);
     is_attach_unreported_ = true;
     watchers_->mark_used(*this);

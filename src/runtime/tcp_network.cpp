@@ -8,11 +8,12 @@
 #include <unistd.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 
-#include <array>
 #include <cerrno>
-#include <cstring>
 #include <optional>
 #include <set>
 #include <stdexcept>
@@ -20,7 +21,7 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/asio_loop.h"
+#include "runtime/epoll_loop.h"
 #include "runtime/socket_address.h"
 
 namespace tessera {
@@ -35,7 +36,6 @@ class TcpStream : public Stream, private DescriptorWatcher {
  public:
   explicit TcpStream(int descriptor) : descriptor_(descriptor) {
     set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-    set_option(IPPROTO_TCP, TCP_INQ, 1);
     // An idle connection to a host that has vanished closes after about a minute.
     set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
@@ -48,33 +48,21 @@ class TcpStream : public Stream, private DescriptorWatcher {
   }
 
   void attach_to_loop(EventLoop& loop, StreamObserver& observer) override {
-    auto& asio_loop = dynamic_cast<AsioLoop&>(loop);
     observer_ = &observer;
-    start_watching(asio_loop.get_context(), asio_loop.get_ready_watchers(), descriptor_);
+    start_watching(dynamic_cast<EpollLoop&>(loop).get_poller(), descriptor_);
   }
   void detach_from_loop() override { stop_watching(); }
 
   IoResult read_bytes(std::span<char> buffer) override {
     if (!may_have_input_) return {};
-    iovec vector{buffer.data(), buffer.size()};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
-    msghdr message{.msg_iov = &vector,
-                   .msg_iovlen = 1,
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    const ssize_t byte_count = ::recvmsg(descriptor_, &message, MSG_DONTWAIT);
+    const ssize_t byte_count = ::recv(descriptor_, buffer.data(), buffer.size(), MSG_DONTWAIT);
     if (byte_count < 0 && errno == EAGAIN) {
       may_have_input_ = false;
       return {};
     }
     if (byte_count <= 0) return {0, true};
-    // A short read does not prove that nothing is left: a FIN can share its event with the data.
-    // TCP_INQ reports the unread byte count, and a nonzero value after a FIN.
-    if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-      int unread_byte_count = 0;
-      std::memcpy(&unread_byte_count, CMSG_DATA(header), sizeof(unread_byte_count));
-      may_have_input_ = unread_byte_count != 0 || has_seen_exception();
-    }
+    // After a short read, further input causes an event. A FIN can have shared the last event.
+    may_have_input_ = std::cmp_equal(byte_count, buffer.size()) || has_seen_exception();
     return {static_cast<size_t>(byte_count), false};
   }
 
@@ -122,9 +110,9 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
 class TcpListener : public Listener, private DescriptorWatcher {
  public:
-  TcpListener(AsioLoop& loop, int descriptor, Network::AcceptCallback callback)
+  TcpListener(EpollLoop& loop, int descriptor, Network::AcceptCallback callback)
       : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {
-    start_watching(loop.get_context(), loop.get_ready_watchers(), descriptor);
+    start_watching(loop.get_poller(), descriptor);
   }
   ~TcpListener() override {
     loop_.cancel_timer(retry_timer_id_);
@@ -154,25 +142,28 @@ class TcpListener : public Listener, private DescriptorWatcher {
     }
   }
 
-  AsioLoop& loop_;
+  EpollLoop& loop_;
   const int descriptor_;
   Network::AcceptCallback callback_;
   TimerId retry_timer_id_ = 0;
 };
 
-// One call of connect_stream. It is owned by its pending Asio handlers and its timer.
+// One call of connect_stream. It runs on `context`, and is owned by its pending Asio handlers.
 class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
  public:
-  ConnectAttempt(AsioLoop& loop, Network::ConnectCallback callback)
+  ConnectAttempt(EpollLoop& loop, boost::asio::io_context& context,
+                 Network::ConnectCallback callback)
       : loop_(loop),
-        resolver_(loop.get_context()),
-        socket_(loop.get_context()),
+        resolver_(context),
+        socket_(context),
+        timer_(context),
         callback_(std::move(callback)) {}
 
   void start_attempt(const SocketAddress& address, Duration timeout) {
-    timer_id_ = loop_.start_timer(
-        add_saturating(loop_.get_time(), timeout),
-        [self = shared_from_this()] { self->finish_attempt(boost::asio::error::timed_out); });
+    timer_.expires_after(timeout);
+    timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
+      self->finish_attempt(boost::asio::error::timed_out);
+    });
     error_code parse_error;
     const auto ip_address = boost::asio::ip::make_address(address.host, parse_error);
     if (!parse_error) return connect_endpoints({{ip_address, address.port}});
@@ -195,27 +186,32 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   void finish_attempt(error_code error) {
     Network::ConnectCallback callback = std::exchange(callback_, nullptr);
     if (!callback) return;
-    loop_.cancel_timer(timer_id_);
+    timer_.cancel();
+    std::unique_ptr<Stream> stream;
     if (error) {
       resolver_.cancel();
       socket_.close();
-      return callback(nullptr, error.message());
+    } else {
+      const int descriptor = socket_.release();
+      ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+      stream = std::make_unique<TcpStream>(descriptor);
     }
-    const int descriptor = socket_.release();
-    ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-    callback(std::make_unique<TcpStream>(descriptor), "");
+    loop_.post_callback([callback = std::move(callback), stream = std::move(stream),
+                         cause = error ? error.message() : ""]() mutable {
+      callback(std::move(stream), std::move(cause));
+    });
   }
 
-  AsioLoop& loop_;
+  EpollLoop& loop_;
   tcp::resolver resolver_;
   tcp::socket socket_;
+  boost::asio::steady_timer timer_;
   Network::ConnectCallback callback_;
-  TimerId timer_id_ = 0;
 };
 
 class TcpNetwork : public Network {
  public:
-  explicit TcpNetwork(AsioLoop& loop) : loop_(loop) {}
+  TcpNetwork(EpollLoop& loop, boost::asio::io_context& context) : loop_(loop), context_(context) {}
 
   std::unique_ptr<Listener> create_listener(const std::string& address,
                                             AcceptCallback callback) override {
@@ -237,7 +233,10 @@ class TcpNetwork : public Network {
             callback(nullptr, cause);
           });
     }
-    std::make_shared<ConnectAttempt>(loop_, std::move(callback))->start_attempt(parsed, timeout);
+    boost::asio::post(context_, [this, parsed, timeout, callback = std::move(callback)]() mutable {
+      std::make_shared<ConnectAttempt>(loop_, context_, std::move(callback))
+          ->start_attempt(parsed, timeout);
+    });
   }
 
   [[nodiscard]] uint8_t get_utilization_percent() const override {
@@ -253,10 +252,10 @@ class TcpNetwork : public Network {
     const SocketAddress parsed = parse_socket_address(address);
     try {
       const tcp::endpoint endpoint =
-          *tcp::resolver(loop_.get_context())
+          *tcp::resolver(context_)
                .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
                .begin();
-      tcp::acceptor acceptor(loop_.get_context(), endpoint.protocol());
+      tcp::acceptor acceptor(context_, endpoint.protocol());
       acceptor.set_option(tcp::acceptor::reuse_address(true));
       const int reuses_port = is_shared ? 1 : 0;
       ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &reuses_port,
@@ -271,13 +270,15 @@ class TcpNetwork : public Network {
     }
   }
 
-  AsioLoop& loop_;
+  EpollLoop& loop_;
+  boost::asio::io_context& context_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> create_tcp_network(AsioLoop& loop) {
-  return std::make_unique<TcpNetwork>(loop);
+std::unique_ptr<Network> create_tcp_network(EpollLoop& loop,
+                                            boost::asio::io_context& connect_context) {
+  return std::make_unique<TcpNetwork>(loop, connect_context);
 }
 
 }  // namespace tessera

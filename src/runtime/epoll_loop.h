@@ -1,9 +1,5 @@
 #pragma once
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
-
 #include <array>
 #include <memory>
 #include <mutex>
@@ -13,12 +9,13 @@
 #include "runtime/background_queue.h"
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/busy_poll_policy.h"
-#include "runtime/descriptor_watcher.h"
 #include "runtime/event_loop.h"
 #include "runtime/loop_thread.h"
 #include "runtime/memory_watcher.h"
 #include "runtime/network.h"
+#include "runtime/poller.h"
 #include "runtime/ready_queue.h"
+#include "runtime/tcp_network.h"
 #include "runtime/timer_queue.h"
 #include "runtime/utilization_meter.h"
 
@@ -32,10 +29,12 @@ using BlockingThreadPools = std::array<BlockingThreadPool, 4>;
 // One iteration polls, then handles I/O events, posted callbacks and timers, then runs
 // coroutines and deferred callbacks. Input that arrives meanwhile waits for the next iteration, so
 // batches grow with the load and no stage starves. It ends with at most one background slice.
-class AsioLoop : public EventLoop {
+class EpollLoop : public EventLoop {
  public:
-  AsioLoop(BlockingThreadPools& pools, BusyPollGroup& busy_poll_group);
-  ~AsioLoop() override { drop_queued_work(); }
+  // See create_tcp_network for `connect_context`.
+  EpollLoop(BlockingThreadPools& pools, BusyPollGroup& busy_poll_group,
+            boost::asio::io_context& connect_context);
+  ~EpollLoop() override { drop_queued_work(); }
 
   [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] uint64_t get_wall_time() const override;
@@ -66,8 +65,7 @@ class AsioLoop : public EventLoop {
   void wrap_network(absl::AnyInvocable<std::unique_ptr<Network>(std::unique_ptr<Network>)> wrap) {
     network_ = wrap(std::move(network_));
   }
-  boost::asio::io_context& get_context() { return context_; }
-  DescriptorWatcher::ReadyList& get_ready_watchers() { return ready_watchers_; }
+  Poller& get_poller() { return poller_; }
   MemoryWatcherSet& get_memory_watchers() { return memory_watchers_; }
   [[nodiscard]] const UtilizationMeter& get_utilization_meter() const { return utilization_meter_; }
 
@@ -77,28 +75,24 @@ class AsioLoop : public EventLoop {
   }
   void run_iteration();
   void run_background_slice(bool has_foreground_work);
+  // Polls for I/O, after waiting if there is no work.
   void poll_events();
-  // Waits until there is I/O or a posted callback, or `deadline` has come.
-  void wait_for_event(TimePoint deadline);
+  // Waits until there is I/O or a posted callback, or `deadline` has come. It polls at least once.
+  void wait_for_event(TimePoint start_time, TimePoint deadline);
   // The same without sleeping, for a limited time. Returns false if the wait must go on.
   bool poll_without_sleep(TimePoint now, TimePoint deadline);
-  // Returns false if a posted callback is waiting. Otherwise the next one wakes the loop.
+  // Returns false if a posted callback or memory event is waiting. Otherwise the next one wakes the
+  // loop.
   bool prepare_sleep();
-  void sleep_until_event(TimePoint deadline);
   // Returns whether there were any.
   bool run_posted_callbacks();
 
   BlockingThreadPools& pools_;
   BusyPollPolicy busy_poll_policy_;
   UtilizationMeter utilization_meter_;
-  boost::asio::io_context context_;
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
-  // Armed only before a sleep, and only if it would otherwise expire too late.
-  boost::asio::steady_timer wake_timer_;
-  TimePoint wake_time_ = TimePoint::max();
+  Poller poller_;
   std::unique_ptr<Network> network_;
   std::mt19937_64 random_;
-  DescriptorWatcher::ReadyList ready_watchers_;
   MemoryWatcherSet memory_watchers_;
   ReadyQueue ready_queue_;
   BackgroundQueue background_queue_;
