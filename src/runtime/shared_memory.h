@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -10,8 +11,9 @@ namespace tessera {
 
 struct SharedRing;
 
-// Two ring buffers that both ends of one loopback connection have mapped. The memory has no name in
-// the file system, and is freed when both processes have unmapped it or ended.
+// Two ring buffers that both ends of one loopback connection have mapped, and two pipes for
+// signals. They have no name in the file system, and are freed when both processes have released
+// them.
 class SharedMemory {
  public:
   // Returns null unless `stream` is a plain loopback connection, or if the kernel refuses.
@@ -29,6 +31,9 @@ class SharedMemory {
   void end_offer();
   SharedRing& get_input_ring();
   SharedRing& get_output_ring();
+  // These descriptors do not block, and a write to them never raises SIGPIPE.
+  [[nodiscard]] int get_input_pipe() const { return pipe_descriptors_[is_creator_ ? 1 : 0]; }
+  [[nodiscard]] int get_output_pipe() const { return pipe_descriptors_[is_creator_ ? 0 : 1]; }
 
  private:
   struct Layout;
@@ -36,8 +41,10 @@ class SharedMemory {
   SharedMemory(int descriptor, bool is_creator)
       : descriptor_(descriptor), is_creator_(is_creator) {}
   bool map_memory();
+  bool create_pipe(size_t index);
 
   int descriptor_;
+  std::array<int, 2> pipe_descriptors_{-1, -1};
   const bool is_creator_;
   std::string offer_;
   Layout* layout_ = nullptr;

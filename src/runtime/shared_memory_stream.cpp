@@ -1,6 +1,10 @@
 #include "runtime/shared_memory_stream.h"
 
+#include <unistd.h>
+
 #include <array>
+#include <optional>
+#include <tuple>
 #include <utility>
 
 #include "runtime/epoll_loop.h"
@@ -8,6 +12,28 @@
 
 namespace tessera {
 namespace {
+
+// Makes a loop poll `memory_watcher` after a signal.
+class PipeWatcher final : private DescriptorWatcher {
+ public:
+  PipeWatcher(EpollLoop& loop, int descriptor, MemoryWatcher& memory_watcher)
+      : loop_(loop), descriptor_(descriptor), memory_watcher_(memory_watcher) {
+    start_watching(loop.get_poller(), descriptor);
+  }
+  ~PipeWatcher() override { stop_watching(); }
+
+ private:
+  void handle_event(Event /*event*/) override {
+    std::array<char, 64> signals;
+    while (::read(descriptor_, signals.data(), signals.size()) == std::ssize(signals)) {
+    }
+    loop_.get_memory_watchers().mark_used(memory_watcher_);
+  }
+
+  EpollLoop& loop_;
+  const int descriptor_;
+  MemoryWatcher& memory_watcher_;
+};
 
 class SharedMemoryStream final : public Stream, private StreamObserver, private MemoryWatcher {
  public:
@@ -21,13 +47,17 @@ class SharedMemoryStream final : public Stream, private StreamObserver, private 
 
   void attach_to_loop(EventLoop& loop, StreamObserver& observer) override {
     observer_ = &observer;
-    watchers_ = &dynamic_cast<EpollLoop&>(loop).get_memory_watchers();
+    auto& epoll_loop = dynamic_cast<EpollLoop&>(loop);
+    watchers_ = &epoll_loop.get_memory_watchers();
+    pipe_watcher_.emplace(epoll_loop, memory_->get_input_pipe(),
+                          static_cast<MemoryWatcher&>(*this));
     socket_->attach_to_loop(loop, *this);
     is_attach_unreported_ = true;
     watchers_->mark_used(*this);
   }
   void detach_from_loop() override {
     socket_->detach_from_loop();
+    pipe_watcher_.reset();
     unlink();
   }
 
@@ -49,18 +79,17 @@ class SharedMemoryStream final : public Stream, private StreamObserver, private 
   }
 
  private:
-  // A signal is one byte. If the write fails, the socket becomes readable and reports its close.
+  // A signal is one byte. The write fails only if the pipe is full of earlier signals.
   void send_signal_if_needed(std::atomic<bool>& needs_signal) {
-    if (needs_signal && needs_signal.exchange(false)) socket_->write_bytes("!");
+    if (needs_signal && needs_signal.exchange(false)) {
+      std::ignore = ::write(memory_->get_output_pipe(), "!", 1);
+    }
   }
 
   void handle_readable() override {
-    std::array<char, 64> signals;
-    IoResult result;
-    do {
-      result = socket_->read_bytes(signals);
-    } while (result.byte_count > 0);
-    is_closed_ |= result.is_closed;
+    std::array<char, 1> buffer;
+    const IoResult result = socket_->read_bytes(buffer);
+    is_closed_ |= result.is_closed || result.byte_count > 0;
     watchers_->mark_used(*this);
   }
   void handle_writable() override {}
@@ -92,6 +121,7 @@ class SharedMemoryStream final : public Stream, private StreamObserver, private 
 
   const std::unique_ptr<SharedMemory> memory_;
   const std::unique_ptr<Stream> socket_;
+  std::optional<PipeWatcher> pipe_watcher_;
   SharedRing& input_;
   SharedRing& output_;
   StreamObserver* observer_ = nullptr;

@@ -8,8 +8,7 @@
 namespace tessera {
 
 // Returns a stream whose bytes pass through `memory`, without a system call while the reader's loop
-// is awake (journal/shared-memory.md). The detached `socket` only wakes a loop and reports the
-// close. It receives nothing before this end has called attach_to_loop.
+// is awake (journal/shared-memory.md). The detached `socket` only reports the close.
 std::unique_ptr<Stream> create_shared_memory_stream(std::unique_ptr<Stream> socket,
                                                     std::unique_ptr<SharedMemory> memory);
 
