@@ -1,5 +1,6 @@
 #include "coordinator/query_runner.h"
 
+#include "common/prefetch.h"
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
@@ -224,6 +225,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         has_more = co_await portal.execution->read_rows(
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
+        prefetch_object(session);
         if (allows_speculation) {
           speculation.record_results(statement.compiled->plan, portal.parameters, batch);
         }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/prefetch.h"
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
@@ -139,6 +140,8 @@ class SqlSession final : public Session {
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
+  // With many clients, a session has left the cache by the time of its next statement.
+  void prefetch_state() { prefetch_object(*this); }
   // Sends `error` as FATAL and closes the connection if the session is still idle after `delay`.
   void schedule_termination(Duration delay, SqlError error);
   void admit_statement(const ast::Statement* syntax) {
@@ -167,6 +170,7 @@ class SqlSession final : public Session {
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
+  prefetch_state();
   cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
@@ -249,6 +253,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
 }
 
 void SqlSession::bind_portal(const BindRequest& request) {
+  prefetch_state();
   auto portal = std::make_shared<Portal>();
   portal->statement = compiler_.get_statement(request.statement_name);
   const CompiledStatement& compiled = *portal->statement->compiled;

@@ -232,7 +232,7 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
 void StatementCompiler::add_statement(std::string_view name, PreparedStatementPtr statement) {
   if (name.empty()) {
     unnamed_statement_ = std::move(statement);
-  } else if (!named_statements_.emplace(name, std::move(statement)).second) {
+  } else if (!named_statements_.emplace(std::string(name), std::move(statement)).second) {
     throw SqlError(SqlState::kDuplicatePreparedStatement,
                    R"(prepared statement "{}" already exists)", name);
   }
@@ -243,7 +243,7 @@ const PreparedStatementPtr& StatementCompiler::get_statement(std::string_view na
     if (unnamed_statement_) return unnamed_statement_;
     throw SqlError(SqlState::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
   }
-  const auto entry = named_statements_.find(name);
+  const auto entry = named_statements_.find(absl::string_view(name.data(), name.size()));
   if (entry == named_statements_.end()) throw make_undefined_statement_error(name);
   return entry->second;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <span>
 #include <string>
@@ -85,7 +86,7 @@ class StatementCompiler {
 
   SessionContext& session_;
   PreparedStatementPtr unnamed_statement_;
-  std::map<std::string, PreparedStatementPtr, std::less<>> named_statements_;
+  absl::flat_hash_map<std::string, PreparedStatementPtr> named_statements_;
 };
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/prefetch.h"
 #include "pgwire/message_reader.h"
 #include "runtime/tls_stream.h"
 
@@ -12,6 +13,7 @@ constexpr size_t kMaxReadAheadSize = size_t{128} << 10;
 constexpr size_t kOutputFullSize = size_t{64} << 10;
 // A connection that waits for its client keeps no larger buffer.
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
+constexpr size_t kPrefetchedBufferSize = 192;
 // PostgreSQL regards a greater length as malformed.
 constexpr size_t kMaxProtocolLength = size_t{1} << 30;
 
@@ -149,6 +151,10 @@ void ClientChannel::stop_input() {
 }
 
 void ClientChannel::handle_readable() {
+  // The system call hides these cache misses.
+  prefetch_object(*this);
+  prefetch_bytes(read_ahead_.get_data(), kPrefetchedBufferSize);
+  prefetch_bytes(output_.get_data(), kPrefetchedBufferSize);
   while (!has_input_ended_) {
     is_read_paused_ = read_ahead_.get_size() >= kMaxReadAheadSize;
     if (is_read_paused_) return;

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
@@ -11,7 +12,10 @@ namespace tessera {
 // The scheduled coroutines and deferred callbacks of one event loop.
 class ReadyQueue {
  public:
-  void add_coroutine(std::coroutine_handle<> handle) { coroutines_.push_back(handle); }
+  void add_coroutine(std::coroutine_handle<> handle) {
+    prefetch_bytes(handle.address(), kPrefetchedFrameSize);
+    coroutines_.push_back(handle);
+  }
   void add_deferred(Callback callback) { deferred_.push_back(std::move(callback)); }
   [[nodiscard]] bool is_empty() const { return coroutines_.empty() && deferred_.empty(); }
 
@@ -47,6 +51,8 @@ class ReadyQueue {
   }
 
  private:
+  static constexpr size_t kPrefetchedFrameSize = 256;
+
   std::vector<std::coroutine_handle<>> coroutines_;
   std::vector<std::coroutine_handle<>> running_coroutines_;
   std::vector<Callback> deferred_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/snapshot_round.h"
@@ -229,7 +230,11 @@ template <typename Request>
 void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
   call->peer.template start_call<proto::ExecuteResponse>(
       request, kNoTimeout, [call](RpcResult<proto::ExecuteResponse> result) {
-        if (call->stream != nullptr) call->stream->record_result(*call, std::move(result));
+        prefetch_object(*call);
+        if (call->stream == nullptr) return;
+        prefetch_object(*call->stream);
+        prefetch_object(call->stream->session_);
+        call->stream->record_result(*call, std::move(result));
       });
 }
 
