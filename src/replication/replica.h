@@ -82,6 +82,8 @@ class ShardStateMachine {
   virtual Task<> detach_readers() { co_return; }
 };
 
+using StateMachineFactory = std::function<std::unique_ptr<ShardStateMachine>(ShardId, Replica&)>;
+
 // What replication uses on one event loop. All of it outlives the ReplicationService.
 struct ReplicationLoopContext {
   RpcNode& rpc_node;
@@ -89,7 +91,7 @@ struct ReplicationLoopContext {
   MvccStore& store;
   HybridClock& clock;
   // Called when this loop gets a replica of a shard. The replica owns the result.
-  std::function<std::unique_ptr<ShardStateMachine>(ShardId, Replica&)> create_state_machine;
+  StateMachineFactory create_state_machine;
   // Called when a ShardProgress has a change that the controller waits for.
   std::function<void()> request_report = [] {};
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "common/check.h"
 #include "common/corruption_error.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
@@ -13,19 +12,12 @@ namespace {
 
 constexpr size_t kRecoveryTaskCount = 32;
 constexpr uint64_t kTicksPerRemovalCheck = 2;
-// The work between two polls for I/O.
-constexpr Duration kApplySliceDuration = 500us;
-// Followers wait this long for an overloaded store. The entries of a much longer wait would
-// overload it again, and so keep a move's target backlogged (journal/shard-moves.md).
-constexpr Duration kApplyRetryInterval = 1ms;
 constexpr Duration kCheckpointSliceDuration = 1ms;
 constexpr size_t kMaxTransientStateSize = size_t{16} << 20;
 constexpr Duration kTransientStateTimeout = 120s;
 // A checkpoint copies the unapplied entries, so it first lets a burst drain, for a bounded time.
 constexpr size_t kMaxCheckpointBacklogBytes = size_t{8} << 20;
 constexpr Duration kCheckpointBacklogTimeout = 5s;
-// Leaves room above every timestamp for the ceilings of later primaries.
-constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
 // Each step of a move causes a report. More frequent ones than this skip the settled shards.
 constexpr Duration kMinFullReportInterval = 50ms;
 
@@ -40,14 +32,25 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       loop_index_(loop_index),
       event_loop_(runtime.get_loop(loop_index)),
       context_(std::move(context)),
+      view_(context_.cluster_view),
       shared_log_(shared_log),
-      retention_limit_(options.retained_entry_bytes / runtime.get_loop_count()),
-      catch_up_limit_(options.catch_up_entry_bytes),
-      worker_pinned_byte_count_(worker_pinned_byte_count),
       unapplied_limit_(options.unapplied_entry_bytes),
-      inherited_lease_bound_{get_time() + kMaxLeaseDuration, shared_log.get_recovered_ceiling()},
+      inherited_lease_bound_{event_loop_.get_time() + kMaxLeaseDuration,
+                             shared_log.get_recovered_ceiling()},
       log_writer_(shared_log, loop_index, [this] { request_flush(); }),
-      copier_(*this, copy_rate_limiter) {
+      memory_budget_(options, runtime.get_loop_count(), worker_pinned_byte_count),
+      ceiling_(log_writer_, context_.clock, [this] { request_flush(); }),
+      links_({.event_loop = event_loop_,
+              .loop_index = loop_index,
+              .view = view_,
+              .ceiling = ceiling_,
+              .request_flush = [this] { request_flush(); },
+              .find_replica = [this](ShardId id) { return find_replica(id); }}),
+      apply_queue_(event_loop_, context_.store),
+      copier_(context_.rpc_node, view_, context_.store, copy_rate_limiter),
+      replica_context_{runtime,        event_loop_,  view_,          context_.store,
+                       context_.clock, log_writer_,  memory_budget_, ceiling_,
+                       links_,         apply_queue_, copier_,        context_.request_report} {
   shared_log.set_listener(loop_index, *this);
   context_.rpc_node.register_handler<proto::ReplicationRequest>(
       [this](proto::ReplicationRequest request, RpcCaller caller) {
@@ -55,16 +58,17 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
       });
   context_.rpc_node.register_handler<proto::ShardCopyRequest>(
       [this](const proto::ShardCopyRequest& request, RpcCaller caller) {
-        if (check_request(request, caller)) copier_.handle_request(request, caller);
+        if (check_request(request, caller))
+          copier_.handle_request(request, caller, find_replica(request.shard_id()));
       });
-  get_view().add_listener([this] { handle_map_change(); });
-  if (get_view().has_map()) event_loop_.post_callback([this] { handle_map_change(); });
+  view_.add_listener([this] { handle_map_change(); });
+  if (view_.has_map()) event_loop_.post_callback([this] { handle_map_change(); });
 }
 
 ReplicationLoop::~ReplicationLoop() = default;
 
 bool ReplicationLoop::owns_shard(ShardId shard_id) const {
-  const size_t shard_count = get_view().get_shard_count();
+  const size_t shard_count = view_.get_shard_count();
   return shard_id < shard_count &&
          get_owning_loop(shard_id, shard_count, runtime_.get_loop_count()) == loop_index_;
 }
@@ -74,7 +78,9 @@ ShardReplica* ReplicationLoop::find_replica(ShardId shard_id) {
 }
 
 ShardReplica& ReplicationLoop::create_replica(ShardId shard_id) {
-  replicas_by_shard_[shard_id] = std::make_unique<ShardReplica>(*this, shard_id);
+  replicas_by_shard_[shard_id] =
+      std::make_unique<ShardReplica>(replica_context_, shard_id, initial_epochs_[shard_id],
+                                     inherited_lease_bound_, context_.create_state_machine);
   return *replicas_.emplace_back(replicas_by_shard_[shard_id].get());
 }
 
@@ -85,25 +91,8 @@ ShardReplica& ReplicationLoop::get_or_create_replica(ShardId shard_id) {
   return replica;
 }
 
-PeerLink* ReplicationLoop::find_link(NodeId node_id, ShardId shard_id) {
-  const ClusterMap& map = get_view().get_map();
-  const auto position = map.nodes.find(node_id);
-  if (position == map.nodes.end() || position->second.is_abandoned ||
-      node_id == get_local_node_id()) {
-    return nullptr;
-  }
-  const NodeInfo& node = position->second;
-  const PeerKey key{node_id, node.incarnation,
-                    get_owning_loop(shard_id, map.shards.size(), node.loop_count)};
-  auto link = links_.find(key);
-  if (link == links_.end()) {
-    link = links_.try_emplace(key, *this, node, get_view().get_shard_peer(node_id, shard_id)).first;
-  }
-  return &link->second;
-}
-
 void ReplicationLoop::handle_map_change() {
-  const ClusterMap& map = get_view().get_map();
+  const ClusterMap& map = view_.get_map();
   if (initial_epochs_.empty()) {
     for (const ShardPlacement& placement : map.shards) initial_epochs_.push_back(placement.epoch);
     replicas_by_shard_.resize(map.shards.size());
@@ -114,7 +103,7 @@ void ReplicationLoop::handle_map_change() {
     return;
   }
   if (!is_recovered_) return;
-  const auto previous_map = std::exchange(handled_map_, get_view().share_map());
+  const auto previous_map = std::exchange(handled_map_, view_.share_map());
   const bool has_same_nodes = previous_map != nullptr && previous_map->nodes == map.nodes;
   for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
     if (!owns_shard(shard_id) ||
@@ -124,7 +113,7 @@ void ReplicationLoop::handle_map_change() {
     unsettled_shard_ids_.insert(shard_id);
     if (ShardReplica* replica = find_replica(shard_id)) {
       replica->handle_map_change();
-    } else if (contains_node(map.shards[shard_id].replicas, get_local_node_id())) {
+    } else if (contains_node(map.shards[shard_id].replicas, view_.get_local_node_id())) {
       get_or_create_replica(shard_id);
     }
   }
@@ -135,7 +124,7 @@ Task<> ReplicationLoop::recover_replicas() {
   while (next_recovered_shard_ < replicas_by_shard_.size()) {
     const ShardId shard_id = next_recovered_shard_++;
     if (!owns_shard(shard_id)) continue;
-    std::optional<std::string> checkpoint = co_await read_checkpoint(get_store(), shard_id);
+    std::optional<std::string> checkpoint = co_await read_checkpoint(context_.store, shard_id);
     std::string records = shared_log_.take_recovered_records(shard_id);
     if (!checkpoint && records.empty()) continue;
     try {
@@ -145,7 +134,8 @@ Task<> ReplicationLoop::recover_replicas() {
           fmt::format("shard {} is corrupt: {}", shard_id, error.what()));
       co_return;
     } catch (const std::runtime_error& error) {
-      terminate_process(fmt::format("cannot recover shard {}: {}", shard_id, error.what()));
+      runtime_.terminate_process(
+          fmt::format("cannot recover shard {}: {}", shard_id, error.what()));
       co_return;
     }
     co_await event_loop_.yield_thread();
@@ -160,26 +150,26 @@ void ReplicationLoop::start_checkpoint() { event_loop_.spawn_task(write_checkpoi
 
 Task<> ReplicationLoop::write_checkpoints() {
   while (!is_recovered_) co_await event_loop_.sleep_for(kReplicationTickInterval);
-  const TimePoint backlog_deadline = get_time() + kCheckpointBacklogTimeout;
-  while (memory_usage_.unapplied_byte_count > kMaxCheckpointBacklogBytes &&
-         get_time() < backlog_deadline) {
+  const TimePoint backlog_deadline = event_loop_.get_time() + kCheckpointBacklogTimeout;
+  while (memory_budget_.get_usage().unapplied_byte_count > kMaxCheckpointBacklogBytes &&
+         event_loop_.get_time() < backlog_deadline) {
     co_await event_loop_.sleep_for(kReplicationTickInterval);
   }
-  const TimePoint transient_state_deadline = get_time() + kTransientStateTimeout;
-  TimePoint slice_end = get_time() + kCheckpointSliceDuration;
+  const TimePoint transient_state_deadline = event_loop_.get_time() + kTransientStateTimeout;
+  TimePoint slice_end = event_loop_.get_time() + kCheckpointSliceDuration;
   // NOLINTNEXTLINE(modernize-loop-convert): `replicas_` can grow during the suspension.
   for (size_t index = 0; index < replicas_.size(); ++index) {
     while (replicas_[index]->get_state_machine().get_transient_state_size() >
                kMaxTransientStateSize &&
-           get_time() < transient_state_deadline) {
+           event_loop_.get_time() < transient_state_deadline) {
       co_await event_loop_.sleep_for(kReplicationTickInterval);
     }
     replicas_[index]->write_checkpoint();
-    if (get_time() < slice_end) continue;
+    if (event_loop_.get_time() < slice_end) continue;
     co_await event_loop_.yield_thread();
-    slice_end = get_time() + kCheckpointSliceDuration;
+    slice_end = event_loop_.get_time() + kCheckpointSliceDuration;
   }
-  co_await get_store().flush_writes();
+  co_await context_.store.flush_writes();
   shared_log_.finish_checkpoint(loop_index_);
 }
 
@@ -198,82 +188,23 @@ void ReplicationLoop::request_flush() {
   if (std::exchange(is_flush_requested_, true)) return;
   event_loop_.defer_callback([this] {
     log_writer_.submit_batch();
-    for (auto& [key, link] : links_) link.send_requests();
+    links_.send_requests();
     is_flush_requested_ = false;
   });
 }
 
-void ReplicationLoop::request_ceiling(Timestamp ceiling) {
-  if (ceiling <= requested_ceiling_) return;
-  requested_ceiling_ = ceiling;
-  log_writer_.raise_ceiling(ceiling);
-  request_flush();
-}
-
-void ReplicationLoop::use_ceiling(Timestamp timestamp, TimePoint now) {
-  last_ceiling_use_time_ = now;
-  highest_used_timestamp_ = std::max(highest_used_timestamp_, timestamp);
-  if (timestamp <= requested_ceiling_) return;
-  TESSERA_CHECK(timestamp <= kMaxServedTimestamp, "lease requested for timestamp {}", timestamp);
-  request_ceiling(timestamp + kCeilingStep);
-}
-
 void ReplicationLoop::handle_tick() {
-  const TimePoint now = get_time();
+  const TimePoint now = event_loop_.get_time();
   event_loop_.start_timer(now + kReplicationTickInterval, [this] { handle_tick(); });
-  if (!is_idle(now)) {
-    const Timestamp timestamp =
-        std::max(highest_used_timestamp_, context_.clock.generate_timestamp());
-    if (timestamp + kCeilingHeadroom > requested_ceiling_) {
-      request_ceiling(timestamp + kCeilingStep);
-    }
-  }
-  if (loop_index_ == 0) shared_log_.set_disk_full(get_store().is_disk_full());
+  ceiling_.handle_tick(now);
   const bool is_removal_check_due = ++tick_count_ % kTicksPerRemovalCheck == 0;
   size_t pinned_byte_count = 0;
   for (ShardReplica* replica : replicas_) {
     replica->handle_tick(now, is_removal_check_due);
     pinned_byte_count += replica->get_pinned_byte_count();
   }
-  worker_pinned_byte_count_ += pinned_byte_count - memory_usage_.pinned_byte_count;
-  memory_usage_.pinned_byte_count = pinned_byte_count;
-  for (auto& [key, link] : links_) link.handle_tick(now);
-}
-
-void ReplicationLoop::enqueue_apply(ShardReplica& replica) {
-  (replica.is_appointed() ? primary_apply_queue_ : follower_apply_queue_).push_back(&replica);
-  schedule_apply();
-}
-
-void ReplicationLoop::schedule_apply() {
-  if (std::exchange(is_apply_scheduled_, true)) return;
-  event_loop_.post_callback([this] { apply_entries(); });
-}
-
-void ReplicationLoop::schedule_apply_retry() {
-  if (std::exchange(is_apply_retry_scheduled_, true)) return;
-  event_loop_.start_timer(get_time() + kApplyRetryInterval, [this] {
-    is_apply_retry_scheduled_ = false;
-    schedule_apply();
-  });
-}
-
-void ReplicationLoop::apply_entries() {
-  is_apply_scheduled_ = false;
-  const bool is_overloaded = get_store().is_overloaded();
-  for (const TimePoint slice_end = get_time() + kApplySliceDuration; get_time() < slice_end;) {
-    std::deque<ShardReplica*>& queue = !primary_apply_queue_.empty() || is_overloaded
-                                           ? primary_apply_queue_
-                                           : follower_apply_queue_;
-    if (queue.empty()) {
-      if (!follower_apply_queue_.empty()) schedule_apply_retry();
-      return;
-    }
-    ShardReplica* replica = queue.front();
-    queue.pop_front();
-    replica->apply_queued_entries(slice_end);
-  }
-  schedule_apply();
+  memory_budget_.set_pinned_byte_count(pinned_byte_count);
+  links_.handle_tick(now);
 }
 
 template <typename Request>
@@ -284,8 +215,8 @@ bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
                          kReplicationProtocolVersion);
   } else if (!is_recovered_) {
     reason = "the worker is starting";
-  } else if (request.receiver_id() != get_local_node_id() ||
-             request.receiver_incarnation() != get_view().get_local_incarnation()) {
+  } else if (request.receiver_id() != view_.get_local_node_id() ||
+             request.receiver_incarnation() != view_.get_local_incarnation()) {
     reason = fmt::format("it is addressed to incarnation {} of node {}",
                          request.receiver_incarnation(), request.receiver_id());
   } else if constexpr (std::is_same_v<Request, proto::ReplicationRequest>) {
@@ -305,7 +236,7 @@ bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
 void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCaller caller) {
   LeaseSession& session =
       sessions_[{request.sender_id(), request.sender_incarnation(), request.sender_loop()}];
-  session.renew_lease(request, get_time());
+  session.renew_lease(request, event_loop_.get_time());
   log_writer_.raise_ceiling(request.timestamp_ceiling());
 
   proto::ReplicationResponse response;
@@ -337,9 +268,9 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
   auto send_response = [this, &session, caller, response = std::move(response)]() mutable {
     session.add_revocations(response);
-    response.set_is_congested(memory_usage_.unapplied_byte_count > unapplied_limit_ &&
-                              get_store().is_overloaded());
-    response.set_is_disk_full(get_store().is_disk_full());
+    response.set_is_congested(memory_budget_.get_usage().unapplied_byte_count > unapplied_limit_ &&
+                              context_.store.is_overloaded());
+    response.set_is_disk_full(context_.store.is_disk_full());
     context_.rpc_node.send_response(caller, response);
   };
   if (request.timestamp_ceiling() == 0 && request.appends().empty() && request.fences().empty()) {
@@ -350,17 +281,17 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
 void ReplicationLoop::fill_report(LoopReport& report) {
   report.recovered_log_id = shared_log_.get_recovered_log_id();
-  if (!get_view().has_map()) return;
-  report.is_active |= !is_idle(get_time());
-  report.is_disk_full = get_store().is_disk_full();
+  if (!view_.has_map()) return;
+  report.is_active |= !ceiling_.is_idle(event_loop_.get_time());
+  report.is_disk_full = context_.store.is_disk_full();
   report.sync_delay = log_writer_.sample_sync_delay(event_loop_);
-  if (is_recovered_ && get_time() - kMinFullReportInterval < full_report_time_) {
+  if (is_recovered_ && event_loop_.get_time() - kMinFullReportInterval < full_report_time_) {
     std::erase_if(unsettled_shard_ids_, [&](ShardId id) { return !add_shard_report(id, report); });
     return;
   }
-  full_report_time_ = get_time();
+  full_report_time_ = event_loop_.get_time();
   unsettled_shard_ids_.clear();
-  for (ShardId shard_id = 0; shard_id < get_view().get_shard_count(); ++shard_id) {
+  for (ShardId shard_id = 0; shard_id < view_.get_shard_count(); ++shard_id) {
     if (owns_shard(shard_id) && add_shard_report(shard_id, report)) {
       unsettled_shard_ids_.insert(shard_id);
     }
@@ -368,14 +299,14 @@ void ReplicationLoop::fill_report(LoopReport& report) {
 }
 
 bool ReplicationLoop::add_shard_report(ShardId shard_id, LoopReport& report) {
-  const ShardPlacement& placement = get_view().get_map().shards[shard_id];
+  const ShardPlacement& placement = view_.get_map().shards[shard_id];
   ShardReplica* replica = find_replica(shard_id);
   if (replica != nullptr) report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
   const bool is_serving = replica != nullptr && replica->is_serving();
   const std::optional<ShardProgress> progress =
       is_serving ? replica->get_primary()->create_progress_report() : std::nullopt;
-  const bool is_unserved = placement.primary == get_local_node_id() && !is_serving;
-  const bool is_lagging = contains_node(placement.replicas, get_local_node_id()) &&
+  const bool is_unserved = placement.primary == view_.get_local_node_id() && !is_serving;
+  const bool is_lagging = contains_node(placement.replicas, view_.get_local_node_id()) &&
                           (replica == nullptr || replica->is_lagging());
   if (progress) report.shard_progress.push_back(*progress);
   if (is_unserved) report.unserved_shards.push_back(shard_id);

@@ -4,7 +4,6 @@
 
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 namespace {
@@ -13,32 +12,32 @@ constexpr int kLeaseDurationPerResponseTime = 3;
 
 }  // namespace
 
-PeerLink::PeerLink(ReplicationLoop& loop, const NodeInfo& node, RpcPeer& rpc_peer)
-    : loop_(loop), rpc_peer_(rpc_peer) {
+PeerLink::PeerLink(PeerLinkContext& context, const NodeInfo& node, RpcPeer& rpc_peer)
+    : context_(context), rpc_peer_(rpc_peer) {
   request_.set_version(kReplicationProtocolVersion);
-  request_.set_sender_id(loop.get_local_node_id());
-  request_.set_sender_incarnation(loop.get_view().get_local_incarnation());
-  request_.set_sender_loop(loop.get_loop_index());
+  request_.set_sender_id(context.view.get_local_node_id());
+  request_.set_sender_incarnation(context.view.get_local_incarnation());
+  request_.set_sender_loop(context.loop_index);
   request_.set_receiver_id(node.id);
   request_.set_receiver_incarnation(node.incarnation);
 }
 
 void PeerLink::enqueue_append(ShardReplica& replica) {
   append_queue_.push_back(&replica);
-  loop_.request_flush();
+  context_.request_flush();
 }
 
 void PeerLink::enqueue_fence(ShardReplica& replica, const proto::ShardFence& fence) {
   fence_queue_.push_back({&replica, fence});
   mark_used();
-  loop_.request_flush();
+  context_.request_flush();
 }
 
 void PeerLink::enqueue_removal_query(ShardReplica& replica) {
   mark_used();
   if (!is_reachable_) return;
   removal_query_queue_.push_back({&replica, replica.get_request_count()});
-  loop_.request_flush();
+  context_.request_flush();
 }
 
 bool PeerLink::can_send_appends() const {
@@ -47,7 +46,7 @@ bool PeerLink::can_send_appends() const {
 }
 
 void PeerLink::send_requests() {
-  const Timestamp ceiling = loop_.get_requested_ceiling();
+  const Timestamp ceiling = context_.ceiling.get_requested_ceiling();
   while (is_reachable_) {
     const bool needs_ceiling = remaining_used_ticks_ > 0 && sent_ceiling_ < ceiling;
     if (!needs_ceiling && !can_send_appends() && fence_queue_.empty() &&
@@ -86,7 +85,7 @@ void PeerLink::handle_tick(TimePoint now) {
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
   // Unless appends have renewed it, a lease would expire before the next tick's response.
-  const bool is_due = loop_.is_idle(now)
+  const bool is_due = context_.ceiling.is_idle(now)
                           ? now - kIdleHeartbeatInterval >= heartbeat_time_
                           : lease_expiry_ < now + kReplicationTickInterval +
                                                 (lease_duration_ - kReplicationTickInterval) / 2;
@@ -100,19 +99,19 @@ void PeerLink::renew_lease() {
 
 bool PeerLink::is_peer_down() const {
   if (is_reachable_) return false;
-  const auto& nodes = loop_.get_view().get_map().nodes;
+  const auto& nodes = context_.view.get_map().nodes;
   const auto entry = nodes.find(get_node_id());
   return entry == nodes.end() || !entry->second.is_alive;
 }
 
 void PeerLink::send_heartbeat() {
   if (std::exchange(is_heartbeat_in_flight_, true)) return;
-  heartbeat_time_ = loop_.get_time();
+  heartbeat_time_ = context_.event_loop.get_time();
   send_request({.is_heartbeat = true});
 }
 
 void PeerLink::send_request(SentRequest sent) {
-  sent.send_time = loop_.get_time();
+  sent.send_time = context_.event_loop.get_time();
   in_flight_byte_count_ += sent.entry_byte_count;
   if (sent.is_partial()) ++in_flight_partial_count_;
   request_.set_timestamp_ceiling(sent.ceiling);
@@ -130,8 +129,8 @@ void PeerLink::send_request(SentRequest sent) {
         if (!is_reachable_) return handle_failure(sent);
         handle_response(sent, result.response);
         if (can_send_appends() || !fence_queue_.empty() ||
-            sent_ceiling_ < loop_.get_requested_ceiling()) {
-          loop_.request_flush();
+            sent_ceiling_ < context_.ceiling.get_requested_ceiling()) {
+          context_.request_flush();
         }
       });
   for (proto::ShardAppend& append : *request_.mutable_appends()) {
@@ -145,7 +144,7 @@ void PeerLink::send_request(SentRequest sent) {
 void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationResponse& response) {
   // A revoked shard's primary is deposed here, before the renewal takes effect.
   for (const proto::LeaseRevocation& revocation : response.revocations()) {
-    if (ShardReplica* replica = loop_.find_replica(revocation.shard_id())) {
+    if (ShardReplica* replica = context_.find_replica(revocation.shard_id())) {
       replica->raise_epoch(revocation.epoch());
     }
   }
@@ -154,7 +153,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
       std::max(lease_expiry_, sent.send_time + subtract_drift_margin(sent.lease_duration));
   contact_time_ = std::max(contact_time_, sent.send_time);
   if (sent.is_heartbeat) {
-    const Duration response_time = loop_.get_time() - sent.send_time;
+    const Duration response_time = context_.event_loop.get_time() - sent.send_time;
     lease_duration_ =
         std::clamp(kReplicationTickInterval + kLeaseDurationPerResponseTime * response_time,
                    lease_duration_, kMaxLeaseDuration);

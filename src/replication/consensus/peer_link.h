@@ -2,17 +2,30 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <vector>
 
-#include "metadata/cluster_map.h"
+#include "metadata/cluster_view.h"
+#include "replication/consensus/timestamp_ceiling.h"
 #include "replication/protocol_constants.h"
 #include "replication/replication.pb.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
 
-class ReplicationLoop;
 class ShardReplica;
+
+// What the links of one event loop share.
+struct PeerLinkContext {
+  EventLoop& event_loop;
+  size_t loop_index = 0;
+  ClusterView& view;
+  const TimestampCeiling& ceiling;
+  // Must lead to PeerLink::send_requests at the end of the loop iteration.
+  Callback request_flush;
+  // Returns null if the loop has no replica of the shard.
+  std::function<ShardReplica*(ShardId)> find_replica;
+};
 
 // What a primary must remember of one ShardAppend until its response.
 struct SentAppend {
@@ -25,10 +38,10 @@ struct SentAppend {
 
 // The requests of one event loop to one event loop of one process of another worker. It combines
 // the work of all shards into one request per loop iteration, and holds the lease that the peer
-// grants. A restarted peer gets a new link. Links live as long as their ReplicationLoop.
+// grants. A restarted peer gets a new link. Links live as long as their PeerLinkSet.
 class PeerLink {
  public:
-  PeerLink(ReplicationLoop& loop, const NodeInfo& node, RpcPeer& rpc_peer);
+  PeerLink(PeerLinkContext& context, const NodeInfo& node, RpcPeer& rpc_peer);
 
   // These three ask `replica` for its part of a later request. An append is built when it is sent,
   // and so carries all entries that have accumulated by then.
@@ -88,7 +101,7 @@ class PeerLink {
   void handle_response(const SentRequest& sent, proto::ReplicationResponse& response);
   void handle_failure(const SentRequest& sent);
 
-  ReplicationLoop& loop_;
+  PeerLinkContext& context_;
   RpcPeer& rpc_peer_;
   // Reused for every request, to avoid allocations.
   proto::ReplicationRequest request_;

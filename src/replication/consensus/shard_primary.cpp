@@ -5,7 +5,6 @@
 
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 namespace {
@@ -15,17 +14,17 @@ constexpr LogIndex kMaxPromotionLag = 1000;
 
 }  // namespace
 
-ShardPrimary::ShardPrimary(ReplicationLoop& loop, ShardReplica& replica,
+ShardPrimary::ShardPrimary(ReplicaContext& context, ShardReplica& replica,
                            EarlierLeases earlier_leases)
-    : loop_(loop),
+    : context_(context),
       replica_(replica),
       log_(replica.get_log()),
       earlier_leases_(std::move(earlier_leases)),
       start_index_(log_.get_last_index() + 1) {
   // Passes the earlier ceilings on to the replicas that catch up from this primary.
-  loop_.request_ceiling(earlier_leases_.get_bound().ceiling);
+  context_.ceiling.request_ceiling(earlier_leases_.get_bound().ceiling);
   // Ends the loop's idleness, so that this primary's lease is valid when the earlier ones expire.
-  loop_.use_ceiling(0, loop_.get_time());
+  context_.ceiling.use_ceiling(0, context_.event_loop.get_time());
 }
 
 void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block) {
@@ -43,23 +42,23 @@ void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_
 void ShardPrimary::update_followers() {
   const MemberList members = log_.get_latest_members();
   majority_size_ = members.size() / 2 + 1;
-  is_local_member_ = contains_node(members, loop_.get_local_node_id());
+  is_local_member_ = contains_node(members, context_.view.get_local_node_id());
 
   const auto previous_followers = std::exchange(followers_, {});
   for (const MemberList nodes : {members, MemberList(replica_.get_placement().replicas)}) {
     for (const NodeId node_id : nodes) {
-      if (node_id == loop_.get_local_node_id() ||
+      if (node_id == context_.view.get_local_node_id() ||
           std::ranges::find(followers_, node_id, &Follower::node_id) != followers_.end()) {
         continue;
       }
-      PeerLink* link = loop_.find_link(node_id, replica_.get_shard_id());
+      PeerLink* link = context_.links.find_link(node_id, replica_.get_shard_id());
       const auto* previous = std::ranges::find(previous_followers, node_id, &Follower::node_id);
       if (previous != previous_followers.end() && previous->link == link) {
         followers_.push_back(*previous);
       } else {
         followers_.push_back({.node_id = node_id,
                               .link = link,
-                              .stream_id = loop_.allocate_stream_id(),
+                              .stream_id = context_.links.allocate_stream_id(),
                               .next_index = log_.get_last_index(),
                               .catch_up_index = log_.get_last_index()});
         if (link != nullptr) link->mark_used();
@@ -151,7 +150,7 @@ ShardPrimary::Follower* ShardPrimary::find_follower(const SentAppend& append) {
 }
 
 void ShardPrimary::rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode) {
-  follower.stream_id = loop_.allocate_stream_id();
+  follower.stream_id = context_.links.allocate_stream_id();
   follower.next_index = std::min(next_index, log_.get_last_index() + 1);
   follower.mode = mode;
   enqueue_follower(follower);
@@ -224,7 +223,7 @@ bool ShardPrimary::is_addition_known(LogIndex local_index) const {
   if (log_.get_latest_members().size() != old_members.size() + 1 || old_members.empty())
     return true;
   const size_t informed_count = std::ranges::count_if(old_members, [&](NodeId node_id) {
-    if (node_id == loop_.get_local_node_id()) return local_index >= membership_index;
+    if (node_id == context_.view.get_local_node_id()) return local_index >= membership_index;
     const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
     return follower != followers_.end() && follower->match_index >= membership_index;
   });
@@ -234,7 +233,7 @@ bool ShardPrimary::is_addition_known(LogIndex local_index) const {
 bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {
   // The local vote lasts until this primary is deposed.
   size_t grant_count =
-      is_local_member_ && loop_.get_log_writer().get_durable_ceiling() >= timestamp ? 1 : 0;
+      is_local_member_ && context_.log_writer.get_durable_ceiling() >= timestamp ? 1 : 0;
   for (const Follower& follower : followers_) {
     if (follower.is_member && follower.is_attached && follower.link->get_lease_expiry() > time &&
         follower.link->get_granted_ceiling() >= timestamp) {
@@ -263,7 +262,7 @@ bool ShardPrimary::has_majority(TimePoint now) const {
 }
 
 bool ShardPrimary::has_disk_space() const {
-  if (loop_.get_store().is_disk_full()) return false;
+  if (context_.store.is_disk_full()) return false;
   const auto is_full = [](const Follower& follower) {
     return follower.is_member && follower.link != nullptr && follower.link->is_disk_full();
   };
@@ -276,8 +275,8 @@ bool ShardPrimary::has_disk_space() const {
 }
 
 bool ShardPrimary::has_lease(Timestamp timestamp) {
-  const TimePoint now = loop_.get_time();
-  loop_.use_ceiling(timestamp, now);
+  const TimePoint now = context_.event_loop.get_time();
+  context_.ceiling.use_ceiling(timestamp, now);
   if (!check_or_renew_lease(now, timestamp)) return false;
   served_timestamp_ = std::max(served_timestamp_, timestamp);
   return true;
@@ -290,25 +289,25 @@ void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
 
 void ShardPrimary::start_serving_if_ready() {
   if (is_serving_ || log_.get_applied_index() < log_.get_last_index()) return;
-  const TimePoint now = loop_.get_time();
+  const TimePoint now = context_.event_loop.get_time();
   if (!has_majority(now) || !check_or_renew_lease(now, 0)) return;
   if (!has_served_) {
     const LeaseBound bound = earlier_leases_.get_bound();
     if (now < bound.expiry) return await_lease_expiry(bound.expiry);
     has_served_ = true;
     served_timestamp_ = bound.ceiling;
-    loop_.get_context().clock.observe_timestamp(bound.ceiling);
+    context_.clock.observe_timestamp(bound.ceiling);
   }
   is_serving_ = true;
-  loop_.use_ceiling(loop_.get_context().clock.generate_timestamp(), now);
+  context_.ceiling.use_ceiling(context_.clock.generate_timestamp(), now);
   replica_.get_state_machine().start_primary(replica_.get_epoch());
-  loop_.get_context().request_report();
+  context_.request_report();
 }
 
 // The bound can only fall, and a late vote that lowers it calls start_serving_if_ready.
 void ShardPrimary::await_lease_expiry(TimePoint expiry) {
   if (std::exchange(is_awaiting_lease_expiry_, true)) return;
-  loop_.get_event_loop().start_timer(expiry, [&replica = replica_] {
+  context_.event_loop.start_timer(expiry, [&replica = replica_] {
     if (ShardPrimary* primary = replica.get_primary()) primary->start_serving_if_ready();
   });
 }
@@ -359,7 +358,7 @@ void ShardPrimary::change_membership() {
     if (follower == followers_.end() ||
         (follower->match_index >= follower->catch_up_index &&
          follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
-         follower->link->is_responsive(loop_.get_time()))) {
+         follower->link->is_responsive(context_.event_loop.get_time()))) {
       members.push_back(node_id);
       unreported_membership_index_ = log_.get_last_index() + 1;
       return append_membership(members);

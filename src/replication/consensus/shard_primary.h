@@ -9,7 +9,7 @@
 
 #include "metadata/cluster_client.h"
 #include "replication/consensus/lease.h"
-#include "replication/consensus/peer_link.h"
+#include "replication/consensus/replica_context.h"
 #include "replication/log/shard_log.h"
 #include "replication/transfer/shard_cutover.h"
 
@@ -26,7 +26,7 @@ namespace tessera {
 class ShardPrimary {
  public:
   // append_membership must follow, for the first entry of the epoch.
-  ShardPrimary(ReplicationLoop& loop, ShardReplica& replica, EarlierLeases earlier_leases);
+  ShardPrimary(ReplicaContext& context, ShardReplica& replica, EarlierLeases earlier_leases);
 
   void append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
@@ -124,7 +124,7 @@ class ShardPrimary {
   // Calls advance_move in the next loop iteration.
   void schedule_move_step();
 
-  ReplicationLoop& loop_;
+  ReplicaContext& context_;
   ShardReplica& replica_;
   ShardLog& log_;
   EarlierLeases earlier_leases_;

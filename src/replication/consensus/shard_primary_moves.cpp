@@ -4,7 +4,6 @@
 
 #include "replication/consensus/shard_primary.h"
 #include "replication/consensus/shard_replica.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 
@@ -41,7 +40,7 @@ void ShardPrimary::handle_copy_end(NodeId node_id) {
 
 void ShardPrimary::schedule_move_step() {
   if (std::exchange(is_move_step_scheduled_, true)) return;
-  loop_.get_event_loop().post_callback([&replica = replica_] {
+  context_.event_loop.post_callback([&replica = replica_] {
     ShardPrimary* primary = replica.get_primary();
     if (primary == nullptr) return;
     primary->is_move_step_scheduled_ = false;
@@ -54,9 +53,9 @@ void ShardPrimary::advance_move() {
   if (unreported_membership_index_ > 0 &&
       unreported_membership_index_ <= replica_.get_commit_index()) {
     unreported_membership_index_ = 0;
-    loop_.get_context().request_report();
+    context_.request_report();
   }
-  if (transfer_target_ != 0) start_cutover_if_ready(loop_.get_time());
+  if (transfer_target_ != 0) start_cutover_if_ready(context_.event_loop.get_time());
   change_membership();
   if (is_moving_) is_moving_ = create_progress_report().has_value();
 }
@@ -78,7 +77,7 @@ void ShardPrimary::start_cutover_if_ready(TimePoint now) {
       !replica_.get_catch_up_tracker().is_lag_small(target->node_id, target->match_index)) {
     return;
   }
-  if (!cutover_) cutover_.emplace(loop_, replica_);
+  if (!cutover_) cutover_.emplace(context_.event_loop, replica_, context_.request_report);
   cutover_->try_start(now);
 }
 

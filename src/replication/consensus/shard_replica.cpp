@@ -5,7 +5,6 @@
 
 #include "common/check.h"
 #include "replication/protocol_constants.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 namespace {
@@ -18,21 +17,24 @@ constexpr LogIndex kMaxBacklogEntryCount = 1000;
 
 }  // namespace
 
-ShardReplica::ShardReplica(ReplicationLoop& loop, ShardId shard_id)
-    : loop_(loop), shard_id_(shard_id), log_(loop.get_memory_usage()) {
-  lease_history_.record_grant(loop.get_initial_epoch(shard_id), loop.get_inherited_lease_bound());
-  state_machine_ = loop.get_context().create_state_machine(shard_id, *this);
+ShardReplica::ShardReplica(ReplicaContext& context, ShardId shard_id, Epoch initial_epoch,
+                           const LeaseBound& inherited_lease_bound,
+                           const StateMachineFactory& create_state_machine)
+    : context_(context), shard_id_(shard_id), log_(context.memory_budget.get_usage()) {
+  lease_history_.record_grant(initial_epoch, inherited_lease_bound);
+  state_machine_ = create_state_machine(shard_id, *this);
 }
 
 const ShardPlacement& ShardReplica::get_placement() const {
-  return loop_.get_view().get_map().shards[shard_id_];
+  return context_.view.get_map().shards[shard_id_];
 }
 
 bool ShardReplica::is_lagging() const {
   const bool has_apply_backlog =
-      is_apply_queued_ && loop_.get_memory_usage().unapplied_byte_count > kLaggingBacklogBytes;
+      is_apply_queued_ &&
+      context_.memory_budget.get_usage().unapplied_byte_count > kLaggingBacklogBytes;
   return log_status_ != LogStatus::kCaughtUp || data_status_.is_missing() || has_apply_backlog ||
-         !contains_node(log_.get_latest_members(), loop_.get_local_node_id());
+         !contains_node(log_.get_latest_members(), context_.view.get_local_node_id());
 }
 
 bool ShardReplica::is_backlogged() const {
@@ -46,12 +48,13 @@ size_t ShardReplica::get_pinned_byte_count() const {
 bool ShardReplica::has_disk_space() { return !primary_ || primary_->has_disk_space(); }
 
 Duration ShardReplica::get_write_delay() {
-  return catch_up_tracker_.is_limiting() ? catch_up_tracker_.get_write_delay(loop_.get_time())
-                                         : Duration::zero();
+  return catch_up_tracker_.is_limiting()
+             ? catch_up_tracker_.get_write_delay(context_.event_loop.get_time())
+             : Duration::zero();
 }
 
 Duration ShardReplica::reserve_write_slot() {
-  return catch_up_tracker_.reserve_write_slot(loop_.get_time());
+  return catch_up_tracker_.reserve_write_slot(context_.event_loop.get_time());
 }
 
 LogIndex ShardReplica::append_entry(std::string payload) {
@@ -63,7 +66,8 @@ LogIndex ShardReplica::append_entry(std::string payload) {
   entry.set_payload(std::move(payload));
   const LogIndex index = append_local_entry(std::move(entry));
   primary_->replicate_entries();
-  if (catch_up_tracker_.is_limiting()) catch_up_tracker_.charge_entry(loop_.get_time());
+  if (catch_up_tracker_.is_limiting())
+    catch_up_tracker_.charge_entry(context_.event_loop.get_time());
   return index;
 }
 
@@ -84,7 +88,7 @@ LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
 }
 
 void ShardReplica::write_record(LogIndex first_index) {
-  proto::LogRecord& record = loop_.get_scratch_record();
+  proto::LogRecord& record = context_.scratch_record;
   record.set_sequence(++record_sequence_);
   record.set_epoch(epoch_);
   record.set_commit_index(commit_index_);
@@ -92,7 +96,7 @@ void ShardReplica::write_record(LogIndex first_index) {
   if (first_index != 0) {
     log_.lend_entries(first_index, kUnlimitedByteCount, *record.mutable_entries());
   }
-  loop_.get_log_writer().write_record(shard_id_, record);
+  context_.log_writer.write_record(shard_id_, record);
   ShardLog::reclaim_entries(*record.mutable_entries());
   needs_checkpoint_ = true;
   if (is_appointed()) await_record_sync();
@@ -100,7 +104,7 @@ void ShardReplica::write_record(LogIndex first_index) {
 
 void ShardReplica::await_record_sync() {
   ++unsynced_record_count_;
-  loop_.get_log_writer().call_when_durable([this] {
+  context_.log_writer.call_when_durable([this] {
     --unsynced_record_count_;
     if (primary_ != nullptr) primary_->advance_commit_index();
     advance_takeover();
@@ -127,10 +131,10 @@ void ShardReplica::handle_map_change() {
   const ShardPlacement& placement = get_placement();
   raise_epoch(placement.epoch);
   if (placement.epoch == epoch_ && epoch_ > used_epoch_ &&
-      placement.primary == loop_.get_local_node_id() &&
-      placement.primary_incarnation == loop_.get_view().get_local_incarnation()) {
+      placement.primary == context_.view.get_local_node_id() &&
+      placement.primary_incarnation == context_.view.get_local_incarnation()) {
     used_epoch_ = epoch_;
-    takeover_ = std::make_unique<ShardTakeover>(loop_, *this);
+    takeover_ = std::make_unique<ShardTakeover>(context_, *this);
     await_record_sync();
   }
   if (primary_ != nullptr) primary_->update_followers();
@@ -140,9 +144,9 @@ void ShardReplica::handle_map_change() {
 void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
   if (primary_ != nullptr) primary_->handle_tick(now);
   if (catch_up_tracker_.find_needed_index() || catch_up_tracker_.is_limiting()) {
-    const size_t limit = loop_.get_catch_up_limit();
+    const size_t limit = context_.memory_budget.get_catch_up_limit();
     catch_up_tracker_.handle_tick(
-        now, limit - std::min(limit, loop_.get_memory_usage().pinned_byte_count),
+        now, limit - std::min(limit, context_.memory_budget.get_usage().pinned_byte_count),
         [this](NodeId node_id) {
           return primary_ != nullptr && primary_->is_move_target(node_id);
         });
@@ -152,8 +156,8 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
   advance_takeover();
   if (is_removal_check_due && !is_appointed() && !is_copying() &&
       (log_.get_last_index() > 0 || data_status_.is_missing()) &&
-      !contains_node(get_placement().replicas, loop_.get_local_node_id())) {
-    if (PeerLink* link = loop_.find_link(get_placement().primary, shard_id_)) {
+      !contains_node(get_placement().replicas, context_.view.get_local_node_id())) {
+    if (PeerLink* link = context_.links.find_link(get_placement().primary, shard_id_)) {
       link->enqueue_removal_query(*this);
     }
   }
@@ -164,7 +168,7 @@ void ShardReplica::advance_takeover() {
   const std::optional<ShardTakeover::Result> result = takeover_->advance_takeover();
   if (!result) return;
   log_status_ = LogStatus::kCaughtUp;
-  primary_ = std::make_unique<ShardPrimary>(loop_, *this, takeover_->get_earlier_leases());
+  primary_ = std::make_unique<ShardPrimary>(context_, *this, takeover_->get_earlier_leases());
   takeover_.reset();
   primary_->append_membership(result->members, result->lost_id_block);
 }
@@ -188,7 +192,7 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_is_current(is_current(log_status_));
   vote.set_is_current_at_stop(log_status_ == LogStatus::kCurrentAtStop);
   vote.set_is_data_missing(data_status_.is_missing());
-  *vote.mutable_lease() = lease_history_.create_report(epoch_, loop_.get_time());
+  *vote.mutable_lease() = lease_history_.create_report(epoch_, context_.event_loop.get_time());
   return vote;
 }
 
@@ -251,7 +255,7 @@ bool ShardReplica::accept_entries(proto::ShardAppend& append, NodeId sender_id) 
   const bool is_match = append.previous_index() < log_.get_base_index() ||
                         log_.contains_entry(append.previous_index(), append.previous_epoch());
   if (data_status_.is_missing() || (!is_match && append.is_log_start())) {
-    if (PeerLink* link = loop_.find_link(sender_id, shard_id_)) start_copy(*link);
+    if (PeerLink* link = context_.links.find_link(sender_id, shard_id_)) start_copy(*link);
     return false;
   }
   if (!is_match) return false;
@@ -285,7 +289,7 @@ void ShardReplica::raise_commit_index(LogIndex index) {
 }
 
 void ShardReplica::enqueue_apply() {
-  if (!std::exchange(is_apply_queued_, true)) loop_.enqueue_apply(*this);
+  if (!std::exchange(is_apply_queued_, true)) context_.apply_queue.enqueue_replica(*this);
 }
 
 void ShardReplica::apply_queued_entries(TimePoint deadline) {
@@ -306,7 +310,8 @@ void ShardReplica::apply_entries(TimePoint deadline) {
     } else if (entry.lost_id_block() != 0) {
       state_machine_->record_data_loss(entry.lost_id_block());
     }
-    if (log_.get_applied_index() < commit_index_ && loop_.get_time() >= deadline) break;
+    if (log_.get_applied_index() < commit_index_ && context_.event_loop.get_time() >= deadline)
+      break;
   }
   trim_log();
 }
@@ -316,17 +321,18 @@ void ShardReplica::set_replicated_index(LogIndex index) {
 }
 
 void ShardReplica::trim_log() {
-  const LogMemoryUsage& usage = loop_.get_memory_usage();
+  const LogMemoryUsage& usage = context_.memory_budget.get_usage();
   LogIndex max_index = log_.get_applied_index();
   // Slowing the writers keeps the pinned entries near the limit. Far above it, the copy fails.
-  if (usage.pinned_byte_count / 2 <= loop_.get_catch_up_limit()) {
+  if (usage.pinned_byte_count / 2 <= context_.memory_budget.get_catch_up_limit()) {
     max_index = std::min(max_index, catch_up_tracker_.find_needed_index().value_or(max_index));
   }
   // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
-  const size_t limit = loop_.get_retention_limit() / (is_appointed() ? 1 : 2);
+  const size_t limit = context_.memory_budget.get_retention_limit() / (is_appointed() ? 1 : 2);
   const bool is_over_limit =
       usage.applied_byte_count > limit + usage.pinned_byte_count ||
-      (usage.pinned_byte_count / 2 > loop_.get_catch_up_limit() && get_pinned_byte_count() > 0);
+      (usage.pinned_byte_count / 2 > context_.memory_budget.get_catch_up_limit() &&
+       get_pinned_byte_count() > 0);
   log_.trim_entries(is_over_limit ? max_index : std::min(replicated_index_, max_index));
 }
 

@@ -28,7 +28,10 @@ namespace tessera {
 //   before that record is durable.
 class ShardReplica final : public Replica {
  public:
-  ShardReplica(ReplicationLoop& loop, ShardId shard_id);
+  // `inherited_lease_bound` covers what earlier processes granted or held up to `initial_epoch`.
+  ShardReplica(ReplicaContext& context, ShardId shard_id, Epoch initial_epoch,
+               const LeaseBound& inherited_lease_bound,
+               const StateMachineFactory& create_state_machine);
 
   LogIndex append_entry(std::string payload) override;
   void defer_entry(std::string payload) override;
@@ -123,7 +126,7 @@ class ShardReplica final : public Replica {
   Task<> copy_shard(PeerLink& source);
   Task<> delete_data(LogIndex removal_index);
 
-  ReplicationLoop& loop_;
+  ReplicaContext& context_;
   const ShardId shard_id_;
   ShardLog log_;
   Epoch epoch_ = 0;

@@ -20,7 +20,6 @@
 #include "common/corruption_error.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/log/log_format.h"
-#include "replication/replication_loop.h"
 #include "storage/import_id.h"
 
 namespace tessera {
@@ -41,17 +40,17 @@ proto::ReplicaCheckpoint parse_checkpoint(const std::string& encoded) {
   return checkpoint;
 }
 
-Task<> wait_until_durable(ReplicationLoop& loop) {
+Task<> wait_until_durable(ReplicaContext& context) {
   struct Sync {
     bool is_finished = false;
     WaitQueue finished;
   };
   const auto sync = std::make_shared<Sync>();
-  loop.get_log_writer().call_when_durable([sync] {
+  context.log_writer.call_when_durable([sync] {
     sync->is_finished = true;
     sync->finished.notify_all();
   });
-  while (!sync->is_finished) co_await sync->finished.wait_for_notification(loop.get_event_loop());
+  while (!sync->is_finished) co_await sync->finished.wait_for_notification(context.event_loop);
 }
 
 }  // namespace
@@ -79,7 +78,7 @@ std::string ShardReplica::encode_checkpoint() {
   std::string encoded = checkpoint.SerializeAsString();
   ShardLog::reclaim_entries(*checkpoint.mutable_entries());
   if (encoded.empty()) {
-    loop_.terminate_process(
+    context_.runtime.terminate_process(
         fmt::format("the checkpoint of shard {} exceeds the size limit of 2 GiB", shard_id_));
   }
   return encoded;
@@ -90,22 +89,22 @@ void ShardReplica::write_checkpoint() {
 }
 
 void ShardReplica::write_stop_record() {
-  const auto& nodes = loop_.get_view().get_map().nodes;
-  const auto local_node = nodes.find(loop_.get_local_node_id());
+  const auto& nodes = context_.view.get_map().nodes;
+  const auto local_node = nodes.find(context_.view.get_local_node_id());
   proto::LogRecord record;
   record.set_sequence(++record_sequence_);
   record.set_epoch(epoch_);
   record.set_is_current_at_stop(is_current(log_status_) ||
                                 (log_status_ == LogStatus::kCurrentAtStop &&
                                  local_node != nodes.end() && local_node->second.has_verified_log));
-  loop_.get_log_writer().write_record(shard_id_, record);
+  context_.log_writer.write_record(shard_id_, record);
   needs_checkpoint_ = true;
 }
 
 void ShardReplica::store_checkpoint(std::string_view encoded) {
   needs_checkpoint_ = false;
   if (encoded.empty()) return;
-  loop_.get_store().write_record(RecordSpace::kReplicaState, shard_id_, kCheckpointKey, encoded);
+  context_.store.write_record(RecordSpace::kReplicaState, shard_id_, kCheckpointKey, encoded);
 }
 
 Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
@@ -113,13 +112,13 @@ Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
   record.set_sequence(++record_sequence_);
   record.set_epoch(epoch_);
   replacement.set_checkpoint(encode_checkpoint());
-  replacement.set_garbage_collection_horizon(loop_.get_store().get_garbage_collection_horizon());
+  replacement.set_garbage_collection_horizon(context_.store.get_garbage_collection_horizon());
   store_checkpoint(replacement.checkpoint());
   const bool is_logged = replacement.checkpoint().size() <= kMaxLoggedCheckpointSize;
   if (is_logged) *record.mutable_replacement() = std::move(replacement);
-  loop_.get_log_writer().write_record(shard_id_, record);
+  context_.log_writer.write_record(shard_id_, record);
   if (is_appointed()) await_record_sync();
-  if (!is_logged) co_await loop_.get_store().flush_writes();
+  if (!is_logged) co_await context_.store.flush_writes();
 }
 
 Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint,
@@ -153,14 +152,14 @@ Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
   for (proto::LogEntry& entry : *checkpoint.mutable_entries()) log_.append_entry(std::move(entry));
   // An empty store is the valid state of an empty log.
   if (data_status_.is_missing() && log_.get_last_index() == 0) {
-    co_await loop_.get_store().clear_shard(shard_id_);
+    co_await context_.store.clear_shard(shard_id_);
     data_status_.mark_valid();
   }
   state_machine_->restore_state(checkpoint.state());
 }
 
 Task<> ShardReplica::replay_replacement(const proto::ReplicaReplacement& replacement) {
-  MvccStore& store = loop_.get_store();
+  MvccStore& store = context_.store;
   // The store can be older than the log, or empty, if only one of them was restored or lost.
   if (!replacement.import_id().empty() &&
       replacement.import_id() != co_await read_import_id(store, shard_id_)) {
@@ -207,13 +206,13 @@ Task<> ShardReplica::mark_data_missing() {
   data_status_.mark_missing();
   state_machine_->restore_state({});
   co_await write_replacement({});
-  co_await wait_until_durable(loop_);
+  co_await wait_until_durable(context_);
 }
 
 void ShardReplica::start_copy(PeerLink& source) {
   if (is_copying()) return;
   data_status_.start_replacement();
-  loop_.get_event_loop().spawn_task(copy_shard(source));
+  context_.event_loop.spawn_task(copy_shard(source));
 }
 
 // Discarding the data loses nothing. A copy starts only if a committed entry is missing here, so a
@@ -221,7 +220,7 @@ void ShardReplica::start_copy(PeerLink& source) {
 // replica's committed entries, and install_base keeps the matching entries after it.
 Task<> ShardReplica::copy_shard(PeerLink& source) {
   const Epoch epoch = epoch_;
-  ShardCopier& copier = loop_.get_copier();
+  ShardCopier& copier = context_.copier;
   co_await mark_data_missing();
   co_await copier.acquire_import_slot();
   std::optional<ImportedShard> copy;
@@ -246,10 +245,10 @@ Task<> ShardReplica::copy_shard(PeerLink& source) {
 // counts on what the replica has acknowledged.
 void ShardReplica::handle_removal(const proto::ReplicaRemoval& removal, uint64_t request_count) {
   if (removal.epoch() != epoch_ || request_count != request_count_ || is_appointed() ||
-      is_copying() || contains_node(get_placement().replicas, loop_.get_local_node_id())) {
+      is_copying() || contains_node(get_placement().replicas, context_.view.get_local_node_id())) {
     return;
   }
-  loop_.get_event_loop().spawn_task(delete_data(removal.index()));
+  context_.event_loop.spawn_task(delete_data(removal.index()));
 }
 
 Task<> ShardReplica::delete_data(LogIndex removal_index) {
@@ -261,7 +260,7 @@ Task<> ShardReplica::delete_data(LogIndex removal_index) {
   log_.truncate_entries(log_.get_applied_index() + 1);
   log_.install_base({});
   commit_index_ = 0;
-  co_await loop_.get_store().clear_shard(shard_id_);
+  co_await context_.store.clear_shard(shard_id_);
   data_status_.mark_valid();
   proto::ReplicaReplacement deletion;
   deletion.set_clears_store(true);

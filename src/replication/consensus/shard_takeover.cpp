@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "replication/consensus/shard_replica.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 namespace {
@@ -16,10 +15,10 @@ std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
 
 }  // namespace
 
-ShardTakeover::ShardTakeover(ReplicationLoop& loop, ShardReplica& replica)
-    : loop_(loop), replica_(replica) {
+ShardTakeover::ShardTakeover(ReplicaContext& context, ShardReplica& replica)
+    : context_(context), replica_(replica) {
   spdlog::debug("taking over shard {} in epoch {}", replica.get_shard_id(), replica.get_epoch());
-  earlier_leases_.add_report(replica.create_vote().lease(), loop.get_time());
+  earlier_leases_.add_report(replica.create_vote().lease(), context.event_loop.get_time());
 }
 
 std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
@@ -28,7 +27,7 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
   Voter* best_voter = nullptr;
   for (auto& [node_id, voter] : voters_) {
     // A restarted node must vote again: entries cannot be fetched from its previous process.
-    PeerLink* link = loop_.find_link(node_id, replica_.get_shard_id());
+    PeerLink* link = context_.links.find_link(node_id, replica_.get_shard_id());
     if (link != voter.link) voter = {.link = link};
     if (voter.vote && get_log_position(*voter.vote) > get_log_position(*best_vote)) {
       best_vote = &*voter.vote;
@@ -69,10 +68,10 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
 
 void ShardTakeover::request_votes(MemberList nodes) {
   for (const NodeId node_id : nodes) {
-    if (node_id == loop_.get_local_node_id()) continue;
+    if (node_id == context_.view.get_local_node_id()) continue;
     const auto [position, is_new] = voters_.try_emplace(node_id);
     Voter& voter = position->second;
-    if (is_new) voter.link = loop_.find_link(node_id, replica_.get_shard_id());
+    if (is_new) voter.link = context_.links.find_link(node_id, replica_.get_shard_id());
     if (!voter.vote) send_fence(voter, /*is_fetch=*/false);
   }
 }
@@ -89,7 +88,7 @@ void ShardTakeover::send_fence(Voter& voter, bool is_fetch) {
 }
 
 const NodeInfo* ShardTakeover::find_node(NodeId node_id) const {
-  const auto& nodes = loop_.get_view().get_map().nodes;
+  const auto& nodes = context_.view.get_map().nodes;
   const auto position = nodes.find(node_id);
   return position == nodes.end() ? nullptr : &position->second;
 }
@@ -97,7 +96,7 @@ const NodeInfo* ShardTakeover::find_node(NodeId node_id) const {
 std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     std::vector<NodeId> members, MemberList all_nodes, const proto::ShardVote& local_vote) const {
   const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
-    if (node_id == loop_.get_local_node_id()) return &local_vote;
+    if (node_id == context_.view.get_local_node_id()) return &local_vote;
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
     return vote ? &*vote : nullptr;
   };
@@ -115,7 +114,7 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     result.lost_id_block = std::max(result.lost_id_block, node->lost_id_block);
     std::erase(result.members, node_id);
   }
-  if (result.members.empty()) result.members = {loop_.get_local_node_id()};
+  if (result.members.empty()) result.members = {context_.view.get_local_node_id()};
   return result;
 }
 
@@ -130,7 +129,7 @@ void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {
     voter.is_delayed = true;
     return;
   }
-  earlier_leases_.add_report(vote->lease(), loop_.get_time());
+  earlier_leases_.add_report(vote->lease(), context_.event_loop.get_time());
   const bool is_unchanged = voter.vote && get_log_position(*voter.vote) == get_log_position(*vote);
   if (&link == fetch_source_ && !is_unchanged) fetched_index_ = 0;
   // The source was the best of a quorum, so local entries that conflict with it are uncommitted.

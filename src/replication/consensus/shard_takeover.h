@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "replication/consensus/lease.h"
-#include "replication/consensus/peer_link.h"
+#include "replication/consensus/replica_context.h"
 #include "replication/log/shard_log.h"
 
 namespace tessera {
@@ -29,7 +29,7 @@ class ShardTakeover {
     uint64_t lost_id_block = 0;
   };
 
-  ShardTakeover(ReplicationLoop& loop, ShardReplica& replica);
+  ShardTakeover(ReplicaContext& context, ShardReplica& replica);
 
   // Sends the requests that are due. Returns a result once the local log is the adopted one
   // and is durable.
@@ -58,7 +58,7 @@ class ShardTakeover {
   [[nodiscard]] std::optional<Result> count_votes(std::vector<NodeId> members, MemberList all_nodes,
                                                   const proto::ShardVote& local_vote) const;
 
-  ReplicationLoop& loop_;
+  ReplicaContext& context_;
   ShardReplica& replica_;
   std::map<NodeId, Voter> voters_;
   EarlierLeases earlier_leases_;

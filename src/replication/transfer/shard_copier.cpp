@@ -7,7 +7,6 @@
 
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
-#include "replication/replication_loop.h"
 #include "runtime/task_group.h"
 #include "storage/import_id.h"
 
@@ -38,7 +37,7 @@ Task<> CopyRateLimiter::acquire_bytes(EventLoop& loop, size_t byte_count) {
 
 Task<> ShardCopier::acquire_import_slot() {
   while (import_count_ >= kMaxConcurrentImports) {
-    co_await import_finished_.wait_for_notification(loop_.get_event_loop());
+    co_await import_finished_.wait_for_notification(loop_);
   }
   ++import_count_;
 }
@@ -50,7 +49,7 @@ void ShardCopier::release_import_slot() {
 
 Task<> ShardCopier::import_chunk(ShardId shard_id, std::string chunk,
                                  proto::ReplicaReplacement& replacement) {
-  if (co_await loop_.get_store().import_shard_chunk(shard_id, chunk)) {
+  if (co_await store_.import_shard_chunk(shard_id, chunk)) {
     replacement.add_chunks(std::move(chunk));
   } else {
     replacement.set_clears_store(false);
@@ -65,7 +64,7 @@ Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
     RpcResult<proto::ShardCopyResponse> result =
         co_await source.get_rpc_peer().call_method<proto::ShardCopyResponse>(request);
     if (result.status == RpcStatus::kOk) {
-      co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), result.response.chunk().size());
+      co_await rate_limiter_.acquire_bytes(loop_, result.response.chunk().size());
       co_return std::move(result.response);
     }
     spdlog::debug("could not copy shard {} from node {}: {}", request.shard_id(),
@@ -76,25 +75,24 @@ Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
         replica.is_appointed() || replica.get_epoch() != epoch) {
       co_return std::nullopt;
     }
-    co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
+    co_await loop_.sleep_for(kReplicationTickInterval);
   }
 }
 
 Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
                                                              ShardReplica& replica) {
-  MvccStore& store = loop_.get_store();
   const ShardId shard_id = replica.get_shard_id();
   proto::ShardCopyRequest request;
   request.set_version(kReplicationProtocolVersion);
-  request.set_sender_id(loop_.get_local_node_id());
+  request.set_sender_id(view_.get_local_node_id());
   request.set_receiver_id(source.get_node_id());
   request.set_receiver_incarnation(source.get_incarnation());
   request.set_shard_id(shard_id);
-  request.set_copy_id(loop_.get_event_loop().generate_random());
+  request.set_copy_id(loop_.generate_random());
   request.set_commit_index(replica.get_commit_index());
   request.set_commit_epoch(replica.get_log().get_epoch(replica.get_commit_index()));
-  co_await store.clear_shard(shard_id);
-  while (store.is_overloaded()) co_await loop_.get_event_loop().sleep_for(kReplicationTickInterval);
+  co_await store_.clear_shard(shard_id);
+  while (store_.is_overloaded()) co_await loop_.sleep_for(kReplicationTickInterval);
 
   ImportedShard copy;
   copy.replacement.set_clears_store(true);
@@ -105,11 +103,11 @@ Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
     if (part->is_finished()) break;
     // The move has been canceled if this worker has left the placement.
     const bool is_placed =
-        contains_node(replica.get_placement().replicas, loop_.get_local_node_id());
+        contains_node(replica.get_placement().replicas, view_.get_local_node_id());
     if (std::exchange(was_placed, is_placed) && !is_placed) break;
     request.set_part_index(request.part_index() + 1);
     std::string chunk = std::move(*part->mutable_chunk());
-    TaskGroup steps(loop_.get_event_loop());
+    TaskGroup steps(loop_);
     steps.start_task(fetch_part(source, replica, request), part);
     if (!chunk.empty())
       steps.start_task(import_chunk(shard_id, std::move(chunk), copy.replacement));
@@ -120,18 +118,19 @@ Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
   if (!part || !part->is_finished()) co_return std::nullopt;
   copy.base = part->base();
   if (!copy.replacement.clears_store())
-    copy.replacement.set_import_id(co_await read_import_id(store, shard_id));
+    copy.replacement.set_import_id(co_await read_import_id(store_, shard_id));
   co_return copy;
 }
 
 void ShardCopier::refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
   if (request.is_end()) return;
-  loop_.get_context().rpc_node.send_error(
+  rpc_node_.send_error(
       caller, SqlError(SqlState::kConnectionFailure, "copy {} of shard {} is not available",
                        request.copy_id(), request.shard_id()));
 }
 
-void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller) {
+void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCaller caller,
+                                 ShardReplica* replica) {
   if (const auto found = exports_.find(request.copy_id()); found != exports_.end()) {
     Export& shard_export = *found->second;
     if (shard_export.request.is_end() ||
@@ -142,11 +141,10 @@ void ShardCopier::handle_request(const proto::ShardCopyRequest& request, RpcCall
     if (!request.is_end()) shard_export.caller = caller;
     return shard_export.request_arrived.notify_all();
   }
-  ShardReplica* replica = loop_.find_replica(request.shard_id());
   if (replica == nullptr || request.part_index() != 0 || request.is_end()) {
     return refuse_request(request, caller);
   }
-  loop_.get_event_loop().spawn_task(serve_export(*replica, request, caller));
+  loop_.spawn_task(serve_export(*replica, request, caller));
 }
 
 Task<> ShardCopier::serve_export(ShardReplica& replica, proto::ShardCopyRequest request,
@@ -154,9 +152,9 @@ Task<> ShardCopier::serve_export(ShardReplica& replica, proto::ShardCopyRequest 
   Export shard_export{.request = request, .caller = caller};
   exports_.emplace(request.copy_id(), &shard_export);
   const absl::Cleanup unregister_export = [&] { exports_.erase(request.copy_id()); };
-  co_await loop_.get_store().limit_buffered_writes(request.shard_id(), kMinFlushedShare);
+  co_await store_.limit_buffered_writes(request.shard_id(), kMinFlushedShare);
   if (auto saved = replica.save_state_for_copy(request.commit_index(), request.commit_epoch())) {
-    shard_export.exporter = loop_.get_store().export_shard(request.shard_id());
+    shard_export.exporter = store_.export_shard(request.shard_id());
     std::tie(shard_export.base, shard_export.state) = std::move(*saved);
     co_await send_parts(replica, shard_export);
   }
@@ -175,12 +173,12 @@ Task<> ShardCopier::send_parts(ShardReplica& replica, Export& shard_export) {
   uint64_t part_index = 0;
   for (; !sent_part.is_finished(); ++part_index) {
     proto::ShardCopyResponse part = co_await read_part(shard_export);
-    co_await rate_limiter_.acquire_bytes(loop_.get_event_loop(), part.chunk().size());
+    co_await rate_limiter_.acquire_bytes(loop_, part.chunk().size());
     if (!co_await wait_for_request(shard_export, part_index, sent_part, kExportIdleTimeout)) {
       co_return;
     }
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
-    loop_.get_context().rpc_node.send_response(*std::exchange(shard_export.caller, {}), part);
+    rpc_node_.send_response(*std::exchange(shard_export.caller, {}), part);
     byte_count += part.state_part().size() + part.chunk().size();
     record_progress();
     sent_part = std::move(part);
@@ -215,10 +213,9 @@ Task<bool> ShardCopier::wait_for_request(Export& shard_export, uint64_t part_ind
       if (shard_export.request.part_index() == part_index) co_return true;
       if (shard_export.request.part_index() + 1 != part_index) break;
       shard_export.caller.reset();
-      loop_.get_context().rpc_node.send_response(*caller, previous_part);
+      rpc_node_.send_response(*caller, previous_part);
     }
-    if (!co_await shard_export.request_arrived.wait_for_notification(loop_.get_event_loop(),
-                                                                     deadline)) {
+    if (!co_await shard_export.request_arrived.wait_for_notification(loop_, deadline)) {
       break;
     }
   }

@@ -42,8 +42,13 @@ struct ImportedShard {
 // contains committed state only, and is valid whichever replica and epoch it comes from.
 class ShardCopier {
  public:
-  ShardCopier(ReplicationLoop& loop, CopyRateLimiter& rate_limiter)
-      : loop_(loop), rate_limiter_(rate_limiter) {}
+  ShardCopier(RpcNode& rpc_node, const ClusterView& view, MvccStore& store,
+              CopyRateLimiter& rate_limiter)
+      : rpc_node_(rpc_node),
+        loop_(rpc_node.get_loop()),
+        view_(view),
+        store_(store),
+        rate_limiter_(rate_limiter) {}
 
   // ---- Receiver ----
 
@@ -56,7 +61,9 @@ class ShardCopier {
 
   // ---- Source ----
 
-  void handle_request(const proto::ShardCopyRequest& request, RpcCaller caller);
+  // `replica` is that of the requested shard, or null.
+  void handle_request(const proto::ShardCopyRequest& request, RpcCaller caller,
+                      ShardReplica* replica);
 
  private:
   struct Export {
@@ -82,7 +89,10 @@ class ShardCopier {
                               const proto::ShardCopyResponse& previous_part, Duration timeout);
   void refuse_request(const proto::ShardCopyRequest& request, RpcCaller caller);
 
-  ReplicationLoop& loop_;
+  RpcNode& rpc_node_;
+  EventLoop& loop_;
+  const ClusterView& view_;
+  MvccStore& store_;
   CopyRateLimiter& rate_limiter_;
   size_t import_count_ = 0;
   WaitQueue import_finished_;

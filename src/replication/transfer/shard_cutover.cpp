@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "replication/consensus/shard_replica.h"
-#include "replication/replication_loop.h"
 
 namespace tessera {
 namespace {
@@ -26,7 +25,7 @@ constexpr Duration kMaxAppointmentRetryDelay = 16s;
 
 }  // namespace
 
-ShardCutover::~ShardCutover() { loop_.get_event_loop().cancel_timer(timer_id_); }
+ShardCutover::~ShardCutover() { loop_.cancel_timer(timer_id_); }
 
 void ShardCutover::try_start(TimePoint now) {
   if (phase_ != Phase::kOpen || now < next_attempt_time_) return;
@@ -52,7 +51,7 @@ void ShardCutover::poll_attempt() {
       spdlog::debug("drained shard {} in {} us", replica_.get_shard_id(), pause / 1us);
       phase_ = Phase::kDrained;
       first_try_time_.reset();
-      loop_.get_context().request_report();
+      request_report_();
     } else if (pause >= drain_timeout_) {
       if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
         spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
@@ -66,11 +65,11 @@ void ShardCutover::poll_attempt() {
     appointment_retry_delay_ = std::clamp(2 * appointment_retry_delay_, kMinAppointmentRetryDelay,
                                           kMaxAppointmentRetryDelay);
     end_attempt(appointment_retry_delay_);
-    return loop_.get_context().request_report();
+    return request_report_();
   }
-  timer_id_ = loop_.get_event_loop().start_timer(
-      is_drained() ? attempt_start_time_ + kMaxPause : now + kPollInterval,
-      [this] { poll_attempt(); });
+  timer_id_ =
+      loop_.start_timer(is_drained() ? attempt_start_time_ + kMaxPause : now + kPollInterval,
+                        [this] { poll_attempt(); });
 }
 
 void ShardCutover::end_attempt(Duration retry_delay) {

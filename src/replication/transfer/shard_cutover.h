@@ -7,7 +7,6 @@
 
 namespace tessera {
 
-class ReplicationLoop;
 class ShardReplica;
 
 // A serving primary's attempts to hand its shard to the placement's transfer target. An attempt
@@ -19,7 +18,8 @@ class ShardReplica;
 class ShardCutover {
  public:
   // The shard must be serving as long as this object exists.
-  ShardCutover(ReplicationLoop& loop, ShardReplica& replica) : loop_(loop), replica_(replica) {}
+  ShardCutover(EventLoop& loop, ShardReplica& replica, Callback request_report)
+      : loop_(loop), replica_(replica), request_report_(std::move(request_report)) {}
   ShardCutover(const ShardCutover&) = delete;
   ShardCutover& operator=(const ShardCutover&) = delete;
   ~ShardCutover();
@@ -34,8 +34,9 @@ class ShardCutover {
   void poll_attempt();
   void end_attempt(Duration retry_delay);
 
-  ReplicationLoop& loop_;
+  EventLoop& loop_;
   ShardReplica& replica_;
+  Callback request_report_;
   Phase phase_ = Phase::kOpen;
   // When the shard could first have been drained, if no drain has succeeded since.
   std::optional<TimePoint> first_try_time_;

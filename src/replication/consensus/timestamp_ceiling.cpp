@@ -1,0 +1,36 @@
+#include "replication/consensus/timestamp_ceiling.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace tessera {
+namespace {
+
+// Leaves room above every timestamp for the ceilings of later primaries.
+constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
+
+}  // namespace
+
+void TimestampCeiling::request_ceiling(Timestamp ceiling) {
+  if (ceiling <= requested_ceiling_) return;
+  requested_ceiling_ = ceiling;
+  log_writer_.raise_ceiling(ceiling);
+  request_flush_();
+}
+
+void TimestampCeiling::use_ceiling(Timestamp timestamp, TimePoint now) {
+  last_ceiling_use_time_ = now;
+  highest_used_timestamp_ = std::max(highest_used_timestamp_, timestamp);
+  if (timestamp <= requested_ceiling_) return;
+  TESSERA_CHECK(timestamp <= kMaxServedTimestamp, "lease requested for timestamp {}", timestamp);
+  request_ceiling(timestamp + kCeilingStep);
+}
+
+void TimestampCeiling::handle_tick(TimePoint now) {
+  if (is_idle(now)) return;
+  const Timestamp timestamp = std::max(highest_used_timestamp_, clock_.generate_timestamp());
+  if (timestamp + kCeilingHeadroom > requested_ceiling_) request_ceiling(timestamp + kCeilingStep);
+}
+
+}  // namespace tessera
