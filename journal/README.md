@@ -17,7 +17,8 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
-| [staged-rewrites](staged-rewrites.md) | Large rewrites commit batches under an unpublished relation id. |
+| [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
+| [concurrent-distribution](concurrent-distribution.md) | The source's primary collects changed keys, and one transaction copies them in rounds. |
 
 ## Replication and the cluster
 

@@ -93,7 +93,7 @@ so it cannot make a writer the victim of a deadlock.
 
 ## Next
 
-- Builds apply their entries through the log and the memtable. Ingesting sorted files would avoid
+- Builds now [take no row locks](staged-rewrites.md#the-second-design-loads-without-locks), but still apply their entries through the log and the memtable. Ingesting sorted files would avoid
   both, and most of the compaction that follows.
 - A snapshot round whose cost does not grow with the shard count would bring non-unique global
   lookups close to unique ones.

@@ -7,7 +7,7 @@ row's size. A rewrite was one `INSERT ... SELECT`, so 120 MB could not be distri
 With 4 workers of 1 GiB, `pgbench -i -s 10` failed with 53200, and so did the restore of a dump of 165 MB, at
 line 574,465 of 1.7 million.
 
-## The design
+## The first design: batch transactions
 
 The same plan runs, but `StagingDispatcher` gives each chunk's request to a transaction of its own. The
 scan stays in the client's transaction, so it sees that transaction's writes. The batches use version 0 of
@@ -77,3 +77,73 @@ would give DML the locks of DDL. The design for it, none of which exists:
 4. `PREPARE` names the runs. A reader waits for a prepared transaction whose runs overlap its ranges.
 5. The commit records a timestamp for the runs and invalidates the row cache over their ranges. Reads merge
    them until a background task has moved their versions into the table. An abort drops the private id.
+
+## The second design: loads without locks
+
+Batch transactions paid for a row lock, a read and a two-phase commit of rows that nobody else can see, and
+they could not serve index builds, whose rows a worker produces itself. Now the client's transaction creates the
+relation first, and its primaries append the rows as `LOAD` entries.
+
+- The lock on the new relation fences late writes, and each shard knows the owner of its unpublished rows. So
+  the staging record, its cleanup and `BatchWriter` were deleted.
+- Uniqueness needs no read while a 32-bit hash of each key fits in a quarter of the memory pool. After an
+  eviction, keys above the greatest evicted one still need none. Writing blindly and counting afterwards was
+  rejected, because `COPY` must name the line of a duplicate.
+- Under `REPEATABLE READ` the rows get the transaction's snapshot as their timestamp, which removed that exception.
+- The price: the transaction is open on every target shard, so a move of any of them waits for it or aborts it.
+
+`bench/cluster/maintenance.py` on an idle machine: 16 cores, 4 workers, 3 replicas, 2,048 shards, without
+link-time optimization. These are the lowest, median and highest of 3 runs, in seconds.
+
+| 300,000 orders | Batch transactions | Loads |
+|---|---|---|
+| `TRUNCATE` and `COPY` | 0.66, 0.69, 0.72 | 0.52, 0.53, 0.67 |
+| Local index | 0.12, 0.13, 0.15 | 0.08, 0.09, 0.14 |
+| Global unique index | 0.52, 0.58, 0.62 | 0.17, 0.18, 0.20 |
+| `ALTER TYPE ... USING` | 0.34, 0.34, 0.39 | 0.21, 0.27, 0.31 |
+| `CREATE TABLE AS` | 1.01, 1.04, 1.05 | 0.65, 0.67, 0.75 |
+| `create_distributed_table` | 0.39, 0.42, 0.42 | 0.38, 0.39, 0.48 |
+
+| 5 million orders | Loads | PostgreSQL 15, no replicas |
+|---|---|---|
+| Local index | 0.62, 0.84, 1.52 | 1.21, 1.41, 1.42 |
+| Global unique index | 2.48, 2.60, 3.11 | 1.29, 1.32, 1.44 |
+| `TRUNCATE` and `COPY` | 6.41, 7.39, 7.51 | |
+| `COPY` into an existing table, which spills | 10.59, 10.76, 13.03 | 13.86 (one run) |
+
+The first `COPY` is bound by its coordinator thread, at 1.4 µs per row; the workers' loops use 3.8 µs in all.
+The profile is flat, so the target of 816,000 rows/s needs parsing on a second thread, which was not built.
+
+### Beyond memory
+
+Two workers of 256 MiB without replicas, 64 shards and rows of 400 bytes that compress very well. These are single
+runs in seconds at a load average of 50 to 105, so they show that the statements finish, and little more.
+
+| Rows | `COPY` | Local index | Global unique | `REINDEX` | Foreign key |
+|---|---|---|---|---|---|
+| 1.3 million | 5 | 4 | 6 | 8 | 14 |
+| 13 million | 214 | 46 | 195 | 123 | 196 |
+
+No node exceeded 235 MiB. `COPY` and the unique index are not linear. The likely causes are compaction, and one read for each key once the
+hashes have been evicted. Sorting the entries externally and ingesting files would avoid both.
+
+The foreign key first took 45 s for 1.3 million rows. Its anti-join looked up every row once the referenced
+keys exceeded the memory. Such a join now counts its right input each time the left one doubles, and switches
+to partitioning when that is cheaper.
+
+### The mix beside a load
+
+The mix ran at 25,000 transactions/s while one statement was repeated on 1.5 million orders, with its untimed
+`DROP` or `CREATE`. These are the p99s of single runs of 5 s, in ms. Alone, the mix had 3 to 22 ms.
+
+| Variant | `TRUNCATE`, `COPY` | Local | Global | Rewrite | Concurrent distribution |
+|---|---|---|---|---|---|
+| Background queue only | 113 | 251 | 221 | 2,089 | 215 |
+| A pause of 3 slices after each | 72 | 194 | 91 | 313 | 39 |
+| Chunks of 1 MiB, 128 KiB unapplied | 139 | 188 | 619 | 320 | 32 |
+| Both | 82 | 83 | 11 | 360 | 75 |
+
+The target of twice the p99 is far away. The runs averaged 14 busy cores, setup and clients included, so the
+servers' 16 cores were probably saturated: followers apply a load in the foreground, and flushes add as much again.
+The pause was kept, but only while other transactions arrive at the loop; that condition was not measured. An
+ordinary `COPY` has no pause, and gave 713 to 852 ms. A rate that adapts to the loops' queueing delay is the next step.

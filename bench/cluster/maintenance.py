@@ -154,8 +154,8 @@ def main() -> None:
             return
         run_tessera("bench", "load", "--buyers=200000", "--listings=200000",
                     env=cluster.get_shared_environment())
-        for operation in [None, *operations, None]:
-            def run_operation(operation: Operation | None = operation) -> None:
+        for beside in [None, *operations, None]:
+            def run_operation(operation: Operation | None = beside) -> None:
                 if operation is None:
                     return time.sleep(0.1)
                 server.prepare_operation(operation)
@@ -163,7 +163,7 @@ def main() -> None:
 
             time.sleep(arguments.settle_seconds)
             result = measure_mix(cluster, arguments, run_operation)
-            print(f"mix beside {operation.name if operation else 'nothing'}: {result}", flush=True)
+            print(f"mix beside {beside.name if beside else 'nothing'}: {result}", flush=True)
 
 
 if __name__ == "__main__":

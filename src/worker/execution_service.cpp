@@ -188,6 +188,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   }
   const bool is_new = request.has_locking() ? !request.locking().holds_other_locks()
                                             : request.transaction_id() == 0;
+  if (is_new) last_arrival_time_ = rpc_node_.get_loop().get_time();
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
   co_await execution.open_relation();
   switch (request.operation_case()) {
@@ -224,8 +225,9 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   absl::InlinedVector<std::string_view, 1> inputs;
   for (const auto& shard : request.shards()) inputs.push_back(shard.input());
   stream.has_started_program = true;
-  const auto load =
-      request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;
+  const auto load = request.run_program().is_load()
+                        ? std::make_unique<LoadAccess>(execution, last_arrival_time_)
+                        : nullptr;
   ShardAccess& access = load ? static_cast<ShardAccess&>(*load) : execution;
   const auto program = program_runner_.start_program(
       request.run_program().program(), request.run_program().arguments(), inputs, access);

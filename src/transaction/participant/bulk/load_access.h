@@ -11,8 +11,11 @@ namespace tessera {
 // writes go to the log at once. A rollback does not undo them, except by undoing the creation.
 class LoadAccess final : public ShardAccess {
  public:
-  explicit LoadAccess(Execution& execution)
-      : execution_(execution), context_(execution.get_context()) {}
+  // `last_arrival_time` follows the first request of each transaction on this event loop.
+  LoadAccess(Execution& execution, const TimePoint& last_arrival_time)
+      : execution_(execution),
+        context_(execution.get_context()),
+        last_arrival_time_(last_arrival_time) {}
 
   // Returns when all of the request's writes have been applied.
   Task<> finish_writes();
@@ -34,7 +37,7 @@ class LoadAccess final : public ShardAccess {
   [[nodiscard]] const EventLoop* get_event_loop() const override {
     return execution_.get_event_loop();
   }
-  // Also waits while the log or the store is behind.
+  // Also waits while the log or the store is behind, and pauses while the loop has other clients.
   Task<> yield_if_needed() override;
 
   Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
@@ -73,6 +76,8 @@ class LoadAccess final : public ShardAccess {
 
   Execution& execution_;
   RequestContext& context_;
+  const TimePoint& last_arrival_time_;
+  TimePoint slice_start_time_ = execution_.get_time();
   // The shard of the last operation, and its loader. Null before the first.
   const RequestTarget* target_ = nullptr;
   RelationLoader* loader_ = nullptr;
