@@ -1,7 +1,7 @@
 #include "controller/handover.h"
 
 #include <algorithm>
-#include <limits>
+#include <utility>
 
 namespace tessera {
 namespace {
@@ -26,14 +26,15 @@ NodeId choose_successor(const ClusterState& state, const NodeMonitor& monitor,
                         const std::map<NodeId, int>& primary_counts) {
   if (!has_remaining_majority(state, monitor, shard)) return 0;
   NodeId successor = 0;
-  int lowest_count = std::numeric_limits<int>::max();
+  std::pair<bool, int> lowest_cost;
   for (const NodeId id : shard.replicas()) {
     if (!monitor.is_caught_up(state.nodes.at(id), shard.id(), 0s)) continue;
     if (id == shard.transfer_target()) return id;
-    const int count = primary_counts.contains(id) ? primary_counts.at(id) : 0;
-    if (count >= lowest_count) continue;
+    const std::pair cost(monitor.is_disk_full(state.nodes.at(id), 0s),
+                         primary_counts.contains(id) ? primary_counts.at(id) : 0);
+    if (successor != 0 && cost >= lowest_cost) continue;
     successor = id;
-    lowest_count = count;
+    lowest_cost = cost;
   }
   return successor;
 }

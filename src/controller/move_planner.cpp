@@ -305,7 +305,9 @@ NodeId choose_move_primary(const StateChange& change, const ShardMove& move,
     return shard.transfer_target();
   }
   return std::ranges::max(replicas, {}, [&](NodeId id) {
-    return change.monitor.is_caught_up(change.get_node(id), shard.id(), 0s);
+    const proto::ClusterNodeRecord& node = change.get_node(id);
+    return std::pair(change.monitor.is_caught_up(node, shard.id(), 0s),
+                     change.monitor.accepts_primaries(node));
   });
 }
 

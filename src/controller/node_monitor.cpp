@@ -164,7 +164,7 @@ bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {
 
 bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                Duration duration) const {
-  if (!accepts_primaries(node)) return false;
+  if (!is_responsive(node) || is_suspected(node) || is_stopping(node)) return false;
   const NodeStatus& status = *find_status(node);
   const Duration start_time = status.heartbeat_time - duration;
   if (duration > 0s && start_time < status.suspicion_end_time + status.suspicion_backoff)

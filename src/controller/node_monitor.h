@@ -54,13 +54,13 @@ class NodeMonitor {
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
   // True if the worker has reported a full disk for at least `duration`.
   [[nodiscard]] bool is_disk_full(const proto::ClusterNodeRecord& node, Duration duration) const;
-  // True if `node` is responsive, and neither suspected nor stopping.
+  // True if `node` is responsive, neither suspected nor stopping, and its disk is not full.
   [[nodiscard]] bool accepts_primaries(const proto::ClusterNodeRecord& node) const;
   // Returns the capacity of the node's MovePacer.
   [[nodiscard]] int get_move_capacity(const proto::ClusterNodeRecord& node) const;
-  // True if `node` accepts primaries, and for `duration` has been neither suspected nor reported
-  // its replica as lagging. A node that is suspected repeatedly needs longer, unless `duration` is
-  // 0.
+  // True if `node` is responsive and not stopping, and for `duration` has been neither suspected
+  // nor reported its replica as lagging. A node that is suspected repeatedly needs longer, unless
+  // `duration` is 0. Its disk can be full, because it then still votes, and serves reads.
   [[nodiscard]] bool is_caught_up(const proto::ClusterNodeRecord& node, ShardId shard_id,
                                   Duration duration) const;
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.

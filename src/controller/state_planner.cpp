@@ -210,7 +210,9 @@ class StatePlanner {
     constexpr Duration kFullDiskDelay = 2s;
     if (!monitor_.is_disk_full(next_.nodes.at(shard.primary()), kFullDiskDelay)) return false;
     const auto replicas = get_old_replicas(shard);
-    const auto has_space = [&](NodeId id) { return is_caught_up(id, shard, 0s); };
+    const auto has_space = [&](NodeId id) {
+      return is_caught_up(id, shard, 0s) && !is_disk_full(id);
+    };
     return std::ranges::count_if(replicas, has_space) * 2 > std::ssize(replicas);
   }
 
@@ -243,11 +245,12 @@ class StatePlanner {
     if (is_primary_intact) {
       return is_ready_for_transfer(shard) ? shard.transfer_target() : shard.primary();
     }
-    if (is_caught_up(preferred, shard, kFailbackDelay)) return preferred;
+    if (is_caught_up(preferred, shard, kFailbackDelay) && !is_disk_full(preferred))
+      return preferred;
 
     const NodeId best = std::ranges::min(replicas, {}, [&](NodeId id) {
       return std::tuple(!is_responsive(id), is_copying && std::ranges::count(old_replicas, id) == 0,
-                        !is_caught_up(id, shard, 0s), primary_counts_[id]);
+                        !is_caught_up(id, shard, 0s), is_disk_full(id), primary_counts_[id]);
     });
     // A live primary keeps the shard unless another replica is caught up.
     return is_primary_alive && !is_caught_up(best, shard, 0s) ? shard.primary() : best;
@@ -256,6 +259,10 @@ class StatePlanner {
   [[nodiscard]] bool is_caught_up(NodeId node_id, const proto::ClusterShardRecord& shard,
                                   Duration duration) const {
     return monitor_.is_caught_up(next_.nodes.at(node_id), shard.id(), duration);
+  }
+
+  [[nodiscard]] bool is_disk_full(NodeId node_id) const {
+    return monitor_.is_disk_full(next_.nodes.at(node_id), 0s);
   }
 
   void start_epoch(proto::ClusterShardRecord& shard, NodeId primary) {

@@ -23,7 +23,7 @@ class FullDisk : public testing::Test {
               "32");
   }
 
-  ScenarioCluster cluster_;
+  ScenarioCluster cluster_{{.spare_worker_count = 1}};
   const ScenarioCluster::Account& account_ = cluster_.accounts[0];
 };
 
@@ -52,6 +52,25 @@ TEST_F(FullDisk, OnOneReplicaStopsNothing) {
     set_full({worker}, false);
   }
   EXPECT_EQ(run_query(make_balance_query(account_)), "2");
+}
+
+TEST_F(FullDisk, OnBothFollowersLetsOneReplaceAPartitionedPrimary) {
+  set_full(account_.followers, true);
+  for (SimulatedProcess* follower : account_.followers)
+    cluster_.simulator.partition_processes(*account_.primary, *follower);
+  cluster_.simulator.run_for(10s);
+  expect_only_deletions();
+}
+
+TEST_F(FullDisk, OnEveryReplicaLetsShardsMoveToANewWorker) {
+  set_full({account_.primary, account_.followers[0], account_.followers[1]}, true);
+  const std::string target_name = cluster_.workers.back().process.get_name();
+  EXPECT_EQ(
+      run_query(fmt::format("SELECT tessera_move_shard({}, '{}')", account_.shard_id, target_name)),
+      "");
+  EXPECT_EQ(run_query(fmt::format("SELECT primary_worker FROM tessera_shards WHERE shard_id = {}",
+                                  account_.shard_id)),
+            target_name);
 }
 
 }  // namespace
