@@ -160,3 +160,12 @@ def test_rollback_and_refusals_leave_the_table_undistributed(cluster):
     assert not is_distributed(session)
     session.run_query(DISTRIBUTE)
     assert session.try_query(DISTRIBUTE).sqlstate == "42P16"
+
+
+def test_transaction_inserts_before_and_after_without_a_primary_key(cluster):
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE accounts (id int)")
+    session.run_query(f"""
+        BEGIN; INSERT INTO accounts SELECT generate_series(1, 200); {DISTRIBUTE};
+        INSERT INTO accounts SELECT generate_series(201, 400); COMMIT""")
+    assert session.run_query("SELECT count(*), count(DISTINCT id) FROM accounts") == [(400, 400)]

@@ -156,7 +156,10 @@ std::string RowWriter::generate_row_key(ShardId shard_id) {
   std::string key(2 * sizeof(uint64_t), '\0');
   auto* bytes = reinterpret_cast<unsigned char*>(key.data());
   boost::endian::store_big_u64(bytes, transaction.id);
-  boost::endian::store_big_u64(bytes + sizeof(uint64_t), transaction.writes.generate_row_number());
+  // Each shard counts by itself, and a concurrent distribution takes keys to other shards.
+  const uint64_t shard_bits = uint64_t{shard_id} << (64 - kShardIdBitCount);
+  boost::endian::store_big_u64(bytes + sizeof(uint64_t),
+                               shard_bits | transaction.writes.generate_row_number());
   return key;
 }
 
