@@ -215,6 +215,7 @@ def test_copy_reads_one_shard(cluster):
                                   ("numbers TO STDOUT (SHARD 'x')", "22023"),
                                   ("numbers FROM STDIN (SHARD 0)", "0A000"),
                                   ("local TO STDOUT (SHARD 0)", "0A000"),
+                                  ("pg_class TO STDOUT (SHARD 0)", "0A000"),
                                   ("(TABLE numbers) TO STDOUT (SHARD 0)", "0A000")]:
             with pytest.raises(psycopg.Error) as error:
                 connection.execute(f"COPY {command}")

@@ -131,8 +131,10 @@ std::optional<ShardId> find_copied_shard(
     std::span<const std::shared_ptr<const RelationDescriptor>> relations, uint32_t shard_count) {
   const std::optional<std::string> text = find_string_option(index_options(copy.options), "shard");
   if (!text) return std::nullopt;
-  require_condition(!copy.table.name.empty() && relations.front()->is_hash_distributed(),
-                    "COPY shard available only for a distributed table");
+  // `relations` is empty for a system catalog.
+  require_condition(
+      !copy.table.name.empty() && !relations.empty() && relations.front()->is_hash_distributed(),
+      "COPY shard available only for a distributed table");
   ShardId shard_id = 0;
   require_condition(
       absl::SimpleAtoi(*text, &shard_id) && shard_id < shard_count,
