@@ -32,3 +32,15 @@ def test_worker_stays_within_its_memory_budget(create_cluster):
         connection.execute(INSERT_STATEMENT.format(320_000, 359_999))
         assert connection.execute("SELECT count(*) FROM documents").fetchone() == (360_000,)
     assert max(get_peak_memory_mib(node) for node in cluster.get_nodes("worker")) < MEMORY_MIB
+
+
+def test_coordinator_routes_small_rows_after_a_large_one_within_its_budget(create_cluster):
+    cluster = create_cluster(shards=512, threads=1, cache_mib=None, memory_mib=2 * MEMORY_MIB)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE documents (id int, body text)")
+        connection.execute("SELECT create_distributed_table('documents', 'id')")
+        connection.execute("""
+            INSERT INTO documents SELECT id, repeat('x', CASE id WHEN 1 THEN 5000000 ELSE 1 END)
+            FROM generate_series(1, 20000) id""")
+        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (20_000,)
+    assert max(map(get_peak_memory_mib, cluster.get_nodes("coordinator"))) < 2 * MEMORY_MIB

@@ -22,6 +22,8 @@ constexpr size_t kChunkByteCount = size_t{4} << 20;
 // bytes.
 constexpr size_t kChunkEntryCount = 32768;
 constexpr size_t kMaxChunksInFlight = 3;
+// The next chunk can have thousands of inputs although the previous one had a single large one.
+constexpr size_t kMaxReservedInputSize = 4096;
 // Locking in input order costs up to one round trip for each row.
 constexpr int64_t kMaxOrderedRowCount = 4096;
 
@@ -63,7 +65,7 @@ class ChunkBuilder {
   std::vector<ShardInput> take_inputs() {
     if (inputs_.empty()) inputs_.push_back({.shard_id = get_first_shard(relation_)});
     input_numbers_.clear();
-    expected_input_size_ = byte_count_ / inputs_.size() * 3 / 2;
+    expected_input_size_ = std::min(byte_count_ / inputs_.size() * 3 / 2, kMaxReservedInputSize);
     byte_count_ = 0;
     entry_count_ = 0;
     return std::exchange(inputs_, {});
