@@ -149,6 +149,8 @@ TEST_F(OpenRewrite, NewPrimaryKeepsTheRowsOfAPreparedTransaction) {
     cluster_.simulator.schedule_event({}, [&] { remote_account_.primary->restart_process(); });
   });
   ASSERT_EQ(cluster_.run_query(client_, "COMMIT"), "");
+  // The new primary can apply the commit early, so let the shards change their primary again.
+  cluster_.simulator.run_for(kCleanupTimeout);
   EXPECT_EQ(cluster_.run_with_retries("SELECT sum(balance) FROM accounts"), "64");
 }
 
