@@ -417,10 +417,11 @@ TEST(Scenario, ErrorForAnOversizedResultHidesNoCommit) {
 
 TEST(Scenario, LookupAcceptsTheHighestIdsOfAShard) {
   ScenarioCluster cluster;
-  for (const uint64_t id : {uint64_t{0x7FFF'FFFF'FFFF'E000}, uint64_t{0xFFFF'FFFF'FFFF'E000}}) {
-    EXPECT_THAT(cluster.run_with_retries(fmt::format("SELECT pg_xact_status('{}')", id)),
-                AnyOf("aborted", testing::StartsWith("error 22")));
-  }
+  const auto look_up_status = [&](uint64_t id) {
+    return cluster.run_with_retries(fmt::format("SELECT pg_xact_status('{}')", id));
+  };
+  EXPECT_THAT(look_up_status(0x7FFF'FFFF'FFFF'E000), AnyOf("aborted", "error 22023"));
+  EXPECT_EQ(look_up_status(0xFFFF'FFFF'FFFF'E000), "error 0A000");
 }
 
 }  // namespace
