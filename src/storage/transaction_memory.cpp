@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kReservationStep = size_t{256} << 10;
 constexpr size_t kMaxSmallChargeSize = size_t{16} << 10;
+constexpr size_t kMaxTransactionShare = size_t{1} << 30;
 constexpr Duration kReleaseTimeout = 2s;
 
 // The larger a transaction is on this worker, the more it must leave to the others.
@@ -47,6 +48,14 @@ bool MemoryCharge::should_pause(const EventLoop& loop) const {
   }
   if (!deadline || has_grown) deadline = loop.get_time() + kReleaseTimeout;
   return loop.get_time() < *deadline;
+}
+
+bool MemoryCharge::is_excessive() const {
+  if (byte_count_ <= kMaxSmallChargeSize) return false;
+  const SharedMemoryPool& pool = memory_->pool_;
+  const bool is_pool_half_full = pool.get_unreserved_size() < pool.capacity / 2;
+  return transaction_byte_count_ >
+         std::min(kMaxTransactionShare, pool.capacity / (is_pool_half_full ? 128 : 4));
 }
 
 void MemoryCharge::set_size(TransactionMemory& memory, TransactionId transaction_id,

@@ -49,6 +49,8 @@ class MemoryCharge {
   // True if this large transaction should pause, because the pool is nearly full and others may be
   // about to end. It becomes false when nothing has been released for a few seconds.
   [[nodiscard]] bool should_pause(const EventLoop& loop) const;
+  // True if the transaction, on all shards of the worker, has more than its share of the pool.
+  [[nodiscard]] bool is_excessive() const;
 
  private:
   void release_unused_reservation();

@@ -12,8 +12,14 @@ constexpr size_t kScanRowCount = 1024;
 
 // A shard snapshot bypasses the row cache, so it shows the stored rows, and it is safe to read
 // while the replica is being copied or removed.
-Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, MvccStore& store,
+Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, ShardSet& shards,
                                               const proto::ReplicaChecksumRequest& request) {
+  // The replicas differ for as long as a spill is being merged.
+  if (const auto primary = shards.find_primary(request.shard_id())) {
+    for (const RelationId relation_id : request.relation_ids())
+      co_await primary->get_spill_merger().merge_range(relation_id, {});
+  }
+  MvccStore& store = shards.get_environment().store;
   co_await store.limit_buffered_writes(request.shard_id(), /*min_share=*/0);
   const auto shard_snapshot = store.create_shard_snapshot(request.shard_id());
   TimeSlice time_slice(loop);
@@ -38,10 +44,10 @@ Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, MvccStore& store,
   co_return result;
 }
 
-Task<> send_checksum(RpcNode& rpc_node, MvccStore& store, proto::ReplicaChecksumRequest request,
+Task<> send_checksum(RpcNode& rpc_node, ShardSet& shards, proto::ReplicaChecksumRequest request,
                      RpcCaller caller) {
   try {
-    rpc_node.send_response(caller, co_await compute_checksum(rpc_node.get_loop(), store, request));
+    rpc_node.send_response(caller, co_await compute_checksum(rpc_node.get_loop(), shards, request));
   } catch (const SqlError& error) {
     rpc_node.send_error(caller, error);
   }
@@ -49,12 +55,12 @@ Task<> send_checksum(RpcNode& rpc_node, MvccStore& store, proto::ReplicaChecksum
 
 }  // namespace
 
-void register_checksum_service(RpcNode& rpc_node, MvccStore& store, HybridClock& clock) {
+void register_checksum_service(RpcNode& rpc_node, ShardSet& shards) {
   rpc_node.register_handler<proto::ReplicaChecksumRequest>(
       [&](proto::ReplicaChecksumRequest request, RpcCaller caller) {
         // As after any read, the primary prepares later transactions above the snapshot.
-        clock.observe_timestamp(request.snapshot());
-        rpc_node.get_loop().spawn_task(send_checksum(rpc_node, store, std::move(request), caller));
+        shards.get_environment().clock.observe_timestamp(request.snapshot());
+        rpc_node.get_loop().spawn_task(send_checksum(rpc_node, shards, std::move(request), caller));
       });
 }
 

@@ -191,6 +191,10 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   if (is_new) last_arrival_time_ = rpc_node_.get_loop().get_time();
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
   co_await execution.open_relation();
+  SpillWriter& spill_writer = execution.get_spill_writer();
+  const absl::Cleanup leave_gates = [&] { spill_writer.leave_gates(); };
+  if (!request.has_watch_transaction() && !spill_writer.try_enter_gates())
+    co_await spill_writer.enter_gates();
   switch (request.operation_case()) {
     case proto::ExecuteRequest::kRunProgram:
       break;
@@ -237,9 +241,11 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     if (response.batch().empty()) continue;
     if (!context.has_sent_batch()) co_await execution.get_snapshot_reader().prepare_streaming();
     context.record_sent_batch();
+    spill_writer.leave_gates();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
     co_await send_batch(stream, response);
+    co_await spill_writer.enter_gates();
     response.Clear();
   }
   if (load) co_await load->finish_writes();

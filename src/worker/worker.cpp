@@ -61,9 +61,10 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     WorkerLoop& loop = parts.loops.emplace_back(
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
-    register_checksum_service(rpc_node, store, loop.clock);
+    register_checksum_service(rpc_node, loop.participant.get_shards());
     register_vacuum_handler(rpc_node, cluster_view, store, loop.clock, index,
                             runtime.get_loop_count());
+    loop.participant.get_shards().get_environment().spill_options = options.spill;
     loop_contexts.push_back(
         {.rpc_node = rpc_node,
          .cluster_view = cluster_view,

@@ -4,6 +4,7 @@
 
 #include "metadata/cluster_client.h"
 #include "replication/replica.h"
+#include "transaction/participant/spill/spill_options.h"
 
 namespace tessera {
 
@@ -14,6 +15,7 @@ struct WorkerOptions {
   Duration decision_retention = 24h;
   // Bytes for open transactions, for running statements, and for the row and block caches.
   size_t transaction_memory_size = kUnlimitedMemorySize;
+  SpillOptions spill;
 };
 
 // The worker role: shard replicas, and the transactions and plan fragments that run on them.

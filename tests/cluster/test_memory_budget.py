@@ -1,10 +1,7 @@
-"""A worker stays within --memory-mib, and refuses a transaction that does not fit."""
+"""A worker stays within --memory-mib, also with transactions that exceed it."""
 
 import re
 from pathlib import Path
-
-import psycopg
-import pytest
 
 MEMORY_MIB = 256
 INSERT_STATEMENT = (
@@ -22,15 +19,11 @@ def test_worker_stays_within_its_memory_budget(create_cluster):
     with cluster.open_connection() as connection:
         connection.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)")
         connection.execute("SELECT create_distributed_table('documents', 'id')")
-        # More than the budget in all, in transactions of three quarters of the limit.
-        for first_id in range(0, 320_000, 40_000):
-            connection.execute(INSERT_STATEMENT.format(first_id, first_id + 39_999))
-        for statement in [INSERT_STATEMENT.format(10**6, 10**7), "UPDATE documents SET id = id"]:
-            with pytest.raises(psycopg.errors.OutOfMemory) as error:
-                connection.execute(statement)
-            assert "--memory-mib" in error.value.diag.message_hint
-        connection.execute(INSERT_STATEMENT.format(320_000, 359_999))
-        assert connection.execute("SELECT count(*) FROM documents").fetchone() == (360_000,)
+        # Each statement writes more than the budget.
+        connection.execute(INSERT_STATEMENT.format(1, 320_000))
+        connection.execute("UPDATE documents SET body = upper(body)")
+        summary_query = "SELECT count(*), count(*) FILTER (WHERE body = upper(body)) FROM documents"
+        assert connection.execute(summary_query).fetchone() == (320_000, 320_000)
     assert max(get_peak_memory_mib(node) for node in cluster.get_nodes("worker")) < MEMORY_MIB
 
 

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from sql_client import retry_query, start_thread, wait_until
+from sql_client import retry_query
 
 pytestmark = pytest.mark.cluster_options(memory_mib=256)
 
@@ -121,12 +121,9 @@ def test_copy_keeps_a_concurrently_inserted_row(cluster):
     session, writer = cluster.open_sessions(2)
     session.run_query("CREATE TABLE orders (id int, user_id int)")
     writer.run_query("BEGIN; INSERT INTO orders VALUES (0, 5)")
-    copy = start_thread(copy_orders, session, range(1, ROW_COUNT + 1))
-    observer = cluster.open_session()
-    assert wait_until(lambda: observer.run_query("TABLE tessera_lock_waits"), 120)
+    copy_orders(session, range(1, ROW_COUNT + 1))
     writer.run_query("COMMIT")
-    assert isinstance(copy.exception(), psycopg.errors.OutOfMemory)
-    assert writer.run_query(SUMMARY_QUERY) == [(1, 5)]
+    assert writer.run_query(SUMMARY_QUERY) == [(ROW_COUNT + 1, ID_SUM + 5)]
 
 
 def test_cleanup_keeps_the_rows_of_an_open_transaction(cluster):

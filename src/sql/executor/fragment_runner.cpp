@@ -92,6 +92,7 @@ class FragmentExecution final : public ProgramExecution {
       } else {
         next_index_ = 0;
         has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
+        if (context_.access->should_spill()) co_await context_.access->spill_rows();
       }
     }
     finish_result_batch(context_, batch);

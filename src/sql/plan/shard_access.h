@@ -203,6 +203,11 @@ class ShardAccess {
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 
+  // Whether to call spill_rows, which moves the transaction's locks and writes to the disk. That is
+  // allowed only while no write_row is pending for a row that has been locked.
+  [[nodiscard]] virtual bool should_spill() const { return false; }
+  virtual Task<> spill_rows() { co_return; }
+
   // Lets other requests run if this one has used its time slice. Throws if it has been canceled.
   virtual Task<> yield_if_needed() = 0;
   // Reads the monotonic clock.

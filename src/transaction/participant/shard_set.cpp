@@ -32,6 +32,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
     primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
     shards_.primaries_[state_.get_shard_id()] = primary_;
     shards_.environment_.store.pace_cache_fills();
+    primary_->get_spill_merger().release_inherited_spills();
     if (!state_.get_prepared_transactions().empty()) shards_.recovery_queue_.notify_all();
   }
 

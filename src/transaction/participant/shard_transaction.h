@@ -9,6 +9,7 @@
 #include "rpc/rpc_node.h"
 #include "storage/transaction_memory.h"
 #include "transaction/participant/early_release/dependency_set.h"
+#include "transaction/participant/spill/transaction_spill.h"
 #include "transaction/participant/state/commit_state.h"
 #include "transaction/participant/state/undo_log.h"
 #include "transaction/read_set.h"
@@ -45,6 +46,12 @@ struct ResolutionState {
 
 // A transaction on one shard's primary.
 struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
+  // Written bytes count several times: the worker logs and prepares them, and does the same as a
+  // follower of other shards.
+  static constexpr size_t kCopyCount = 5;
+  static constexpr size_t kRowOverhead = 400;
+
+  [[nodiscard]] bool has_row_locks() const { return !locks.rows.empty() || spill; }
   // True if its only request is running and has changed nothing, so that it could start again on
   // another primary.
   [[nodiscard]] bool can_restart() const {
@@ -52,16 +59,15 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   }
   // False if its locks can be released before its outcome is known.
   [[nodiscard]] bool has_state_to_prepare() const {
-    return !locks.rows.empty() || writes.has_changes() || locks.has_explicit_lock ||
+    return has_row_locks() || writes.has_changes() || locks.has_explicit_lock ||
            !reads.ranges.empty();
   }
-  // Throws SqlError 53200 if the worker lacks the memory. Written bytes count several times: the
-  // worker logs and prepares them, and does the same as a follower of other shards.
+  [[nodiscard]] size_t get_memory_size() const {
+    return locks.rows.size() * kRowOverhead + writes.get_byte_count() * kCopyCount;
+  }
+  // Throws SqlError 53200 if the worker lacks the memory.
   void charge_memory(TransactionMemory& memory) {
-    constexpr size_t kRowOverhead = 400;
-    constexpr size_t kCopyCount = 5;
-    memory_charge.set_size(memory, id,
-                           locks.rows.size() * kRowOverhead + writes.get_byte_count() * kCopyCount);
+    memory_charge.set_size(memory, id, get_memory_size());
   }
 
   TransactionId id = 0;
@@ -78,6 +84,9 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   MemoryCharge memory_charge;
   // Null until a locking request follows a savepoint.
   std::unique_ptr<UndoLog> undo_log;
+  // Null until rows have left `locks` for the disk.
+  std::unique_ptr<TransactionSpill> spill;
+  SpillGate spill_gate;
   // Notified when the phase becomes kPreparing or kEnded and, with `undo_log`, when a locking
   // request ends.
   WaitQueue progress;

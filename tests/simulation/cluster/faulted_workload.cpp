@@ -61,13 +61,18 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorklo
 }
 
 std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_workload,
-                                  const std::string& progress_path, PathCounts& totals) {
+                                  const std::string& progress_path, bool spills,
+                                  PathCounts& totals) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   std::mt19937_64 random(seed);
   ClusterShape shape = draw_shape(random);
   const bool has_moves = seed % 2 == 0;
   if (has_moves) shape.spare_worker_count = 1 + seed / 2 % 2;
+  if (spills) {
+    shape.spill = {.shard_memory_size = size_t{300} << random() % 4,
+                   .batch_row_count = size_t{1} << (2 * (random() % 3))};
+  }
   SimulatedCluster cluster(seed, shape);
   Simulator& simulator = cluster.simulator;
   const std::unique_ptr<FaultedWorkload> owner = create_workload(cluster, random);
@@ -148,12 +153,13 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
 
 void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
                           const std::string& progress_path,
-                          std::initializer_list<const char*> required_paths) {
+                          std::initializer_list<const char*> required_paths, bool always_spills) {
   const std::vector<uint64_t> seeds = list_seeds(default_seed_count);
   PathCounts totals;
   for (const uint64_t seed : seeds) {
     fmt::print(stderr, "seed {}\n", seed);
-    const auto violations = run_seed(seed, create_workload, progress_path, totals);
+    const bool spills = always_spills || (seed > default_seed_count && seed % 3 == 0);
+    const auto violations = run_seed(seed, create_workload, progress_path, spills, totals);
     EXPECT_TRUE(violations.empty())
         << fmt::format("{}\nreplay with TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1",
                        fmt::join(violations, "\n"), seed);

@@ -2,11 +2,26 @@
 
 #include <fmt/ranges.h>
 
+#include "storage/key_format.h"
+#include "transaction/participant/spill/spilled_row.h"
+
 namespace tessera {
 namespace {
 
 // Longer than the interval of heartbeats.
 constexpr Duration kReportTimeout = 1s;
+constexpr Duration kSpillCleanupTimeout = 150s;
+
+bool has_spilled_rows(SimulatedCluster::WorkerNode& worker, ShardId shard_count) {
+  if (!worker.process.is_running()) return false;
+  const auto cursor = worker.key_value_store.open_cursor({});
+  for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
+    cursor->seek_key(make_table_prefix({make_spill_id(0), shard_id}));
+    const std::string end_key = make_table_prefix({make_spill_id(kMaxTimestamp), shard_id});
+    if (cursor->is_valid() && cursor->get_key() < end_key) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -36,6 +51,12 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
     const TextRows rows =
         simulator.run_task(client.get_loop(), client.execute_with_retries("SELECT * FROM " + view));
     if (!rows.empty()) leaks.push_back(fmt::format("{} has {}", view, rows));
+  }
+  const Duration deadline = simulator.get_elapsed_time() + kSpillCleanupTimeout;
+  for (SimulatedCluster::WorkerNode& worker : cluster.workers) {
+    const auto is_clean = [&] { return !has_spilled_rows(worker, cluster.shape.shard_count); };
+    while (!is_clean() && simulator.get_elapsed_time() < deadline) simulator.run_for(1s);
+    if (!is_clean()) leaks.push_back(worker.process.get_name() + " stores spilled rows");
   }
   return leaks;
 }

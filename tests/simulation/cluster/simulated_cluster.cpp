@@ -85,7 +85,8 @@ void SimulatedCluster::add_worker() {
                                         .checkpoint_interval_bytes =
                                             size_t{16} << (10 + simulator.generate_random() % 6),
                                         .retained_entry_bytes = shape.retained_entry_bytes},
-                        .decision_retention = shape.decision_retention};
+                        .decision_retention = shape.decision_retention,
+                        .spill = shape.spill};
   options.node.zone = std::to_string(workers.size() % shape.zone_count);
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));

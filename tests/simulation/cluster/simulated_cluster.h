@@ -10,6 +10,7 @@
 #include "simulation/metadata/simulated_metadata_store.h"
 #include "simulation/runtime/simulator.h"
 #include "simulation/storage/simulated_key_value_store.h"
+#include "transaction/participant/spill/spill_options.h"
 
 namespace tessera {
 
@@ -28,6 +29,7 @@ struct ClusterShape {
   Duration decision_retention = 24h;
   size_t retained_entry_bytes = size_t{512} << 20;
   Duration replacement_delay = 5min;
+  SpillOptions spill;
   SimulatorOptions simulator;
 };
 

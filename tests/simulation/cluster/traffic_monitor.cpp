@@ -46,6 +46,12 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_
     case proto::ShardEntry::EXPIRE:
       ++path_counts_["expired decisions"];
       break;
+    case proto::ShardEntry::SPILL:
+      ++path_counts_["spill"];
+      break;
+    case proto::ShardEntry::MERGE_SPILL:
+      ++path_counts_["merged spill"];
+      break;
     case proto::ShardEntry::PREPARE:
       if (!entry.vote().predecessor_ids().empty()) ++path_counts_["conditional vote"];
       if (!prepare_epochs_.emplace(key, log_entry.epoch()).second) ++path_counts_["chunked commit"];

@@ -10,7 +10,7 @@ namespace {
 
 // `adjust_options` overrides some of the options that each seed draws.
 void run_seeds(void (*adjust_options)(WorkloadOptions&), uint64_t default_seed_count,
-               std::initializer_list<const char*> required_paths) {
+               std::initializer_list<const char*> required_paths, bool always_spills = false) {
   expect_no_violations(
       [&](SimulatedCluster& cluster, std::mt19937_64& engine) {
         RandomSource random(engine());
@@ -18,7 +18,7 @@ void run_seeds(void (*adjust_options)(WorkloadOptions&), uint64_t default_seed_c
         adjust_options(options);
         return std::make_unique<ModelWorkload>(cluster, random, options);
       },
-      default_seed_count, "acknowledged transfer", required_paths);
+      default_seed_count, "acknowledged transfer", required_paths, always_spills);
 }
 
 TEST(Model, MixedFeatures) {
@@ -79,6 +79,13 @@ TEST(Model, Serializable) {
 TEST(Model, LargeTransactions) {
   run_seeds([](WorkloadOptions& options) { options.large_write_percentage = 5; },
             /*default_seed_count=*/2, {"chunked commit"});
+}
+
+TEST(Model, Spills) {
+  run_seeds([](WorkloadOptions& /*options*/) {}, /*default_seed_count=*/12,
+            {"spill", "merged spill", "SERIALIZABLE", "recovery at a savepoint", "error 23505",
+             "error 40P01", "restored and committed", "shard copy"},
+            /*always_spills=*/true);
 }
 
 }  // namespace

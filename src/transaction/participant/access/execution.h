@@ -4,6 +4,7 @@
 #include "transaction/participant/access/row_rechecker.h"
 #include "transaction/participant/access/row_writer.h"
 #include "transaction/participant/speculation/speculative_writer.h"
+#include "transaction/participant/spill/spill_writer.h"
 
 namespace tessera {
 
@@ -22,6 +23,7 @@ class Execution final : public ShardAccess {
   SnapshotReader& get_snapshot_reader() { return reader_; }
   Locker& get_locker() { return locker_; }
   SpeculativeWriter& get_speculative_writer() { return speculation_; }
+  SpillWriter& get_spill_writer() { return spill_writer_; }
 
   // Locks the request's relation on each shard, or only waits for undecided DDL if the request
   // takes no locks. Throws kStalePlan if the relation has another version.
@@ -96,6 +98,8 @@ class Execution final : public ShardAccess {
   Task<> confirm_provisional_versions() override {
     return provisional_.confirm_provisional_versions();
   }
+  [[nodiscard]] bool should_spill() const override { return spill_writer_.should_spill(); }
+  Task<> spill_rows() override { return spill_writer_.spill_rows(); }
   Task<> yield_if_needed() override { return context_.yield_if_needed(); }
   Task<> upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,
@@ -121,6 +125,7 @@ class Execution final : public ShardAccess {
   RowWriter writer_{context_, locker_, validator_};
   IncrementWriter increments_{context_, locker_, validator_, provisional_};
   SpeculativeWriter speculation_{context_, locker_, increments_};
+  SpillWriter spill_writer_{context_};
 };
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transaction/participant/spill/spill_writer.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -29,6 +30,13 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
   LockTable& locks = target.primary->get_locks();
   for (int wait_count = 0;; ++wait_count) {
     context_.check_target(target);
+    // Increments cannot spill.
+    if (is_memory_exhausted(context_.environment, transaction) &&
+        !locks.is_row_held_by(transaction, {relation_id, key})) {
+      co_return false;
+    }
+    if (!target.primary->get_spills().is_empty())
+      co_await locker_.wait_for_spilled_locks(target, {relation_id, key}, {kEscrowLock});
     const auto row = locks.open_row(relation_id, key);
     RowEntry& entry = row->second;
     const LockModes held_modes = entry.lock.get_modes(transaction);

@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "transaction/participant/early_release/provisional_versions.h"
+#include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
 namespace {
@@ -79,7 +80,7 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
   waiter.row_id = row_id;
   // A relation's queue stays in order, so that DDL is not starved.
   waiter.holds_other_locks =
-      (context_.request.locking().holds_other_locks() || !transaction.locks.rows.empty()) &&
+      (context_.request.locking().holds_other_locks() || transaction.has_row_locks()) &&
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
   co_await wait_for_lock(target, waiter);
@@ -109,7 +110,7 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
                             context_.request.open_relation().has_new_version() ||
                             context_.request.locking().relation_lock_mode() >
                                 static_cast<uint32_t>(LockMode::kRowExclusive) ||
-                            !target.transaction->locks.rows.empty();
+                            target.transaction->has_row_locks();
   Duration probe_interval = kFirstProbeInterval;
   if (sends_probes) deadlock_detector_.start_probe(waiter);
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
@@ -159,6 +160,13 @@ void Locker::record_contention(const RequestTarget& target, RowTable::iterator r
 Task<> Locker::wait_for_transaction_end(const RequestTarget& target,
                                         ShardTransactionPointer other) {
   TESSERA_CHECK(context_.request.has_locking(), "a request without takes_locks waited for a lock");
+  uint64_t wait_id = 0;
+  while (!other->commit.has_ended()) co_await wait_for_transaction_lock(target, other, wait_id);
+  context_.check_target(target);
+}
+
+Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTransactionPointer other,
+                                         uint64_t& wait_id) {
   if (other->commit.is_active()) {
     std::unique_ptr<Lock>& lock = other->locks.transaction_lock;
     if (!lock) {
@@ -167,11 +175,35 @@ Task<> Locker::wait_for_transaction_end(const RequestTarget& target,
     }
     const auto ignore_grant = [] {};
     LockWaiter waiter(*target.transaction, *lock, LockMode::kAccessShare, ignore_grant);
+    waiter.wait_id = wait_id;
     lock->enqueue_waiter(waiter);
     co_await wait_for_lock(target, waiter);
+    wait_id = waiter.wait_id;
+    co_return;
   }
+  ++lock_wait_count_;
   std::vector<ShardTransactionPointer> transactions{other};
   co_await context_.wait_until_ended(target, std::move(transactions));
+}
+
+Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
+                                          LockPolicy policy) {
+  TransactionId blocker_id = 0;
+  uint64_t wait_id = 0;
+  while (true) {
+    const std::vector<SpilledLock> locks = co_await load_spilled_row(context_, target, row_id);
+    const auto conflict = std::ranges::find_if(locks, [&](const SpilledLock& lock) {
+      return (lock.modes & get_conflicting_modes(policy.mode)) != 0;
+    });
+    if (conflict == locks.end()) co_return true;
+    if (!conflict->is_held()) continue;
+    if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
+    if (policy.wait_policy == LockWaitPolicy::kNoWait) {
+      throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
+    }
+    if (std::exchange(blocker_id, conflict->owner->id) != conflict->owner->id) wait_id = 0;
+    co_await wait_for_transaction_lock(target, conflict->owner, wait_id);
+  }
 }
 
 Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId relation_id,
@@ -184,6 +216,10 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     context_.check_target(target);
   }
   target.transaction->charge_memory(context_.environment.store.get_transaction_memory());
+  if (!target.primary->get_spills().is_empty() &&
+      !co_await wait_for_spilled_locks(target, {relation_id, key}, policy)) {
+    co_return nullptr;
+  }
   const auto row = target.primary->get_locks().open_row(relation_id, key);
   const auto record_lock = [&] { target.transaction->locks.rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.

@@ -26,11 +26,20 @@ class Locker {
   Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
                                    std::string_view key, LockPolicy policy,
                                    bool accepts_provisional_version = false);
+  // Call it directly before locking a row in the lock table, unless the shard has no spills. It
+  // waits until no spill has a conflicting lock. Returns false if the lock is skipped.
+  Task<bool> wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
+                                    LockPolicy policy);
   // Tells the shard's HotRowSet that the request is about to lock `row`.
   void record_contention(const RequestTarget& target, RowTable::iterator row);
   [[nodiscard]] uint64_t get_wait_count() const { return lock_wait_count_; }
 
  private:
+  // Returns when `other` has ended, or has released spilled locks. Calls that continue one wait
+  // share `wait_id`, which is initially 0: RetryPolicy must recognize a wait that outlasts an undo.
+  Task<> wait_for_transaction_lock(const RequestTarget& target, ShardTransactionPointer other,
+                                   uint64_t& wait_id);
+
   RequestContext& context_;
   DeadlockDetector& deadlock_detector_;
   ProvisionalReader& provisional_;

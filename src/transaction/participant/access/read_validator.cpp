@@ -22,11 +22,14 @@ bool drops_relation(ShardTransaction& transaction, RelationId relation_id) {
 }
 
 // Returns true if `writer` has an uncommitted change in `reads`.
-bool has_write_in(const RowTable& rows, ShardTransaction& writer,
+bool has_write_in(ShardParticipant& primary, ShardTransaction& writer,
                   std::span<const RelationRanges> reads) {
   if (!writer.writes.has_changes()) return false;
+  const RowTable& rows = primary.get_locks().get_rows();
+  const Spill* spill = writer.spill ? primary.get_spills().find_spill(writer.spill->id) : nullptr;
   for (const auto& [relation_id, ranges] : reads) {
     if (drops_relation(writer, relation_id)) return true;
+    if (spill != nullptr && spill->can_have_writes(relation_id, ranges)) return true;
     for (const KeyRange& range : ranges) {
       for (auto row = rows.lower_bound(RowIdView(relation_id, range.start));
            row != rows.end() && row->first.first == relation_id &&
@@ -43,13 +46,12 @@ bool has_write_in(const RowTable& rows, ShardTransaction& writer,
 }
 
 // Returns a validated transaction that has read what `writer` changes, or null.
-ShardTransactionPointer find_validated_reader(LockTable& locks, ShardTransaction& writer) {
-  for (const auto& [id, reader] : locks.get_transactions()) {
+ShardTransactionPointer find_validated_reader(ShardParticipant& primary, ShardTransaction& writer) {
+  for (const auto& [id, reader] : primary.get_locks().get_transactions()) {
     if (reader.get() == &writer || !reader->reads.is_validated) continue;
     // The log does not have the ranges.
-    if (reader->commit.is_restored()
-            ? writer.writes.has_changes()
-            : has_write_in(locks.get_rows(), writer, reader->reads.ranges)) {
+    if (reader->commit.is_restored() ? writer.writes.has_changes()
+                                     : has_write_in(primary, writer, reader->reads.ranges)) {
       return reader;
     }
   }
@@ -57,19 +59,19 @@ ShardTransactionPointer find_validated_reader(LockTable& locks, ShardTransaction
 }
 
 // Other writers have yet to validate, and will then find `reader`.
-bool has_committing_writer(LockTable& locks, const ShardTransaction& reader) {
+bool has_committing_writer(ShardParticipant& primary, const ShardTransaction& reader) {
   for (const auto& [relation_id, ranges] : reader.reads.ranges) {
-    if (!locks
-             .find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
-                                       /*includes_increments=*/true)
+    if (!primary
+             .find_undecided_writers(relation_id, ranges, kMaxTimestamp,
+                                     /*includes_increments=*/true)
              .empty()) {
       return true;
     }
   }
-  return std::ranges::any_of(locks.get_transactions(), [&](const auto& entry) {
+  return std::ranges::any_of(primary.get_locks().get_transactions(), [&](const auto& entry) {
     ShardTransaction& writer = *entry.second;
     return &writer != &reader && writer.reads.is_validated &&
-           has_write_in(locks.get_rows(), writer, reader.reads.ranges);
+           has_write_in(primary, writer, reader.reads.ranges);
   });
 }
 
@@ -118,8 +120,8 @@ Task<> ReadValidator::check_reads() {
     const auto reads = decode_read_ranges(context_.request.shards(static_cast<int>(index)).input());
     for (const auto& [relation_id, ranges] : reads) {
       co_await context_.wait_until_ended(
-          target, target.primary->get_locks().find_undecided_in_ranges(
-                      relation_id, ranges, kMaxTimestamp, /*includes_increments=*/true));
+          target, target.primary->find_undecided_writers(relation_id, ranges, kMaxTimestamp,
+                                                         /*includes_increments=*/true));
     }
     co_await compare_reads(target, reads);
   }
@@ -130,6 +132,9 @@ Task<> ReadValidator::compare_reads(const RequestTarget& target,
   for (const auto& [relation_id, ranges] : reads) {
     for (const KeyRange& range : ranges) {
       co_await context_.yield_if_needed();
+      if (!target.primary->get_spills().is_empty()) {
+        co_await target.primary->get_spill_merger().merge_range(relation_id, range);
+      }
       if (!co_await is_range_unchanged(target, relation_id, range)) {
         throw make_dependency_error(target.primary->get_shard_id(),
                                     "rows that the transaction read have changed");
@@ -142,9 +147,9 @@ Task<> ReadValidator::protect_reads(const RequestTarget& target,
                                     std::vector<RelationRanges> reads) {
   context_.check_target(target);
   ShardTransaction& transaction = *target.transaction;
-  LockTable& locks = target.primary->get_locks();
+  ShardParticipant& primary = *target.primary;
   const ShardId shard_id = target.primary->get_shard_id();
-  while (const ShardTransactionPointer reader = find_validated_reader(locks, transaction)) {
+  while (const ShardTransactionPointer reader = find_validated_reader(primary, transaction)) {
     // A reader that is still validating waits only for lower ids, so these waits form no cycle.
     if (!reader->commit.is_undecided() && reader->id > transaction.id) {
       throw make_dependency_error(shard_id, "a committing transaction has read its rows");
@@ -153,7 +158,7 @@ Task<> ReadValidator::protect_reads(const RequestTarget& target,
   }
   transaction.reads.is_validated = true;
   transaction.reads.ranges = std::move(reads);
-  if (has_committing_writer(locks, transaction)) {
+  if (has_committing_writer(primary, transaction)) {
     throw make_dependency_error(shard_id, "a committing transaction changes rows that it read");
   }
 }

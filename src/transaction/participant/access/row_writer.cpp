@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
 
@@ -84,16 +85,22 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
     }
   };
 
+  std::vector<SpilledLock> spilled_locks;
+  if (!target.primary->get_spills().is_empty())
+    spilled_locks = co_await load_spilled_row(context_, target, {relation_id, key});
   const auto known = locks.get_rows().find(RowIdView(relation_id, key));
-  const bool is_locked = known != locks.get_rows().end();
-  const LockModes held_modes = is_locked ? known->second.lock.get_modes(transaction) : 0;
+  const bool has_entry = known != locks.get_rows().end();
+  const bool is_locked = has_entry || !spilled_locks.empty();
+  const bool is_written = (has_entry && !known->second.writes.empty()) ||
+                          std::ranges::any_of(spilled_locks, &SpilledLock::has_write);
+  const LockModes held_modes = has_entry ? known->second.lock.get_modes(transaction) : 0;
   // A rollback reports only the locks that it releases, and not those that it downgrades.
   if (context_.request.reports_reads() && (!locks_existing_row || held_modes != 0)) {
     validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
   }
   const bool can_have_changed =
       (held_modes & (RowEntry::kWriteModes | get_mode_bit(kEscrowLock))) != 0;
-  if (!locks_existing_row && is_locked && !can_have_changed && known->second.writes.empty()) {
+  if (!locks_existing_row && is_locked && !can_have_changed && !is_written) {
     // The holders have not deleted the row, so skipping it does not depend on their outcome.
     RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
     if (newest.value) {
@@ -140,6 +147,7 @@ void RowWriter::release_unused_lock(ShardId shard_id, RelationId relation_id,
   LockTable& locks = target.primary->get_locks();
   const auto row = locks.get_rows().find(RowIdView(relation_id, key));
   if (row == locks.get_rows().end() || !row->second.writes.empty()) return;
+  if (transaction.spill && transaction.spill->resident_rows.contains(&row->second)) return;
   validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
   // A savepoint refers to the locks that precede it by their number.
   const auto& log = transaction.undo_log;

@@ -8,6 +8,26 @@ namespace {
 constexpr size_t kRowCountPerYield = 1024;
 constexpr size_t kMaxSmallUndoRowCount = 16;
 
+// The rows stay in the spill. Their readers ignore what has an undone level.
+void undo_spilled_changes(ReadValidator& validator, const RequestTarget& target,
+                          const UndoLog::Mark& mark) {
+  ShardTransaction& transaction = *target.transaction;
+  TransactionSpill& spill = *transaction.spill;
+  if (mark.level > spill.max_level) return;
+  spill.undone_levels.add_levels(mark.level, transaction.undo_log->level_count);
+  ++spill.rollback_count;
+  // The client keeps what it has learned under the locks.
+  for (const auto& [relation_id, relation] :
+       target.primary->get_spills().get_spills().at(spill.id).relations) {
+    if (target.primary->get_relation(relation_id).version == 0) continue;
+    for (const auto& [start, end] : relation.ranges)
+      validator.record_read(target, relation_id, {start, end});
+  }
+  // Those that wait for spilled locks look them up again.
+  if (const auto lock = std::move(transaction.locks.transaction_lock))
+    lock->release_lock(transaction);
+}
+
 // Writes are removed before the locks that protect them are downgraded or released.
 Task<> undo_changes(RequestContext& context, ReadValidator& validator, const RequestTarget& target,
                     const UndoLog::Mark& mark) {
@@ -15,6 +35,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   UndoLog& log = *transaction.undo_log;
   LockTable& locks = target.primary->get_locks();
   const uint32_t command_id = context.request.locking().savepoint_id();
+  if (transaction.spill) undo_spilled_changes(validator, target, mark);
   while (log.changed_rows.size() > mark.changed_row_count) {
     RowEntry& row = *log.changed_rows.back();
     log.changed_rows.pop_back();
@@ -36,6 +57,8 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     if (context.request.reports_reads() && target.primary->get_relation(relation_id).version != 0) {
       validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
     }
+    if (transaction.spill)
+      transaction.spill->resident_rows.erase(&transaction.locks.rows.back()->second);
     locks.release_row_lock(transaction, transaction.locks.rows.back());
     if (transaction.locks.rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
@@ -44,6 +67,8 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   locks.release_relation_locks(transaction, mark.relations.size());
   transaction.locks.relations = mark.relations;
   transaction.writes.restore_mark(mark.writes);
+  if (const auto& spill = transaction.spill)
+    spill->kept_memory_size = std::min(spill->kept_memory_size, transaction.get_memory_size());
   if (releases_many_rows)
     transaction.charge_memory(context.environment.store.get_transaction_memory());
 }
@@ -60,6 +85,7 @@ void mark_savepoint(RequestContext& context) {
         log.marks.back().savepoint_id >= context.request.locking().savepoint_id())
       continue;
     log.marks.push_back({.savepoint_id = context.request.locking().savepoint_id(),
+                         .level = ++log.level_count,
                          .row_count = transaction.locks.rows.size(),
                          .changed_row_count = log.changed_rows.size(),
                          .upgrade_count = log.upgrades.size(),

@@ -1,6 +1,6 @@
 #include "transaction/participant/access/snapshot_cursor.h"
 
-#include <absl/cleanup/cleanup.h>
+#include "transaction/participant/spill/spill_overlay.h"
 
 namespace tessera {
 namespace {
@@ -49,25 +49,14 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
 Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange& range,
                                                                   size_t max_row_count,
                                                                   RowBuffer& rows) {
-  MvccStore& store = context_.environment.store;
-  const TableShard table{relation_id_, target_.primary->get_shard_id()};
-  ShardParticipant& primary = *target_.primary;
-  if (ShardSnapshot* detached_rows = primary.get_detached_rows()) {
-    co_return co_await store.scan_shard_snapshot(*detached_rows, table, range,
-                                                 context_.get_snapshot(), max_row_count, rows);
+  if (range.is_single_key && !context_.request.has_locking()) {
+    context_.environment.hot_keys.count_access(
+        HotKeySampler::Access::kRead, target_.primary->get_shard_id(), relation_id_, range.start);
   }
-  ++primary.store_read_count;
-  const absl::Cleanup end_read = [&primary] { --primary.store_read_count; };
-  if (!range.is_single_key) {
-    co_return co_await store.scan_rows(table, range, context_.get_snapshot(), max_row_count, rows);
-  }
-  if (!context_.request.has_locking()) {
-    context_.environment.hot_keys.count_access(HotKeySampler::Access::kRead, primary.get_shard_id(),
-                                               relation_id_, range.start);
-  }
-  const RowVersion version = co_await store.read_row(table, range.start, context_.get_snapshot());
-  if (version.value) rows.append_row(range.start, *version.value);
-  co_return std::nullopt;
+  if (!target_.primary->get_spills().is_empty())
+    return read_with_spills(context_, target_, relation_id_, range, max_row_count, rows);
+  return target_.primary->read_stored_rows(relation_id_, range, context_.get_snapshot(),
+                                           max_row_count, rows);
 }
 
 std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& range,

@@ -21,7 +21,7 @@ class SnapshotCursor final : public RowCursor {
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override;
 
  private:
-  // Like MvccStore::scan_rows, for single keys too.
+  // Like MvccStore::scan_rows, with the writes in spills.
   Task<std::optional<std::string>> read_stored_rows(const KeyRange& range, size_t max_row_count,
                                                     RowBuffer& rows);
   // `stored_rows` covers `range` up to `remainder`. Returns the start of the unmerged remainder.

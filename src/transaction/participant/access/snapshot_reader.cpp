@@ -58,12 +58,12 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
   if (context_.get_targets().size() == 1 && !context_.has_sent_batch()) target.is_stable = false;
   context_.check_target(target);
   if (target.is_stable) co_return;
-  const LockTable& locks = target.primary->get_locks();
+  const ShardParticipant& primary = *target.primary;
   bool must_wait = true;
   if (context_.get_snapshot() == 0) {
     // A transaction that is prepared here can already be acknowledged, with a commit timestamp
     // above this clock. Applying its commit advances the clock.
-    auto undecided = locks.find_undecided_in_ranges(relation_id, ranges, kMaxTimestamp,
+    auto undecided = primary.find_undecided_writers(relation_id, ranges, kMaxTimestamp,
                                                     !ignores_pending_increments_);
     must_wait = !undecided.empty();
     if (must_wait &&
@@ -74,7 +74,7 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
   }
   if (must_wait) {
     co_await context_.wait_until_ended(
-        target, locks.find_undecided_in_ranges(relation_id, ranges, context_.get_snapshot(),
+        target, primary.find_undecided_writers(relation_id, ranges, context_.get_snapshot(),
                                                !ignores_pending_increments_));
   }
   if (target.transaction || context_.get_targets().size() > 1) co_return;

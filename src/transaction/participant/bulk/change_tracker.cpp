@@ -17,6 +17,10 @@ constexpr size_t kMaxBatchSize = size_t{64} << 10;
 void ChangeTracker::record_commit(ShardTransaction& writer, Timestamp commit_timestamp) {
   if (failure_ || !writer.writes.has_changes() || writer.id == owner_id_) return;
   try {
+    if (writer.spill && writer.locks.find_relation_lock(table_id_) != nullptr) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not copy the table: a large transaction has changed it concurrently");
+    }
     for (const auto& row : writer.locks.rows) {
       const auto& [relation_id, key] = row->first;
       if (relation_id != table_id_) continue;

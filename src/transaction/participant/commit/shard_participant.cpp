@@ -17,7 +17,8 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
   write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
-  write_set.set_has_key_changes(!transaction.writes.get_key_changes().get_successors().empty());
+  write_set.set_has_key_changes(!transaction.writes.get_key_changes().is_empty());
+  if (transaction.spill) write_set.set_spill_id(transaction.spill->id);
   const size_t end_index = std::min(transaction.locks.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
     const auto& [row_id, entry] = *transaction.locks.rows[row_index];
@@ -35,6 +36,8 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     byte_count += row.key().size() + row.value().size() + row.increment().size();
   }
   if (row_index == transaction.locks.rows.size()) {
+    if (transaction.spill)
+      transaction.spill->undone_levels.save_levels(*write_set.mutable_undone_levels());
     for (const auto& held : transaction.locks.relations) {
       proto::RelationLock& lock = *write_set.add_relations();
       lock.set_relation_id(held.relation_id);
@@ -99,6 +102,10 @@ void ShardParticipant::restore_prepared(TransactionId id,
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
     if (write_set.has_key_changes()) transaction.writes.get_key_changes().mark_unknown();
+    if (write_set.spill_id() != 0) {
+      transaction.spill = std::make_unique<TransactionSpill>(TransactionSpill{
+          .id = write_set.spill_id(), .undone_levels = UndoneLevels(write_set.undone_levels())});
+    }
     for (const proto::RowWrite& write : write_set.rows()) {
       const auto row = locks_.open_row(write.relation_id(), write.key());
       if (!prepared.predecessor_ids.empty() && (write.lock_modes() & RowEntry::kWriteModes) != 0) {
@@ -157,7 +164,7 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   entry.set_write_set(std::move(write_set));
   entry.set_has_increments(has_increments);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
-  return replica_.append_entry(entry.SerializeAsString());
+  return append_entry(entry);
 }
 
 Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {
@@ -340,7 +347,8 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
                                           TransactionOutcome outcome) {
   if (!outcome.is_commit()) return abort_transaction(transaction);
   if (!transaction.commit.is_prepared() || has_restored_predecessor(transaction)) return;
-  if (transaction.commit.get_chunk_count() > 1 || transaction.writes.has_increments()) {
+  if (transaction.commit.get_chunk_count() > 1 || transaction.writes.has_increments() ||
+      transaction.spill) {
     return start_applying(transaction, outcome);
   }
   // If this entry is lost, so is every later one, and the next primary asks the home shard.
@@ -426,6 +434,7 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
   ShardTransactionPointer owner = transaction.shared_from_this();
   locks_.remove_transaction(transaction);
   transaction.dependencies.clear_predecessors();
+  if (transaction.spill && !is_stopped_) spill_merger_.release_spill(transaction.spill->id);
   if (!locks_.release_locks(transaction, kChunkRowCount)) {
     environment_.loop.spawn_task(release_remaining_locks(std::move(owner)));
   }

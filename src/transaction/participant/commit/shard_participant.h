@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
 #include <memory>
 
 #include "replication/replica.h"
@@ -11,6 +12,7 @@
 #include "transaction/participant/commit/shard_state.h"
 #include "transaction/participant/locks/lock_table.h"
 #include "transaction/participant/shard_load.h"
+#include "transaction/participant/spill/spill_merger.h"
 
 namespace tessera {
 
@@ -69,28 +71,50 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // A read at a stable snapshot continues after the primary has stopped. If the replica's rows are
   // then deleted, it continues on `rows`, a snapshot of them.
   void detach_from_replica(std::shared_ptr<ShardSnapshot> rows);
-  [[nodiscard]] ShardSnapshot* get_detached_rows() const { return detached_rows_.get(); }
+  // Like MvccStore::scan_rows, for single keys too. It ignores the writes in spills.
+  Task<std::optional<std::string>> read_stored_rows(RelationId relation_id, const KeyRange& range,
+                                                    Timestamp snapshot, size_t max_row_count,
+                                                    RowBuffer& rows);
+  [[nodiscard]] const SpillSet& get_spills() const {
+    return detached_spills_ ? *detached_spills_ : state_.get_spills();
+  }
   [[nodiscard]] ShardState::Relation get_relation(RelationId relation_id) const;
   // The reads from the store that are in progress.
   uint32_t store_read_count = 0;
+  // The rows that requests are looking up in spills. They stay in the lock table meanwhile.
+  std::list<RowIdView> pinned_rows;
   ShardLoad load;
 
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ShardState& get_state() const { return state_; }
+  ShardEnvironment& get_environment() { return environment_; }
   LockTable& get_locks() { return locks_; }
+  SpillMerger& get_spill_merger() { return spill_merger_; }
+  // Returns null if the spill's transaction has ended.
+  [[nodiscard]] ShardTransactionPointer find_spill_owner(SpillId id) const;
+  // Like LockTable::find_undecided_in_ranges, with the transactions whose spills can have a write
+  // in `ranges`.
+  [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_writers(
+      RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp,
+      bool includes_increments) const;
   [[nodiscard]] const KeyChangeHistory& get_key_changes() const { return key_changes_; }
   RelationLoaderSet& get_loaders() { return loaders_; }
   // By the transaction that owns each.
   std::map<TransactionId, ChangeTracker>& get_change_trackers() { return change_trackers_; }
-  // Returns false if the primary stopped first.
-  Task<bool> wait_until_applied(LogIndex index);
 
   // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
   bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
   // Waits for has_lease. Throws 40001 if the primary stops first.
   Task<> wait_for_lease(Timestamp timestamp);
+
+  // Requires that the primary has not stopped.
+  LogIndex append_entry(const proto::ShardEntry& entry) {
+    return replica_.append_entry(entry.SerializeAsString());
+  }
+  // Returns false if the primary stopped first.
+  Task<bool> wait_until_applied(LogIndex index);
 
   // Makes the transaction's writes and locks durable and returns its prepare timestamp, or ends it
   // and returns 0 if it has none. Throws 40001 if it cannot be prepared.
@@ -141,7 +165,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
                               const proto::CommitVote* vote = nullptr);
   // Ends the transaction once the entries of `outcome` have been applied.
   void start_applying(ShardTransaction& transaction, TransactionOutcome outcome);
-  // For a transaction with increments.
+  // For a transaction with increments or a spill.
   Task<> apply_outcome(ShardTransactionPointer transaction, TransactionOutcome outcome);
   // Call it just before appending the first entry that applies the transaction's writes.
   void record_commit(const ShardTransaction& transaction, Timestamp commit_timestamp);
@@ -160,6 +184,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   WaitQueue drain_started_;
   std::shared_ptr<ShardSnapshot> detached_rows_;
   ShardState::Relations detached_relations_;
+  std::optional<SpillSet> detached_spills_;
   uint64_t last_appended_id_block_ = 0;
   LogIndex applied_index_ = 0;
   WaitQueue applied_;
@@ -167,6 +192,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   KeyChangeHistory key_changes_;
   RelationLoaderSet loaders_{environment_, state_, replica_};
   std::map<TransactionId, ChangeTracker> change_trackers_;
+  SpillMerger spill_merger_{*this};
   // Ids whose commit barrier has been appended and not yet applied.
   absl::flat_hash_set<TransactionId> pending_barrier_ids_;
 };

@@ -57,6 +57,7 @@ void ShardParticipant::abort_unprepared_transactions() {
 void ShardParticipant::detach_from_replica(std::shared_ptr<ShardSnapshot> rows) {
   detached_rows_ = std::move(rows);
   detached_relations_ = state_.get_relations();
+  detached_spills_ = state_.get_spills();
 }
 
 ShardState::Relation ShardParticipant::get_relation(RelationId relation_id) const {

@@ -87,7 +87,7 @@ Task<> ShardParticipant::expire_decisions(Timestamp cutoff) {
   proto::ShardEntry entry;
   entry.set_kind(proto::ShardEntry::EXPIRE);
   entry.mutable_expired_batch_ids()->Assign(batch_ids.begin(), batch_ids.end());
-  replica_.append_entry(entry.SerializeAsString());
+  append_entry(entry);
 }
 
 }  // namespace tessera

@@ -50,6 +50,15 @@ void ShardState::apply_entry(std::string_view payload) {
       break;
     case proto::ShardEntry::ALLOCATE_ID_BLOCK:
       break;
+    case proto::ShardEntry::SPILL:
+      spills_.add_rows(entry);
+      break;
+    case proto::ShardEntry::MERGE_SPILL:
+      spills_.merge_rows(entry.spill());
+      break;
+    case proto::ShardEntry::DROP_SPILL:
+      spills_.drop_spill(entry.spill().spill_id());
+      break;
     default:
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
                     shard_id_);
@@ -159,12 +168,14 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
     unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());
+      spills_.drop_relation(lock.relation_id());
       environment_.store.drop_table({lock.relation_id(), shard_id_});
     } else {
       relations_.try_emplace(lock.relation_id(), Relation{.creation_timestamp = commit_timestamp})
           .first->second.version = lock.new_version();
     }
   }
+  if (write_set.spill_id() != 0) spills_.apply_write_set(write_set, commit_timestamp);
 }
 
 void ShardState::observe_timestamp(Timestamp timestamp) {
@@ -206,6 +217,7 @@ std::string ShardState::save_state() const {
   unpublished_relations_.save_state(state);
   decisions_.save_state(state);
   increments_.save_state(state);
+  spills_.save_state(state);
   return state.SerializeAsString();
 }
 
@@ -240,6 +252,7 @@ void ShardState::restore_state(std::string_view bytes) {
   unpublished_relations_.restore_state(state);
   decisions_.restore_state(state);
   increments_.restore_state(state);
+  spills_.restore_state(state);
 }
 
 }  // namespace tessera

@@ -13,6 +13,8 @@
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/increment_merger.h"
 #include "transaction/participant/hot_key_sampler.h"
+#include "transaction/participant/spill/spill_options.h"
+#include "transaction/participant/spill/spill_set.h"
 #include "transaction/transaction_outcome.h"
 
 namespace tessera {
@@ -35,10 +37,14 @@ struct ShardEnvironment {
   size_t chunk_count = 0;
   WaitQueue chunk_finished;
   HotKeySampler hot_keys{loop.get_time()};
+  SpillOptions spill_options;
+  // The spills that are being merged in the background.
+  size_t merge_count = 0;
+  WaitQueue merge_finished;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
-// versions, prepared transactions and commit decisions.
+// versions, prepared transactions, spills and commit decisions.
 class ShardState {
  public:
   struct Relation {
@@ -67,7 +73,8 @@ class ShardState {
       : environment_(environment),
         shard_id_(shard_id),
         decisions_(environment.store, shard_id),
-        increments_(environment.store, shard_id) {}
+        increments_(environment.store, shard_id),
+        spills_(environment.store, shard_id) {}
 
   void apply_entry(std::string_view payload);
   // Makes the writes of a prepared transaction with one WriteSet and no increments visible before
@@ -87,6 +94,7 @@ class ShardState {
   }
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
   [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
+  [[nodiscard]] const SpillSet& get_spills() const { return spills_; }
   [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
   get_prepared_transactions() const {
     return prepared_transactions_;
@@ -121,6 +129,7 @@ class ShardState {
   absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
   DecisionLog decisions_;
   IncrementMerger increments_;
+  SpillSet spills_;
 };
 
 }  // namespace tessera

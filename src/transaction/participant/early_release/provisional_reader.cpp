@@ -38,7 +38,8 @@ Task<bool> ProvisionalReader::take_snapshot_before_updates(const RequestTarget& 
                                                            std::span<const KeyRange> ranges) {
   if (provisional_update_ == nullptr || !provisional_update_->filters_by_key ||
       relation_id != context_.request.relation_id() || ranges.size() != 1 ||
-      !ranges[0].is_single_key) {
+      !ranges[0].is_single_key ||
+      !target.primary->get_spills().list_spills(relation_id, ranges[0].start).empty()) {
     co_return false;
   }
   const RowEntry& row = target.primary->get_locks().open_row(relation_id, ranges[0].start)->second;

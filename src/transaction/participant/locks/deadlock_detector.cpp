@@ -15,7 +15,7 @@ DeadlockDetector::DeadlockDetector(RpcNode& rpc_node) : rpc_node_(rpc_node) {
 }
 
 void DeadlockDetector::add_waiter(LockWaiter& waiter) {
-  waiter.wait_id = rpc_node_.get_loop().generate_random();
+  if (waiter.wait_id == 0) waiter.wait_id = rpc_node_.get_loop().generate_random();
   waiters_.emplace(waiter.transaction.id, &waiter);
 }
 

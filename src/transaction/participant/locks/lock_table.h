@@ -41,6 +41,10 @@ class LockTable {
 
   RowTable& get_rows() { return rows_; }
   [[nodiscard]] const auto& get_relation_locks() const { return relation_locks_; }
+  [[nodiscard]] bool is_row_held_by(const ShardTransaction& transaction, RowIdView row_id) const {
+    const auto row = rows_.find(row_id);
+    return row != rows_.end() && row->second.lock.is_held_by(transaction);
+  }
   HotRowSet& get_hot_rows() { return hot_rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);

@@ -59,6 +59,8 @@ Task<bool> SpeculativeWriter::try_increment(std::string_view key, const Row& mis
       !has_claim(target.primary->get_shard_id(), row_id)) {
     co_return false;
   }
+  if (!target.primary->get_spills().is_empty())
+    co_await locker_.wait_for_spilled_locks(target, row_id, {kEscrowLock});
   const auto row = locks.open_row(row_id.first, key);
   RowEntry& entry = row->second;
   const LockModes held_modes = entry.lock.get_modes(transaction);

@@ -42,10 +42,19 @@ void PendingKeyChanges::record_deletion(RelationId relation_id, std::string_view
   }
 }
 
+void PendingKeyChanges::limit_operations() {
+  if (operations_.size() <= kMaxHistorySize / kEntryOverheadSize) return;
+  for (const auto& [key, new_key] : operations_) unknown_relations_.insert(key.first);
+  discarded_count_ += operations_.size();
+  truncate_operations(0);
+}
+
 void PendingKeyChanges::truncate_operations(size_t operation_count) {
-  if (operation_count == operations_.size()) return;
-  auto operations = std::exchange(*this, {}).operations_;
-  operations.resize(operation_count);
+  if (operation_count == get_operation_count()) return;
+  auto operations = std::exchange(operations_, {});
+  successors_.clear();
+  original_keys_.clear();
+  operations.resize(operation_count - std::min(operation_count, discarded_count_));
   for (const auto& [key, new_key] : operations) {
     if (new_key == key.second) {
       record_reinsertion(key.first, key.second);
@@ -64,6 +73,8 @@ size_t KeyChangeHistory::get_entry_size(const Changes::value_type& entry) {
 
 void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp) {
   if (changes.is_unknown()) mark_incomplete(commit_timestamp);
+  for (const RelationId relation_id : changes.get_unknown_relations())
+    mark_relation_incomplete(relation_id, commit_timestamp);
   if (changes.get_successors().size() > kMaxHistorySize / kEntryOverheadSize) {
     for (const auto& [key, new_key] : changes.get_successors())
       mark_relation_incomplete(key.first, commit_timestamp);

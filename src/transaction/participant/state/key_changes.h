@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -34,9 +35,14 @@ class PendingKeyChanges {
   // For a transaction of the log, which records only that there were changes.
   void mark_unknown() { is_unknown_ = true; }
   [[nodiscard]] bool is_unknown() const { return is_unknown_; }
-  [[nodiscard]] bool is_empty() const { return operations_.empty() && !is_unknown_; }
+  // If there are more operations than a KeyChangeHistory holds, keeps only their relations.
+  void limit_operations();
+  [[nodiscard]] const std::set<RelationId>& get_unknown_relations() const {
+    return unknown_relations_;
+  }
+  [[nodiscard]] bool is_empty() const { return get_operation_count() == 0 && !is_unknown_; }
   [[nodiscard]] const Successors& get_successors() const { return successors_; }
-  [[nodiscard]] size_t get_operation_count() const { return operations_.size(); }
+  [[nodiscard]] size_t get_operation_count() const { return discarded_count_ + operations_.size(); }
   // Undoes the operations after the first `operation_count`.
   void truncate_operations(size_t operation_count);
 
@@ -48,6 +54,9 @@ class PendingKeyChanges {
   // The inverse of `successors_`.
   std::map<Key, std::string> original_keys_;
   bool is_unknown_ = false;
+  // The relations and the number of the operations that limit_operations has discarded.
+  std::set<RelationId> unknown_relations_;
+  size_t discarded_count_ = 0;
 };
 
 // The most recent committed key changes of one primary, in memory.

@@ -15,6 +15,9 @@ struct UndoLog {
   // The state before the first request that followed a savepoint.
   struct Mark {
     uint32_t savepoint_id = 0;
+    // Unlike `savepoint_id`, it is not used again after a rollback. What precedes all marks has
+    // level 0.
+    uint32_t level = 0;
     size_t row_count = 0;
     size_t changed_row_count = 0;
     size_t upgrade_count = 0;
@@ -36,6 +39,8 @@ struct UndoLog {
 
   // In ascending order of `savepoint_id`.
   std::vector<Mark> marks;
+  // The highest level so far.
+  uint32_t level_count = 0;
   // One element for each write and increment.
   std::vector<RowEntry*> changed_rows;
   // Each lock with the modes that the transaction held before.

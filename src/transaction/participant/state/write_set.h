@@ -24,6 +24,11 @@ class WriteSet {
     totals_.byte_count += byte_count;
     totals_.has_changes = true;
   }
+  // Only `kept_byte_count` of the written bytes are still in memory.
+  void record_spill(size_t kept_byte_count) {
+    totals_.byte_count = kept_byte_count;
+    key_changes_.limit_operations();
+  }
   void record_increment() { totals_.has_increments = true; }
   void record_reused_key() { has_reused_keys_ = true; }
   uint64_t generate_row_number() { return generated_key_count_++; }

@@ -1,0 +1,74 @@
+#include "transaction/participant/spill/spill_loader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/check.h"
+
+namespace tessera {
+namespace {
+
+// To the undo log, this is a newly acquired lock. A rollback can release it, because the spill
+// keeps the row.
+void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_id,
+                 proto::SpilledRow spilled_row) {
+  const auto row = locks.open_row(row_id.first, row_id.second);
+  RowEntry& entry = row->second;
+  TESSERA_CHECK(entry.lock.restore_holder(transaction, get_lock_modes(spilled_row)),
+                "a spilled row lock of transaction {} has a conflict", transaction.id);
+  transaction.locks.rows.push_back(row);
+  transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
+  if (!entry.is_writer(transaction)) return;
+  entry.prior_deletion = static_cast<RowEntry::Deletion>(spilled_row.prior_deletion());
+  for (const proto::SpilledRow::Write& write : spilled_row.writes()) {
+    entry.writes.push_back(
+        {write.command_id(), std::optional<std::string>(get_written_value(write))});
+    const size_t byte_count = row_id.second.size() + write.value().size();
+    transaction.writes.record_write(byte_count);
+    transaction.spill->kept_memory_size += byte_count * ShardTransaction::kCopyCount;
+  }
+}
+
+}  // namespace
+
+Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
+                                                const RequestTarget& target, RowIdView row_id) {
+  const auto& [relation_id, key] = row_id;
+  ShardParticipant& primary = *target.primary;
+  ShardTransaction& transaction = *target.transaction;
+  std::vector<SpilledLock> spilled_locks;
+  const SpillSet::SpillIds ids = primary.get_spills().list_spills(relation_id, key);
+  if (ids.empty()) co_return spilled_locks;
+
+  const auto pin = primary.pinned_rows.insert(primary.pinned_rows.end(), row_id);
+  const absl::Cleanup unpin_row = [&] { primary.pinned_rows.erase(pin); };
+  const std::string spill_key = make_spill_key(relation_id, key);
+  for (const SpillId id : ids) {
+    const bool is_own = transaction.spill && transaction.spill->id == id;
+    // A pipelined request can also load the row during the read.
+    const auto is_loaded = [&] {
+      return is_own && primary.get_locks().is_row_held_by(transaction, row_id);
+    };
+    if (is_loaded()) continue;
+    const RowVersion version = co_await context.read_newest_version(target, id, spill_key);
+    const Spill* spill = primary.get_spills().find_spill(id);
+    if (!version.value || spill == nullptr || is_loaded()) continue;
+
+    ShardTransactionPointer owner = primary.find_spill_owner(id);
+    proto::SpilledRow row = decode_spilled_row(*version.value);
+    remove_undone_changes(row, owner ? owner->spill->undone_levels : spill->undone_levels);
+    if (row.grants().empty()) continue;
+    if (is_own) {
+      restore_row(primary.get_locks(), transaction, row_id, std::move(row));
+    } else if (owner) {
+      spilled_locks.push_back(
+          {owner, get_lock_modes(row), !row.writes().empty(), owner->spill->rollback_count});
+    } else if (spill->is_committed() && !row.writes().empty()) {
+      co_await primary.get_spill_merger().merge_range(
+          relation_id, {.start = std::string(key), .is_single_key = true});
+      context.check_target(target);
+    }
+  }
+  co_return spilled_locks;
+}
+
+}  // namespace tessera

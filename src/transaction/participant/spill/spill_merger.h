@@ -1,0 +1,36 @@
+#pragma once
+
+#include "runtime/wait_queue.h"
+#include "transaction/participant/spill/spill_set.h"
+
+namespace tessera {
+
+class ShardParticipant;
+
+// Moves the rows of a primary's committed spills to their relations, and drops the spills that
+// cannot commit.
+class SpillMerger {
+ public:
+  explicit SpillMerger(ShardParticipant& primary) : primary_(primary) {}
+
+  // Starts to merge or drop the spill. Call it when its transaction has ended.
+  void release_spill(SpillId id);
+  // Releases the spills whose transactions the previous primary has lost or ended.
+  void release_inherited_spills();
+  // Returns when no committed spill has a write in `range`, or when the primary has stopped.
+  Task<> merge_range(RelationId relation_id, KeyRange range);
+
+ private:
+  Task<> remove_spill(SpillId id);
+  // Returns when the spill has no rows left, or the primary has stopped.
+  Task<> merge_spill(SpillId id);
+  // Merges the first rows of the spill from `start_key` on, which is in one of its ranges.
+  Task<> merge_batch(SpillId id, RelationId relation_id, std::string start_key);
+
+  ShardParticipant& primary_;
+  // Requests merge one batch at a time, because many of them can need the same one.
+  bool has_requested_batch_ = false;
+  WaitQueue requested_batch_applied_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tessera {
+
+// The simulation lowers both, so that its small transactions spill.
+struct SpillOptions {
+  // A transaction spills once it is charged this many bytes on one shard, and earlier if the worker
+  // lacks the memory.
+  size_t shard_memory_size = size_t{256} << 20;
+  // The most rows of one SPILL or MERGE_SPILL entry.
+  size_t batch_row_count = 2048;
+};
+
+}  // namespace tessera

@@ -1,0 +1,25 @@
+#include "transaction/participant/spill/spill_scan.h"
+
+namespace tessera {
+
+Task<SpillScan> scan_spill(ShardParticipant& primary, SpillId id, RelationId relation_id,
+                           const KeyRange& range, size_t max_row_count) {
+  KeyRange spill_range{make_spill_key(relation_id, range.start),
+                       make_spill_key(relation_id, range.end), range.is_single_key};
+  RowBuffer rows;
+  std::optional<std::string> remainder;
+  do {
+    if (remainder) spill_range.start = std::move(*remainder);
+    remainder =
+        co_await primary.read_stored_rows(id, spill_range, kMaxTimestamp, max_row_count, rows);
+  } while (remainder && rows.get_row_count() == 0);
+
+  SpillScan scan;
+  scan.rows.reserve(rows.get_row_count());
+  for (size_t index = 0; index < rows.get_row_count(); ++index)
+    scan.rows.push_back(decode_spilled_row(rows.get_value(index)));
+  scan.end_key = remainder ? scan.rows.back().key() + '\0' : range.end;
+  co_return scan;
+}
+
+}  // namespace tessera

@@ -1,0 +1,173 @@
+#include "transaction/participant/spill/spill_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "transaction/participant/spill/row_eviction.h"
+
+namespace tessera {
+namespace {
+
+// Less memory is not worth a log entry.
+constexpr size_t kMinSpilledSize = size_t{16} << 10;
+// Once a transaction has spilled, little stays in memory, so that its commit is short.
+constexpr size_t kRepeatedSpillSize = size_t{4} << 20;
+constexpr size_t kMaxUnappliedSize = size_t{2} << 20;
+
+size_t get_growth(const ShardTransaction& transaction) {
+  const size_t size = transaction.get_memory_size();
+  return transaction.spill ? size - std::min(size, transaction.spill->kept_memory_size) : size;
+}
+
+}  // namespace
+
+bool is_memory_exhausted(const ShardEnvironment& environment, const ShardTransaction& transaction) {
+  const size_t size = transaction.get_memory_size();
+  return size > environment.spill_options.shard_memory_size ||
+         (size > kMinSpilledSize && transaction.memory_charge.is_excessive());
+}
+
+SpillGate* SpillWriter::find_closed_gate() const {
+  for (const RequestTarget& target : context_.get_targets()) {
+    if (target.transaction && target.transaction->spill_gate.is_closed)
+      return &target.transaction->spill_gate;
+  }
+  return nullptr;
+}
+
+bool SpillWriter::try_enter_gates() {
+  if (find_closed_gate() != nullptr) return false;
+  for (const RequestTarget& target : context_.get_targets()) {
+    if (target.transaction) ++target.transaction->spill_gate.user_count;
+  }
+  has_entered_ = true;
+  return true;
+}
+
+Task<> SpillWriter::enter_gates() {
+  while (!try_enter_gates()) {
+    co_await context_.wait_on_queue(find_closed_gate()->changed);
+    context_.check_target(context_.get_targets().front());
+  }
+}
+
+void SpillWriter::leave_gates() {
+  if (!std::exchange(has_entered_, false)) return;
+  for (const RequestTarget& target : context_.get_targets()) {
+    if (!target.transaction) continue;
+    SpillGate& gate = target.transaction->spill_gate;
+    if (--gate.user_count == 0 && gate.is_closed) gate.changed.notify_all();
+  }
+}
+
+bool SpillWriter::is_spill_due(const RequestTarget& target) const {
+  if (!context_.request.has_locking()) return false;
+  const ShardTransaction& transaction = *target.transaction;
+  const size_t growth = get_growth(transaction);
+  // An eviction also visits the rows that cannot leave, so it must free a share of all.
+  if (growth < transaction.locks.rows.size() * ShardTransaction::kRowOverhead / 8) return false;
+  return growth > context_.environment.spill_options.shard_memory_size ||
+         (growth > kMinSpilledSize && (transaction.memory_charge.is_excessive() ||
+                                       (transaction.spill && growth > kRepeatedSpillSize)));
+}
+
+bool SpillWriter::should_spill() const {
+  return std::ranges::any_of(context_.get_targets(), [this](const RequestTarget& target) {
+    return target.transaction && (target.transaction->spill_gate.is_closed || is_spill_due(target));
+  });
+}
+
+// The shards that the request has finished spill together with the one that is due.
+SpillWriter::Targets SpillWriter::select_targets() const {
+  const auto is_due = [this](const RequestTarget& target) { return is_spill_due(target); };
+  Targets targets;
+  if (std::ranges::none_of(context_.get_targets(), is_due)) return targets;
+  for (const RequestTarget& target : context_.get_targets()) {
+    if (is_due(target) || get_growth(*target.transaction) > kMinSpilledSize)
+      targets.push_back(&target);
+  }
+  return targets;
+}
+
+Task<> SpillWriter::spill_rows() {
+  leave_gates();
+  co_await enter_gates();
+  const Targets targets = select_targets();
+  if (targets.empty()) co_return;
+  leave_gates();
+  {
+    for (const RequestTarget* target : targets) target->transaction->spill_gate.is_closed = true;
+    const absl::Cleanup open_gates = [&] {
+      for (const RequestTarget* target : targets) {
+        target->transaction->spill_gate.is_closed = false;
+        target->transaction->spill_gate.changed.notify_all();
+      }
+    };
+    for (const RequestTarget* target : targets) {
+      SpillGate& gate = target->transaction->spill_gate;
+      while (gate.user_count > 0) {
+        context_.check_target(*target);
+        co_await context_.wait_on_queue(gate.changed);
+      }
+    }
+    co_await evict_rows(targets);
+  }
+  for (const RequestTarget* target : targets) context_.check_target(*target);
+  co_await enter_gates();
+}
+
+// A cancellation does not interrupt it, because the transaction can continue after a rollback to a
+// savepoint, and must then know which rows its spill has.
+Task<> SpillWriter::evict_rows(const Targets& targets) {
+  EventLoop& loop = context_.environment.loop;
+  std::deque<RowEviction> evictions;
+  size_t finished_count = 0;
+  size_t unapplied_size = 0;
+  // Finishes the evictions of the shards before `end_index`.
+  const auto release_rows = [&](size_t end_index) -> Task<> {
+    for (; finished_count < end_index; ++finished_count, evictions.pop_front()) {
+      const RequestTarget& target = *targets[finished_count];
+      co_await target.primary->wait_until_applied(evictions.front().get_last_index());
+      while (target.transaction->commit.is_active() && !evictions.front().release_rows()) {
+        co_await loop.yield_thread();
+      }
+    }
+  };
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const RequestTarget& target = *targets[index];
+    const CommitState& commit = target.transaction->commit;
+    co_await pace_entries(target);
+    if (!commit.is_active()) break;
+    evictions.emplace_back(*target.primary, *target.transaction);
+    while (commit.is_active()) {
+      const size_t byte_count = evictions.back().append_batch();
+      if (byte_count == 0) break;
+      unapplied_size += byte_count;
+      if (unapplied_size > kMaxUnappliedSize) {
+        unapplied_size = 0;
+        co_await release_rows(index);
+        co_await target.primary->wait_until_applied(evictions.back().get_last_index());
+      }
+      co_await loop.yield_thread();
+      co_await pace_entries(target);
+    }
+  }
+  co_await release_rows(finished_count + evictions.size());
+}
+
+Task<> SpillWriter::pace_entries(const RequestTarget& target) {
+  ShardEnvironment& environment = context_.environment;
+  const auto can_wait = [&] {
+    return target.transaction->commit.is_active() && !context_.is_canceled();
+  };
+  if (can_wait() && target.primary->get_write_delay() > Duration::zero()) {
+    co_await environment.loop.sleep_for(target.primary->reserve_write_slot());
+  }
+  while (can_wait() && environment.store.is_overloaded()) {
+    co_await environment.loop.sleep_for(kOverloadPollInterval);
+  }
+}
+
+}  // namespace tessera

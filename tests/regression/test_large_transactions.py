@@ -1,0 +1,63 @@
+"""Writes to tables that have rows, in transactions that exceed the workers' memory."""
+
+import pytest
+
+from sql_client import retry_query
+
+pytestmark = pytest.mark.cluster_options(memory_mib=256)
+
+# In one transaction, this many rows exceed the memory of an undistributed table's worker.
+ROW_COUNT = 200_000
+ID_SUM = ROW_COUNT * (ROW_COUNT + 1) // 2
+SUMMARY_QUERY = "SELECT count(*), sum(user_id) FROM orders"
+UPDATE_ALL = "UPDATE orders SET user_id = user_id + 1"
+
+
+def load_orders(server, setup_sql="SELECT"):
+    session = server.open_session()
+    session.run_query("CREATE TABLE orders (id int PRIMARY KEY, user_id bigint, note text)")
+    session.run_query(setup_sql)
+    session.run_query(f"""
+        INSERT INTO orders SELECT n, n, repeat(md5(n::text), 4)
+        FROM generate_series(1, {ROW_COUNT}) n""")
+    return session
+
+
+def test_savepoints_and_own_writes(server):
+    session = load_orders(server, "CREATE INDEX ON orders (user_id)")
+    reader = server.open_session()
+    session.run_query(f"BEGIN; {UPDATE_ALL}; SAVEPOINT s; DELETE FROM orders WHERE id % 2 = 0")
+    assert session.fetch_value("SELECT count(*) FROM orders") == ROW_COUNT // 2
+    assert session.try_query("INSERT INTO orders VALUES (1)").sqlstate == "23505"
+    session.run_query("ROLLBACK TO s; UPDATE orders SET user_id = 0 WHERE user_id = 3")
+    assert reader.run_query(SUMMARY_QUERY) == [(ROW_COUNT, ID_SUM)]
+    assert reader.try_query("SELECT FROM orders WHERE id = 4 FOR UPDATE NOWAIT").sqlstate == "55P03"
+    update = reader.start_query(f"{UPDATE_ALL} WHERE id = 4 RETURNING user_id")
+    session.run_query("COMMIT")
+    assert update.result().rows == [(6,)]
+    assert reader.run_query("SELECT id FROM orders WHERE user_id = 0") == [(2,)]
+    assert reader.run_query(SUMMARY_QUERY) == [(ROW_COUNT, ID_SUM + ROW_COUNT - 2)]
+
+
+def test_update_moves_all_rows_between_shards(server):
+    session = load_orders(server, "SELECT create_distributed_table('orders', 'id')")
+    session.run_query("UPDATE orders SET id = -id, note = repeat(note, 3)")
+    assert session.run_query("SELECT count(*), sum(id) FROM orders") == [(ROW_COUNT, -ID_SUM)]
+
+
+def test_escrow_column_of_all_rows_is_incremented(cluster):
+    session = load_orders(cluster, "ALTER TABLE orders ALTER user_id SET (escrow = true)")
+    session.run_query(UPDATE_ALL)
+    assert session.run_query(SUMMARY_QUERY) == [(ROW_COUNT, ID_SUM + ROW_COUNT)]
+
+
+def test_crash_keeps_only_the_committed_transaction(cluster):
+    session = load_orders(cluster)
+    other = cluster.open_session()
+    other.run_query("BEGIN; INSERT INTO orders SELECT -id, user_id, note FROM orders")
+    session.run_query(UPDATE_ALL)
+    cluster.kill_nodes()
+    cluster.start_nodes()
+    session = cluster.open_session()
+    assert retry_query(session, SUMMARY_QUERY, 30).rows == [(ROW_COUNT, ID_SUM + ROW_COUNT)]
+    assert retry_query(session, "INSERT INTO orders VALUES (-1)", 30).sqlstate is None

@@ -1,0 +1,138 @@
+// Transactions whose rows have left the lock table (trap 20 and transaction/README.md).
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+constexpr const char* kUpdateAll = "UPDATE accounts SET balance = balance + 1";
+constexpr const char* kSumQuery = "SELECT sum(balance) FROM accounts";
+
+class Spills : public testing::Test {
+ protected:
+  std::string run_owner(const std::string& text) { return cluster_.run_query(owner_, text); }
+  std::string run_other(const std::string& text) { return cluster_.run_query(other_, text); }
+  // Returns the reply of a query of the other session, after checking that it waits.
+  ScenarioCluster::Reply start_blocked_query(const std::string& text) {
+    ScenarioCluster::Reply reply = ScenarioCluster::start_query(other_, text);
+    cluster_.simulator.run_for(100ms);
+    EXPECT_EQ(*reply, std::nullopt);
+    return reply;
+  }
+  // An overloaded store also pauses the background merge.
+  void set_stores_overloaded(bool is_overloaded) {
+    for (auto& worker : cluster_.workers) worker.key_value_store.set_overloaded(is_overloaded);
+  }
+  // The commit is acknowledged, and `participant` stays prepared until recovery asks for it.
+  void commit_without_second_phase(SimulatedProcess& participant) {
+    cluster_.intercept_request<proto::CommitRequest>(
+        [&] { cluster_.simulator.block_link(cluster_.coordinators[0].process, participant); });
+    ASSERT_EQ(run_owner("COMMIT"), "");
+  }
+  uint64_t count_path(const std::string& name) {
+    return PathCounts(cluster_.monitor.get_path_counts())[name];
+  }
+  void TearDown() override {
+    cluster_.heal_cluster();
+    EXPECT_EQ(find_leaks(cluster_, cluster_.monitor), std::vector<std::string>());
+  }
+
+  // Every row spills.
+  ScenarioCluster cluster_{{.spill = {.shard_memory_size = 1, .batch_row_count = 2}}};
+  SqlClient& owner_ = open_client(cluster_, 0);
+  SqlClient& other_ = open_client(cluster_, 1);
+  const ScenarioCluster::Account& home_ = cluster_.accounts[0];
+  const ScenarioCluster::Account& remote_ = cluster_.find_remote_account(home_);
+};
+
+TEST_F(Spills, ReaderWaitsForAPreparedSpill) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_) + kUpdateAll), "");
+  EXPECT_EQ(run_other(make_balance_query(remote_)), "0");
+  commit_without_second_phase(*remote_.primary);
+  EXPECT_EQ(run_other(make_balance_query(remote_)), "1");
+}
+
+TEST_F(Spills, PreparedSpillSurvivesItsPrimary) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_) + kUpdateAll), "");
+  ASSERT_EQ(run_owner("SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s"), "");
+  commit_without_second_phase(*remote_.primary);
+  remote_.primary->crash_process();
+  EXPECT_EQ(cluster_.run_with_retries(make_deposit(remote_)), "");
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "66");
+}
+
+TEST_F(Spills, FailoverDropsTheSpillOfAnOpenTransaction) {
+  ASSERT_EQ(run_owner(std::string("BEGIN;") + kUpdateAll), "");
+  remote_.primary->crash_process();
+  EXPECT_EQ(run_owner("COMMIT"), "error 40001");
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "0");
+}
+
+TEST_F(Spills, ReadersSeeACommitBeforeItsMerge) {
+  const std::string point_query = "SELECT balance FROM accounts WHERE id = 100";
+  ASSERT_EQ(run_owner("BEGIN; DELETE FROM accounts WHERE id < 32;"
+                      "INSERT INTO accounts SELECT id, 1, '' FROM generate_series(100, 139) id"),
+            "");
+  // The row cache now has the keys as absent.
+  ASSERT_EQ(run_other(point_query), "");
+  ASSERT_EQ(run_other("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts"),
+            "64");
+  const uint64_t merge_count = count_path("merged spill");
+  set_stores_overloaded(true);
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_other("SELECT count(*) FROM accounts"), "64");
+  ASSERT_EQ(run_other("COMMIT"), "");
+  EXPECT_EQ(run_other(point_query), "1");
+  EXPECT_EQ(run_other("SELECT count(*) FROM accounts"), "72");
+  EXPECT_EQ(count_path("merged spill"), merge_count);
+}
+
+TEST_F(Spills, WriterFollowsACommitBeforeItsMerge) {
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(run_owner(kUpdateAll), "");
+  EXPECT_EQ(run_owner("INSERT INTO accounts SELECT id FROM generate_series(64, 999) id"), "");
+  EXPECT_EQ(run_owner("INSERT INTO accounts VALUES (999)"), "error 23505");
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(run_other(kSumQuery), "192");
+}
+
+TEST_F(Spills, SpilledLocksKeepTheirModes) {
+  ASSERT_EQ(run_owner("BEGIN; UPDATE accounts SET balance = 1 WHERE id % 2 = 0"), "");
+  EXPECT_EQ(run_other("SELECT id FROM accounts WHERE id = 2 FOR SHARE NOWAIT"), "error 55P03");
+  EXPECT_EQ(run_other("SELECT id FROM accounts WHERE id = 2 FOR KEY SHARE NOWAIT"), "2");
+  EXPECT_EQ(run_other("SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE SKIP LOCKED) s"),
+            "32");
+  const auto reply = start_blocked_query(
+      "UPDATE accounts SET balance = balance + 1 WHERE id = 2 RETURNING balance");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "2");
+}
+
+TEST_F(Spills, RollbackToASavepointReleasesOnlyItsLocks) {
+  ASSERT_EQ(run_owner("BEGIN; SELECT 1 FROM accounts WHERE id = 2 FOR SHARE"), "1");
+  ASSERT_EQ(run_owner(std::string("SAVEPOINT s;") + kUpdateAll), "");
+  const auto reply = start_blocked_query("SELECT id FROM accounts WHERE id = 2 FOR SHARE");
+  ASSERT_EQ(run_owner("ROLLBACK TO s"), "");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "2");
+  EXPECT_EQ(run_other("SELECT id FROM accounts WHERE id = 2 FOR UPDATE NOWAIT"), "error 55P03");
+  EXPECT_EQ(run_other("SELECT id FROM accounts WHERE id = 3 FOR UPDATE NOWAIT"), "3");
+  ASSERT_EQ(run_owner(make_deposit(home_) + "COMMIT"), "");
+  EXPECT_EQ(run_other(kSumQuery), "1");
+}
+
+// The victim's undo wakes the other transaction, whose wait must still count as the same one.
+TEST_F(Spills, DeadlockThatOutlastsAnUndoIsReported) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_)), "");
+  ASSERT_EQ(run_other("BEGIN;" + make_deposit(remote_)), "");
+  const auto owner_reply = ScenarioCluster::start_query(owner_, make_deposit(remote_));
+  const auto other_reply = ScenarioCluster::start_query(other_, kUpdateAll);
+  EXPECT_EQ(cluster_.wait_for_reply(other_reply), "error 40P01");
+  ASSERT_EQ(run_other("ROLLBACK"), "");
+  EXPECT_EQ(cluster_.wait_for_reply(owner_reply), "");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+}
+
+}  // namespace
+}  // namespace tessera
