@@ -129,7 +129,9 @@ class SessionTransaction final : public DistributedTransaction {
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.takes_locks) join_shards(request);
-    return std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+    auto stream = std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
+    if (!home_request_) return stream;
+    return std::make_unique<HomeAwaitingStream>(*this, std::move(stream));
   }
 
   Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
@@ -258,6 +260,25 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
  private:
+  // Returns nothing before the home shard knows the transaction. Otherwise a lookup of a reserved
+  // id after the statement could overtake `home_request_`, and abort the transaction.
+  class HomeAwaitingStream final : public ShardStream {
+   public:
+    HomeAwaitingStream(SessionTransaction& owner, std::unique_ptr<ShardStream> stream)
+        : owner_(owner), stream_(std::move(stream)) {}
+
+    Task<bool> read_batch(std::string& batch) override {
+      const bool has_batch = co_await stream_->read_batch(batch);
+      co_await owner_.finish_home_request();
+      co_return has_batch;
+    }
+    [[nodiscard]] size_t count_open_calls() const override { return stream_->count_open_calls(); }
+
+   private:
+    SessionTransaction& owner_;
+    const std::unique_ptr<ShardStream> stream_;
+  };
+
   // Keeps the statement's snapshot and options, which a suspended portal can still use.
   void enter_rollback() {
     session_.statement.is_rollback = true;
@@ -300,6 +321,7 @@ class SessionTransaction final : public DistributedTransaction {
     RequestStream stream(session_, std::move(request), change.new_version);
     std::string batch;
     co_await stream.read_batch(batch);
+    co_await finish_home_request();
   }
 
   // Session-level locks exist only in a primary's memory. As locks of this transaction they are

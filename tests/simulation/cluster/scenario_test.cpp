@@ -415,6 +415,23 @@ TEST(Scenario, ErrorForAnOversizedResultHidesNoCommit) {
       << reply;
 }
 
+TEST(Scenario, LookupAfterTheFirstStatementDoesNotAbortAReservedId) {
+  ScenarioCluster cluster;
+  SqlClient& client = open_client(cluster);
+  const ScenarioCluster::Account& remote = cluster.find_remote_account(cluster.accounts[0]);
+  ASSERT_EQ(cluster.run_query(client, make_deposit(remote)), "");
+  const std::string id = cluster.run_query(client, "SELECT tessera_next_xact_id('accounts', 0)");
+  cluster.accounts[0].primary->pause_process();
+  const auto reply = ScenarioCluster::start_query(client, "BEGIN; " + make_deposit(remote));
+  cluster.simulator.run_for(30ms);
+  EXPECT_FALSE(reply->has_value()) << "the home shard does not know the transaction yet";
+  cluster.accounts[0].primary->resume_process();
+  EXPECT_EQ(cluster.wait_for_reply(reply), "");
+  EXPECT_EQ(cluster.run_with_retries(fmt::format("SELECT pg_xact_status('{}')", id)),
+            "in progress");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+}
+
 TEST(Scenario, LookupAcceptsTheHighestIdsOfAShard) {
   ScenarioCluster cluster;
   const auto look_up_status = [&](uint64_t id) {
