@@ -34,6 +34,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [transport](transport.md) | Two machines share one paced connection. |
+| [shared-memory](shared-memory.md) | Nodes of one machine exchange messages without system calls. |
 | [fleet](fleet.md) | What limited 40 and 1,000 machines. |
 | [backup](backup.md) | A backup is `COPY` at one exported snapshot, and an incremental one is compressed against its base. |
 | [consistency-check](consistency-check.md) | Replicas are compared at a snapshot, without a log entry. |
@@ -43,7 +44,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 
 | Entry | Decision |
 |---|---|
-| [runtime](runtime.md) | Our own coroutine type runs on Asio's loops. |
+| [runtime](runtime.md) | Our own coroutine type runs on our own `epoll` loops. |
 | [scheduler](scheduler.md) | Long work runs in the background, or keeps its thread while the loop moves. |
 | [cores-follow-load](cores-follow-load.md) | Coordinators share a port, and loops poll only when busy. |
 | [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |

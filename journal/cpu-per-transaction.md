@@ -119,6 +119,55 @@ alternating runs of 1.6 s, on clusters that ran side by side.
 | And Unix-domain sockets between local nodes | 130, 143, 159, 143 | The same | 10% at 10,000 transactions/s, but nothing at the peak or between machines |
 | Prefetching sessions, participants and the replicas of a batch | 144, 158, 130, 119 | 120, 136, 163, 134 | Noise; the workers' user share of a profile fell from 35% to 34% |
 
+## Third profile
+
+Four changes followed: [shared memory](shared-memory.md), direct `epoll` (runtime.md), and the two below. These are
+alternating runs of 4 s on 16 cores of a family 26 machine, with 200,000 buyers and without ThinLTO and PGO.
+
+| Load | Before | After |
+|---|---|---|
+| Uniform, 512 clients, transactions/s | 107,400, 131,400, 117,600 | 142,200, 144,400, 126,900 |
+| The same, µs per transaction | 139, 113, 126 | 104, 102, 112 |
+| Skewed, 256 clients, transactions/s | 88,200, 86,700, 91,200 | 85,000, 97,100, 94,200 |
+| Cores at 10,000 transactions/s | 7.4, 6.5, 7.2 | 5.5, 5.1, 5.3 |
+| One client, transactions/s | 1,078, 1,385, 1,222 | 1,452, 1,690, 1,398 |
+| 2 x 4 coordinator loops and no polling, transactions/s | 88,300, 97,900, 86,000 | 117,500, 112,600, 104,000 |
+
+The CPU time at the peak includes the workers' polling, which was 28% of their samples on a smaller machine.
+At 10,000 transactions/s, 1.1 of the 5.3 cores are log syncs, and a transaction still causes 10 context switches.
+
+**Outcomes wait for the shard's next entry.** Nothing waits for a plain `COMMIT_PREPARED` entry, but it was
+0.6 of the mix's 1.6 entries per transaction, each with its own append to both followers and its own syncs. The primary now
+keeps the payload until the next entry or the tick, which sends a commit notice anyway. It is not in the log until
+then, so the protocol sees only a later append. The cost is that a successor restores a few more prepared transactions,
+which it resolves by asking their shards. Marking the entry as lazy inside the log would have needed
+new cases in the count of unsynced records and in votes.
+
+| Load | At once | Deferred |
+|---|---|---|
+| Fleet at 50,000 transactions/s, workers' packets per transaction | 9.0 | 7.8 |
+| Fleet at the peak, transactions/s | 386,000 | 394,000 |
+| Eight cores at 7,000 transactions/s, µs | 524, 499, 512 | 487, 490, 591 |
+| One client, context switches per transaction | 28 | 24 |
+
+**Prefetching.** A coordinator spends 43 µs per transaction with 256 clients and 75 with 1,200. The difference is spread
+over the first accesses to each session's objects, coroutine frames and socket. Loading the session, its buffers and
+its call in one burst overlaps those misses. On two machines with 256 clients, the coordinator's median fell from 41.0 to
+40.3 µs, and from 60.8 to 53.6. Prepared statements also moved from a tree to a hash table; the lookup had been 2.6% of the samples.
+
+| Not kept | With it | Without it | Why not |
+|---|---|---|---|
+| Entries go to one follower at once, and to the other with the tick; 7,000 transactions/s, µs | 476, 503, 485 | 487, 490, 591 | Every worker syncs continuously anyway, and a commit would depend on one follower |
+| Loops pinned to cores, on machines shared with the generator, transactions/s | 38,900 | 42,900 | A loop then waits for its core |
+| `SCHED_BATCH` for those loops | 42,000 | 42,900 | No gain |
+
+These were not built:
+
+- **io_uring for client sockets.** Half of a coordinator's samples were in `send`: 17% waking the client and the rest TCP, both
+  of which it leaves. System call entry, descriptor lookups and `epoll` together were about 6%.
+- **Prefetching all coroutine frames of a statement.** Their first accesses are about 6% of the samples. It needs a parent pointer in `Task`.
+- **Several loops on one thread.** It would remove wakeups at light load, but `LoopThread` gives each loop a thread of its own to detach.
+
 ## Scans
 
 `count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row

@@ -67,6 +67,14 @@ Timers are in an indexed heap. The kernel timer is armed only before a sleep, an
 otherwise expire too late, so a timeout that is started and canceled for each call needs no system
 call. `post_callback` wakes a loop only if it is about to sleep.
 
+## Direct `epoll`
+
+Later, `Poller` replaced the private interface. With 1,200 clients, Asio's descriptor state and our operation object
+were two cache misses and a mutex per event, 1.5% of a coordinator's samples, and `recvmsg` with its control
+message another 1%. With `EPOLLRDHUP`, a plain `recv` suffices, and an iteration calls `epoll_wait` once. Asio still
+resolves names and connects, on the thread that waits for signals. The gain by itself is below the
+noise; shared-memory.md has the runs that include it.
+
 ## Cost of an RPC
 
 `rpc_benchmark <port> <concurrent calls> 2`: 100-byte request and response, a timeout on each call,

@@ -63,6 +63,29 @@ The first version was a regression. A link carries about 270 messages/s at this 
 limit, so messages waited and few packets were saved. Each write also woke a second thread. I changed both
 at once, and did not measure them separately. The target of 20 ms plus five round trips is still missed.
 
+## Larger batches while a node is busy
+
+The conclusion above, that pacing matters little, was wrong: with 1,800 clients per coordinator, the runs were
+bound by latency, and the machines had idle time. Per packet, the tunnel and the kernel's threads cost 25 to 36 µs on each side.
+
+For these figures, the setting changed every 1.5 s during one run, and counters in the servers gave the rate. Each
+is the mean of two such intervals. The fleet is the same, with 2,400 clients per coordinator unless stated.
+
+| Interval between batches | Peak | Packets per transaction | 600 clients | Skewed, 1,200 clients |
+|---|---|---|---|---|
+| A quarter of a round trip | 376,000 | 2.1 | 218,000 | 293,000 |
+| That times u / (1 - u), for a utilization u, up to 8 | 400,000 | 1.2 | 217,000 | 285,000 |
+| **That times 1 to 8, for u from 45 to 80%** | 431,000 | 0.8 | 218,000 | 293,000 |
+| That times 1 to 16, for u from 40 to 83% | 435,000 | 0.6 | 213,000 | |
+| Always two round trips | 436,000 | 0.6 | | |
+
+A fixed long interval would delay messages at light load, where it saves few packets: at 50,000 transactions/s, one
+round trip removed 10% of them. The round-trip time cannot tell the two cases apart, because large batches
+bring it down from 9.8 ms to 5, against 2.7 at light load. The utilization of the link's loop can, and each batch carries it, since
+a packet costs both ends. Background slices count as spare time, so a report does not slow other statements this way.
+
+Without busy polling, the chosen variant ran 416,000.
+
 ## Loopback
 
 One 8-core machine with 3 workers and a coordinator of 2 loops each, alternating runs of 8 s:
