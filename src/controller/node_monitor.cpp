@@ -201,7 +201,8 @@ Duration NodeMonitor::get_heartbeat_age(const proto::ClusterNodeRecord& node) co
 
 uint64_t NodeMonitor::get_free_byte_count(const proto::ClusterNodeRecord& node) const {
   const NodeStatus* status = find_status(node);
-  return status == nullptr ? 0 : status->heartbeat.free_byte_count();
+  if (status == nullptr || status->heartbeat.is_disk_full()) return 0;
+  return status->heartbeat.free_byte_count();
 }
 
 const proto::ShardProgressReport* NodeMonitor::find_progress(

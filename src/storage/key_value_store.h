@@ -27,8 +27,12 @@ class KeyValueCursor {
   // Requires is_valid().
   virtual void move_next() = 0;
   [[nodiscard]] virtual bool is_valid() const = 0;
-  // True if the cursor is invalid because its last move would have blocked. It must then be closed.
+  // True if the cursor is invalid because its last move would have blocked. It must not move again.
   [[nodiscard]] virtual bool is_incomplete() const = 0;
+  enum class ReadProgress : uint8_t { kNotStarted, kRunning, kFinished };
+  // For an incomplete cursor: the state of the disk reads that its last move has started. Once they
+  // have finished, another cursor probably gets past that point. Never blocks.
+  virtual ReadProgress poll_reads() { return ReadProgress::kNotStarted; }
   [[nodiscard]] virtual std::string_view get_key() const = 0;
   [[nodiscard]] virtual std::string_view get_value() const = 0;
 };

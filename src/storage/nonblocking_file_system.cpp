@@ -19,6 +19,7 @@ thread_local bool is_in_scope = false;
 thread_local const std::string* corrupt_path = nullptr;
 thread_local bool is_nonblocking_thread = false;
 thread_local bool is_read_refused = false;
+thread_local PendingReads pending_reads;
 
 rocksdb::IOStatus make_errno_status(const std::string& path) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
@@ -36,17 +37,25 @@ bool has_valid_checksum(std::string_view block) {
          (payload_hash ^ (trailer[0] * kTypeMultiplier));
 }
 
-// An immutable file.
 using FailureHandler = std::function<void(std::string_view)>;
 
+// An immutable file. Readahead is a property of a descriptor, and only scans and compactions gain
+// from it, so reads on event loops use a second one.
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int descriptor, uint64_t size, const FailureHandler& failure_handler)
+  TableFile(std::string path, int descriptor, int random_descriptor, uint64_t size,
+            const FailureHandler& failure_handler)
       : path_(std::move(path)),
         descriptor_(descriptor),
+        random_descriptor_(random_descriptor),
         size_(size),
-        failure_handler_(failure_handler) {}
-  ~TableFile() override { close(descriptor_); }
+        failure_handler_(failure_handler) {
+    posix_fadvise(random_descriptor_, 0, 0, POSIX_FADV_RANDOM);
+  }
+  ~TableFile() override {
+    close(descriptor_);
+    close(random_descriptor_);
+  }
 
   rocksdb::IOStatus Read(uint64_t offset, size_t byte_count, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch,
@@ -56,14 +65,18 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     size_t read_count = 0;
     while (read_count < byte_count) {
       const iovec target{scratch + read_count, byte_count - read_count};
-      const ssize_t count =
-          preadv2(descriptor_, &target, 1, static_cast<off_t>(offset + read_count),
-                  is_nonblocking_thread ? RWF_NOWAIT : 0);
+      const auto position = static_cast<off_t>(offset + read_count);
+      const ssize_t count = is_nonblocking_thread
+                                ? preadv2(random_descriptor_, &target, 1, position, RWF_NOWAIT)
+                                : preadv(descriptor_, &target, 1, position);
       if (count > 0) {
         read_count += count;
       } else if (is_nonblocking_thread) {
         // If this is a real error, the blocking read that follows reports it.
         is_read_refused = true;
+        if (count < 0 && errno == EAGAIN) {
+          pending_reads.push_back({random_descriptor_, offset + byte_count - 1});
+        }
         return rocksdb::IOStatus::Busy();
       } else if (count == 0) {
         break;
@@ -88,6 +101,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
  private:
   std::string path_;
   int descriptor_;
+  int random_descriptor_;
   uint64_t size_;
   const FailureHandler& failure_handler_;
 };
@@ -109,7 +123,14 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
     if (!status.ok()) return status;
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return make_errno_status(path);
-    *file = std::make_unique<TableFile>(path, descriptor, size, failure_handler_);
+    const int random_descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (random_descriptor < 0) {
+      status = make_errno_status(path);
+      close(descriptor);
+      return status;
+    }
+    *file =
+        std::make_unique<TableFile>(path, descriptor, random_descriptor, size, failure_handler_);
     return status;
   }
 
@@ -119,9 +140,17 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
+bool PendingRead::is_finished() const {
+  char byte = 0;
+  const iovec target{&byte, 1};
+  return preadv2(descriptor, &target, 1, static_cast<off_t>(last_offset), RWF_NOWAIT) >= 0 ||
+         errno != EAGAIN;
+}
+
 NonBlockingReadScope::NonBlockingReadScope(bool is_enabled) {
   is_nonblocking_thread = is_enabled;
   is_read_refused = false;
+  pending_reads.clear();
   is_in_scope = true;
   corrupt_path = nullptr;
 }
@@ -132,6 +161,8 @@ NonBlockingReadScope::~NonBlockingReadScope() {
 }
 
 bool NonBlockingReadScope::has_refused_read() const { return is_read_refused; }
+
+const PendingReads& NonBlockingReadScope::get_pending_reads() const { return pending_reads; }
 
 const std::string* NonBlockingReadScope::find_corrupt_file() const { return corrupt_path; }
 

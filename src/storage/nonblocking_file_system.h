@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <rocksdb/file_system.h>
 
 #include <functional>
@@ -7,6 +8,16 @@
 #include <string>
 
 namespace tessera {
+
+// A block that the kernel is reading into its page cache. Its file must stay open.
+struct PendingRead {
+  int descriptor = -1;
+  uint64_t last_offset = 0;
+
+  // Never blocks.
+  [[nodiscard]] bool is_finished() const;
+};
+using PendingReads = absl::InlinedVector<PendingRead, 4>;
 
 // While an enabled scope exists on a thread, that thread's table file reads succeed only from the
 // kernel's page cache. Otherwise they fail with Status::Busy. Scopes do not nest.
@@ -24,6 +35,8 @@ class NonBlockingReadScope {
   // True if a read has failed in this scope. An iterator's status is no substitute: RocksDB before
   // 8.5.2 can drop the error and continue without that file (its pull requests 11783 and 11786).
   [[nodiscard]] bool has_refused_read() const;
+  // Returns the refused reads that the kernel has started in the background.
+  [[nodiscard]] const PendingReads& get_pending_reads() const;
   // Returns the path of a file from which this scope, enabled or not, has read a block with a wrong
   // checksum, or null. RocksDB can drop that error in the same way. Every read in a scope must be
   // one whole block of format version 5 with an XXH3 checksum.

@@ -26,6 +26,7 @@
 #include "storage/garbage_compactor.h"
 #include "storage/key_format.h"
 #include "storage/nonblocking_file_system.h"
+#include "storage/shard_partitioner.h"
 #include "storage/table_file_sample.h"
 #include "storage/version_filter.h"
 #include "storage/write_failure_file_system.h"
@@ -145,6 +146,11 @@ class RocksDbCursor final : public KeyValueCursor {
   }
   [[nodiscard]] bool is_valid() const override { return is_valid_; }
   [[nodiscard]] bool is_incomplete() const override { return is_incomplete_; }
+  ReadProgress poll_reads() override {
+    if (pending_reads_.empty()) return ReadProgress::kNotStarted;
+    return std::ranges::all_of(pending_reads_, &PendingRead::is_finished) ? ReadProgress::kFinished
+                                                                          : ReadProgress::kRunning;
+  }
   [[nodiscard]] std::string_view get_key() const override { return key_; }
   [[nodiscard]] std::string_view get_value() const override {
     return iterator_->value().ToStringView();
@@ -156,7 +162,10 @@ class RocksDbCursor final : public KeyValueCursor {
     if (corrupt_path != nullptr && may_block_) throw_checksum_error(*corrupt_path);
     is_incomplete_ = scope.has_refused_read() || corrupt_path != nullptr;
     is_valid_ = !is_incomplete_ && iterator_->Valid();
-    if (is_incomplete_) return;
+    if (is_incomplete_) {
+      pending_reads_ = scope.get_pending_reads();
+      return;
+    }
     if (is_valid_) {
       key_ = iterator_->key().ToStringView();
       return;
@@ -172,6 +181,8 @@ class RocksDbCursor final : public KeyValueCursor {
   rocksdb::Slice upper_bound_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
   std::string_view key_;
+  // `iterator_` keeps their files open.
+  PendingReads pending_reads_;
   bool is_valid_ = false;
   bool is_incomplete_ = false;
 };
@@ -221,7 +232,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
       std::min(kLevel0FileCountPerWriter * store_options.writer_count, kMaxLevel0FileCount);
   // That many batches, however small, cause a rewrite of the base level, so it must not be large.
   options.max_bytes_for_level_base =
-      std::max<uint64_t>(store_options.write_buffer_budget / 2, 64 << 20);
+      std::max<uint64_t>(store_options.write_buffer_budget / 2, 16 << 20);
   options.max_background_compactions = store_options.background_thread_count;
   options.max_background_flushes = 1;
   options.bytes_per_sync = 1 << 20;
@@ -257,12 +268,23 @@ class RocksDbStore final : public KeyValueStore {
         options_(make_database_options(store_options, block_cache_)) {
     options_.env = environment_.get();
     options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
+    options_.sst_partitioner_factory =
+        create_shard_partitioner([this](std::string_view start_key, std::string_view end_key) {
+          uint64_t size = 0;
+          // A compaction can start before database_ is set.
+          if (is_open_) {
+            const rocksdb::Range range(start_key, end_key);
+            database_->GetApproximateSizes(&range, 1, &size).PermitUncheckedError();
+          }
+          return size;
+        });
     options_.listeners.push_back(std::make_shared<Listener>(*this));
     create_private_directory(directory);
     rocksdb::DB* database = nullptr;
     check_status(rocksdb::DB::Open(options_, directory, &database),
                  fmt::format("open RocksDB in \"{}\"", directory));
     database_.reset(database);
+    is_open_ = true;
     check_status(database_->GetDbSessionId(session_id_), "read RocksDB's session id");
     // The directory lock is held now, so these files belong to a process that has ended.
     std::filesystem::remove_all(staging_directory_);
@@ -463,6 +485,7 @@ class RocksDbStore final : public KeyValueStore {
   const size_t block_cache_budget_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;
   std::string session_id_;
+  std::atomic<bool> is_open_ = false;
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<uint64_t> batch_count_ = 0;
   // Keeps an older measurement from overwriting a newer one.

@@ -11,6 +11,11 @@ namespace {
 // An open cursor keeps compacted files on the disk.
 constexpr Duration kCursorLifetime = 1s;
 constexpr size_t kMaxLoopSeekCount = 32;
+// Handing a read to a thread costs more than the read, so the loop polls for the blocks instead
+// (journal/cold-reads.md). A cold row can need a filter, an index and a data block in turn.
+constexpr int kMaxLoopRetryCount = 4;
+constexpr Duration kDiskPollInterval = 200us;
+constexpr Duration kDiskPollTimeout = 10ms;
 
 // Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
 std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
@@ -55,6 +60,22 @@ void merge_buffers(const WriteBuffer& oldest_buffer, ScanRange range, const Scan
   }
 }
 
+// Returns true if the reads that `cursor` has started finish within kDiskPollTimeout.
+Task<bool> wait_for_reads(EventLoop& loop, KeyValueCursor& cursor) {
+  const TimePoint start_time = loop.get_time();
+  while (true) {
+    const KeyValueCursor::ReadProgress progress = cursor.poll_reads();
+    const TimePoint now = loop.get_time();
+    if (progress != KeyValueCursor::ReadProgress::kRunning || now - start_time > kDiskPollTimeout) {
+      co_return progress == KeyValueCursor::ReadProgress::kFinished;
+    }
+    // Aligned deadlines let concurrent reads share a wake-up.
+    const TimePoint earliest_time = now + (now - start_time) / 4;
+    co_await loop.sleep_for(earliest_time - now + kDiskPollInterval -
+                            earliest_time.time_since_epoch() % kDiskPollInterval);
+  }
+}
+
 }  // namespace
 
 void check_snapshot(Timestamp snapshot, Timestamp horizon) {
@@ -66,7 +87,8 @@ void check_snapshot(Timestamp snapshot, Timestamp horizon) {
 
 // Cursors are reused: only this loop's commits change the entries that it reads.
 template <typename Function>
-bool VersionReader::try_read_on_loop(bool is_point_lookup, const Function& read) {
+std::unique_ptr<KeyValueCursor> VersionReader::try_read_on_loop(bool is_point_lookup,
+                                                                const Function& read) {
   std::unique_ptr<KeyValueCursor>& cursor = is_point_lookup ? point_cursor_ : scan_cursor_;
   if (!cursor) {
     cursor = context_.key_value_store.open_cursor({.may_block = false,
@@ -81,8 +103,28 @@ bool VersionReader::try_read_on_loop(bool is_point_lookup, const Function& read)
     }
   }
   context_.access_store([&] { read(*cursor); });
-  if (cursor->is_incomplete()) cursor.reset();
-  return cursor != nullptr;
+  return cursor->is_incomplete() ? std::move(cursor) : nullptr;
+}
+
+template <typename Function>
+Task<> VersionReader::repeat_read(std::unique_ptr<KeyValueCursor> incomplete_cursor,
+                                  CursorOptions options, const Function& read) {
+  for (int count = 0; count < kMaxLoopRetryCount; ++count) {
+    if (!co_await wait_for_reads(loop_, *incomplete_cursor)) break;
+    incomplete_cursor = try_read_on_loop(options.is_point_lookup, read);
+    if (!incomplete_cursor) co_return;
+  }
+  incomplete_cursor.reset();
+  co_await read_on_pool(options, read);
+}
+
+template <typename Function>
+Task<> VersionReader::read_range(std::string_view end_key, bool is_short, const Function& read) {
+  if (!is_short) {
+    co_await read_on_pool({.end_key = end_key}, read);
+  } else if (auto incomplete_cursor = try_read_on_loop(/*is_point_lookup=*/false, read)) {
+    co_await repeat_read(std::move(incomplete_cursor), {.end_key = end_key}, read);
+  }
 }
 
 void VersionReader::close_loop_cursors() {
@@ -104,21 +146,24 @@ Task<RowVersion> VersionReader::read_row(TableShard table, std::string_view key,
   assign_version_key(scratch_key_, table, key, snapshot);
   std::optional<RowVersion> version =
       find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
-  if (!version && !try_read_on_loop(/*is_point_lookup=*/true, [&](KeyValueCursor& cursor) {
-        version = find_version(cursor, scratch_key_);
-      })) {
-    version = co_await read_row_on_pool(scratch_key_);
+  if (!version) {
+    if (auto incomplete_cursor = try_read_on_loop(
+            /*is_point_lookup=*/true,
+            [&](KeyValueCursor& cursor) { version = find_version(cursor, scratch_key_); })) {
+      version = co_await read_row_from_disk(std::move(incomplete_cursor), scratch_key_);
+    }
   }
   check_snapshot(snapshot, context_.horizon);
   co_return std::move(version).value_or(RowVersion{});
 }
 
-Task<std::optional<RowVersion>> VersionReader::read_row_on_pool(std::string version_key) {
+Task<std::optional<RowVersion>> VersionReader::read_row_from_disk(
+    std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key) {
   const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
   std::optional<RowVersion> stored_version;
-  co_await read_on_pool({.is_point_lookup = true}, [&](KeyValueCursor& cursor) {
-    stored_version = find_version(cursor, version_key);
-  });
+  co_await repeat_read(
+      std::move(incomplete_cursor), {.is_point_lookup = true},
+      [&](KeyValueCursor& cursor) { stored_version = find_version(cursor, version_key); });
   std::optional<RowVersion> version = find_buffered_version(*oldest_buffer, version_key);
   co_return version ? std::move(version) : std::move(stored_version);
 }
@@ -134,9 +179,7 @@ Task<ScanResult> VersionReader::scan_range(const ScanRange& range, ScanLimits li
     cursor.set_end_key(end_key);
     result = scan_cursor(cursor, range, limits);
   };
-  if (!is_short || !try_read_on_loop(/*is_point_lookup=*/false, scan_store)) {
-    co_await read_on_pool({.end_key = end_key}, scan_store);
-  }
+  co_await read_range(end_key, is_short, scan_store);
   if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
   merge_buffers(*oldest_buffer, range, limits, result);
   co_return result;
@@ -153,9 +196,7 @@ Task<std::string> VersionReader::find_tail_start(TableShard table, const KeyRang
     cursor.set_end_key(end_key);
     start = tessera::find_tail_start(cursor, stored_range, key_count);
   };
-  if (key_count > kMaxLoopSeekCount || !try_read_on_loop(/*is_point_lookup=*/false, search_store)) {
-    co_await read_on_pool({.end_key = end_key}, search_store);
-  }
+  co_await read_range(end_key, /*is_short=*/key_count <= kMaxLoopSeekCount, search_store);
   for (const WriteBuffer* buffer = oldest_buffer.get(); buffer != nullptr;
        buffer = buffer->newer_buffer.get()) {
     WriteBuffer::Cursor cursor(*buffer);

@@ -40,10 +40,19 @@ class VersionReader {
   void close_loop_cursors();
 
  private:
-  // Calls `read` with a non-blocking cursor, and returns false if that became incomplete.
+  // Calls `read` with a non-blocking cursor. Returns that cursor if it has become incomplete.
   template <typename Function>
-  bool try_read_on_loop(bool is_point_lookup, const Function& read);
-  Task<std::optional<RowVersion>> read_row_on_pool(std::string version_key);
+  std::unique_ptr<KeyValueCursor> try_read_on_loop(bool is_point_lookup, const Function& read);
+  // Calls `read` again after the disk reads that `incomplete_cursor` has started, until a call is
+  // complete. The last resort is read_on_pool with `options`.
+  template <typename Function>
+  Task<> repeat_read(std::unique_ptr<KeyValueCursor> incomplete_cursor, CursorOptions options,
+                     const Function& read);
+  // Calls `read` on the event loop if `is_short` and possible, and otherwise on the pool.
+  template <typename Function>
+  Task<> read_range(std::string_view end_key, bool is_short, const Function& read);
+  Task<std::optional<RowVersion>> read_row_from_disk(
+      std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key);
 
   EngineContext& context_;
   EventLoop& loop_;

@@ -31,6 +31,7 @@ TEST_F(FullDisk, OnEveryReplicaRefusesWritesUntilSpaceIsFreed) {
   const std::vector workers{account_.primary, account_.followers[0], account_.followers[1]};
   set_full(workers, true);
   expect_only_deletions();
+  EXPECT_EQ(run_query("CREATE TABLE numbers AS SELECT generate_series(1, 50000)"), "error 53100");
   EXPECT_EQ(run_query("VACUUM FULL accounts"), "");
   set_full(workers, false);
   run_query(make_deposit(account_));

@@ -47,6 +47,10 @@ class SimulatedCursor final : public KeyValueCursor {
            (end_key_.empty() || position_->first < end_key_);
   }
   [[nodiscard]] bool is_incomplete() const override { return is_incomplete_; }
+  ReadProgress poll_reads() override {
+    using enum ReadProgress;
+    return std::array{kNotStarted, kRunning, kRunning, kFinished}[random_() % 4];
+  }
   [[nodiscard]] std::string_view get_key() const override { return position_->first; }
   [[nodiscard]] std::string_view get_value() const override { return position_->second; }
 

@@ -7,9 +7,12 @@
 
 #include <filesystem>
 #include <fstream>
+#include <random>
 #include <set>
+#include <thread>
 
 #include "common/corruption_error.h"
+#include "storage/key_format.h"
 
 namespace tessera {
 namespace {
@@ -62,6 +65,65 @@ TEST(RocksDbStore, NeverOmitsEntriesThatAreNotInThePageCache) {
                 (cursor->is_valid() && cursor->get_value() == "current"));
   }
   std::filesystem::remove_all(directory);
+}
+
+TEST(RocksDbStore, RefusedReadsFinishWithoutABlockingCursor) {
+  std::string directory = testing::TempDir() + "rocksdb_store_test.XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  {
+    using enum KeyValueCursor::ReadProgress;
+    const auto store = open_rocksdb_store(directory, {});
+    write_keys(*store, "current");
+    for (const auto& path : list_files(directory)) {
+      if (path.extension() == ".sst") evict_from_page_cache(path);
+    }
+    const auto seek_last_key = [&](bool may_block) {
+      auto cursor = store->open_cursor({.may_block = may_block});
+      cursor->seek_key(make_key(kKeyCount - 1));
+      return cursor;
+    };
+    auto cursor = seek_last_key(/*may_block=*/false);
+    // One round each for the index and the data block, and one for a block in two pages.
+    for (int count = 0; count < 3 && cursor->is_incomplete(); ++count) {
+      while (cursor->poll_reads() == kRunning) std::this_thread::yield();
+      // Some file systems, such as tmpfs, refuse every non-blocking read.
+      cursor = seek_last_key(/*may_block=*/cursor->poll_reads() == kNotStarted);
+    }
+    ASSERT_TRUE(cursor->is_valid());
+    EXPECT_EQ(cursor->get_value(), "current");
+  }
+  std::filesystem::remove_all(directory);
+}
+
+// Each of 4 shards gets `row_count` incompressible rows of 1 KB. Returns the number of table files.
+size_t count_compacted_files(int row_count) {
+  std::string directory = testing::TempDir() + "rocksdb_store_test.XXXXXX";
+  EXPECT_NE(mkdtemp(directory.data()), nullptr);
+  {
+    const auto store = open_rocksdb_store(directory, {});
+    std::mt19937 random(row_count);
+    const auto batch = store->create_batch(0);
+    std::string key;
+    std::string value(1000, '\0');
+    for (ShardId shard_id = 0; shard_id < 4; ++shard_id) {
+      for (int index = 0; index < row_count; ++index) {
+        assign_version_key(key, {.relation_id = 1, .shard_id = shard_id}, make_key(index), 1);
+        for (char& byte : value) byte = static_cast<char>(random());
+        batch->write_entry(key, value);
+      }
+    }
+    batch->commit_batch();
+    store->compact_entries();
+  }
+  const size_t file_count = std::ranges::count(
+      list_files(directory), ".sst", [](const auto& path) { return path.extension().string(); });
+  std::filesystem::remove_all(directory);
+  return file_count;
+}
+
+TEST(RocksDbStore, OnlyLargeShardsGetFilesOfTheirOwn) {
+  EXPECT_EQ(count_compacted_files(500), 1);
+  EXPECT_EQ(count_compacted_files(1500), 4);
 }
 
 TEST(RocksDbStore, NeverOmitsEntriesOfACorruptBlock) {

@@ -80,6 +80,7 @@ void LoadAccess::write_row(ShardId shard_id, RelationId relation_id, std::string
     throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
                    row_size, kMaxRowSize);
   }
+  if (value) RequestContext::check_disk_space(context_.get_target(shard_id), relation_id);
   RelationLoader& loader = select_loader(shard_id, relation_id);
   loader.write_row(relation_id, key, value);
   buffered_byte_count_ += row_size + kRowOverhead;

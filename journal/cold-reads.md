@@ -1,0 +1,68 @@
+# Reads and loads far beyond memory
+
+## The problem
+
+With ten times more data than memory, a transaction cost the workers 560 µs on a loaded machine, of which 207
+were in the threads that read from the disk. Loading 10 million rows into workers of 256 MiB took 21 to 24 times as
+long as 1 million.
+
+All figures below are single runs on 8-core virtual machines, which differ in speed by up to two times.
+
+## The disk's roofline
+
+The disks do 10,000 to 15,000 random reads of 4 KiB per second from one thread, 53,000 to 75,000 from 32, and
+write 180 to 320 MB/s. The mix needs about one read per transaction, so the disk allows about 60,000
+transactions/s, which is above what 6 cores do in memory. Reads are limited by the CPU, and loads by the disk.
+
+## Reads
+
+`RWF_NOWAIT` already starts the disk read that it refuses. The thread then only waited for that read, but paid
+for two wake-ups, a new iterator and cold CPU caches. Now the loop keeps the refused cursor, polls the last byte of
+each missing block every 200 µs, and repeats the lookup. The pool remains for long scans, for file systems
+without `RWF_NOWAIT`, and for reads that take over 10 ms or five rounds.
+
+io_uring would save the polls of about 1 µs, but containers often forbid it. Suspending inside RocksDB on a
+stackful coroutine would save the second seek, and was not built. An iterator cannot be reused after a refusal, because it
+keeps the error of the block.
+
+`cold_storage_benchmark DIRECTORY 256 5000000 2048`, three at a time. Compare within a group: the same build read
+in 50 µs in the first and 36 in the last. Rows compress to 99 bytes.
+
+| Variant | Load: µs, bytes written | Read: µs, bytes read | Decision |
+|---|---|---|---|
+| Threads | 8.9, 535 | 130, 3,824 | |
+| Polling | 7.9, 503 | 51, 4,076 | Adopted |
+| Polling, and no readahead on the loop | 9.5, 582 | 50, 3,461 | Adopted. With empty caches, 3,956 bytes instead of 6,073 |
+| | | | |
+| RocksDB 7.8.3 | 9.1, 569 | 54, 3,337 | |
+| RocksDB 11.8.1 | 6.8, 503 | 50, 3,539 | Loads cost a quarter less. Not enough to leave Debian's package |
+| Universal compaction | 5.4, 368 | 68, 4,643 | Slower reads, and it needs twice the disk |
+| | | | |
+| Blocks of 2 KiB | 10.0, 673 | 41, 3,599 | |
+| Blocks of 16 KiB | 6.7, 480 | 45, 5,704 | Cheaper loads, but two thirds more read bandwidth |
+| Unpartitioned index and filter | 8.3, 578 | 530, 12,389 | They do not fit in the block cache |
+| | | | |
+| Blocks of 4 KiB, bloom filter | 8.1, 507 | 36, 3,379 | Kept |
+| Ribbon filter | 8.8, 519 | 40, 3,225 | Within noise |
+| Uncompressed blocks aligned to pages | 9.1, 1,209 | 38, 2,577 | 2.2 times the disk space |
+
+## Loads
+
+Leveled compaction rewrites a row about five times per level. But most loads append to each shard, and a file that
+holds only the tail of one shard overlaps nothing below it, so RocksDB moves it for free. Compactions now end a file
+after 1 MiB or more of one relation on one shard. Moved files never merge, so that minimum grows with the store.
+Cutting at every shard would give the default cluster 1,536 tiny files per level.
+
+That alone changed little, which was a wrong guess: most bytes were in the step before, where each
+26 MB of level 0 rewrote a base level of 64 MiB. Its minimum is now 16 MiB, which matters only below 1.1 GiB of memory.
+
+4 workers of 256 MiB and 16 shards on one disk. Seconds, and bytes written per row on all replicas, log included:
+
+| | `CREATE TABLE AS`, 1 and 10 million rows | Distribute, 1 and 10 million rows |
+|---|---|---|
+| Aligned files | 3.2 (1,383), 50.5 (1,713) | 2.7 (1,443), 95.6 (2,401) |
+| And the smaller base level | 3.3 (1,104), 29.7 (1,110) | 2.9 (1,213), 34.8 (1,282) |
+| And 2 subcompactions, 8 files in level 0 | 2.9 (1,050), 29.0 (992) | 2.2 (1,054), 34.1 (1,274) |
+
+With shards below about 10 MB per worker, the runs are too short, and the cost per row still grows by a level for each
+factor of ten.
