@@ -18,6 +18,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
+| [spilled-transactions](spilled-transactions.md) | Large transactions page their locks and writes to a private relation, which is merged after the commit. |
 | [concurrent-distribution](concurrent-distribution.md) | The source's primary collects changed keys, and one transaction copies them in rounds. |
 
 ## Replication and the cluster

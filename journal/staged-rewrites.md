@@ -64,19 +64,10 @@ Tables that fit in memory, before and after, in milliseconds. These are medians 
 Rewrites of medium size became 1.15 to 1.6 times slower. Each batch commits on every shard, and the statement
 now waits until the rows are applied, which used to follow its acknowledgment.
 
-## Not built: writes to a table that has rows
+## Writes to a table that has rows
 
-`UPDATE`, `DELETE`, `INSERT ... SELECT` and `CREATE INDEX` still have to fit in memory. Replacing the relation
-would give DML the locks of DDL. The design for it, none of which exists:
-
-1. Past a threshold, a participant logs its buffered writes as versions of a private relation id, and frees
-   their lock entries. Being ordinary rows, they are replicated and travel with a shard's copy.
-2. It keeps the key range and a bloom filter of each such run. A writer that matches them looks the key up, and
-   waits for the owner if it is there.
-3. The owner's cursors merge its runs over the snapshot. Runs carry command ids, for savepoints.
-4. `PREPARE` names the runs. A reader waits for a prepared transaction whose runs overlap its ranges.
-5. The commit records a timestamp for the runs and invalidates the row cache over their ranges. Reads merge
-   them until a background task has moved their versions into the table. An abort drops the private id.
+Replacing the relation would give DML the locks of DDL, so those writes [spill](spilled-transactions.md) instead.
+That also made the second attempt of a `COPY` after 53200 unnecessary, and it was removed.
 
 ## The second design: loads without locks
 

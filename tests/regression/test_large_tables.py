@@ -102,7 +102,7 @@ def test_copy_fills_an_empty_table_of_an_earlier_transaction(server):
     assert reader.run_query("TABLE loads") == [(1,)]
 
 
-def test_replayed_copy_skips_no_sequence_values(server):
+def test_large_copy_skips_no_sequence_values(server):
     session = server.open_session()
     session.run_query(
         """CREATE SEQUENCE numbers;

@@ -2,10 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/copy/replayable_rows.h"
+#include "coordinator/copy/prefetched_rows.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
-#include "coordinator/sequences/sequence_value_log.h"
 
 namespace tessera {
 namespace {
@@ -24,40 +23,15 @@ class CopyInsertion {
         rows_(input, copy.column_indexes.size()) {}
 
   Task<uint64_t> insert_rows() {
-    if (!can_replace_table() || !co_await is_input_large() || !co_await is_table_empty())
-      co_return co_await insert_directly();
-    if (session_.catalog.has_created_relation(table_->id)) co_return co_await replace_table();
-    if (session_.transaction.is_repeatable_read()) co_return co_await insert_directly();
-
-    const SettingValues& settings = session_.settings.get_values();
-    rows_.start_recording(
-        session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit)),
-        settings.work_memory);
-    SequenceValueLog sequence_log;
-    session_.sequence_values.log = &sequence_log;
-    const absl::Cleanup detach_log = [this] { session_.sequence_values.log = nullptr; };
-    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
-    const uint32_t savepoint_id = transaction.get_savepoint_id();
-    std::exception_ptr memory_error;
-    try {
-      co_return co_await insert_directly();
-    } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kOutOfMemory || !rows_.can_replay()) throw;
-      memory_error = std::current_exception();
-    }
-    transaction.start_rollback(savepoint_id);
-    co_await transaction.finish_rollback();
-    if (!co_await lock_unchanged_table() || !co_await is_table_empty())
-      std::rethrow_exception(memory_error);
-    rows_.start_replay();
-    sequence_log.start_replay();
-    co_return co_await replace_table();
+    if (can_replace_table() && co_await is_input_large() && co_await is_table_empty())
+      co_return co_await replace_table();
+    co_return co_await insert_directly();
   }
 
  private:
   // Cursors and deferred checks can refer to the old relation.
   [[nodiscard]] bool can_replace_table() const {
-    return table_->id >= kFirstUserRelationId && can_load_indexes(table_->indexes) &&
+    return session_.catalog.has_created_relation(table_->id) && can_load_indexes(table_->indexes) &&
            table_->foreign_keys.empty() && session_.cursors.is_empty() &&
            !session_.foreign_keys.get_deferred_checks().has_checks();
   }
@@ -76,15 +50,6 @@ class CopyInsertion {
     std::vector<DescriptorPtr> tables{table_};
     const auto plan = co_await plan_definition_query(session_, std::move(query), std::move(tables));
     co_return !co_await session_.transaction.run_plan(plan);
-  }
-
-  // Returns false if DDL has changed the table since the COPY was planned.
-  Task<bool> lock_unchanged_table() {
-    const DescriptorPtr locked = co_await session_.catalog.lock_entry(get_catalog_key(*table_));
-    if (!locked || locked->id != table_->id || locked->version != table_->version) co_return false;
-    table_ = locked;
-    co_await lock_on_shards(session_, *table_);
-    co_return true;
   }
 
   Task<uint64_t> insert_directly() {
@@ -107,8 +72,8 @@ class CopyInsertion {
   SessionContext& session_;
   const ast::CopyStatement& statement_;
   const std::shared_ptr<const StatementPlan> plan_;
-  DescriptorPtr table_;
-  ReplayableRows rows_;
+  const DescriptorPtr table_;
+  PrefetchedRows rows_;
 };
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/sequences/sequence_ddl.h"
-#include "coordinator/sequences/sequence_value_log.h"
 
 namespace tessera {
 namespace {
@@ -156,20 +155,14 @@ std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id)
   return range;
 }
 
-// Takes the next value of `values.resolved_name`, from a replayed log or else from its range.
+// Takes the next value of `values.resolved_name` from its range.
 int64_t take_value(SessionSequenceValues& values) {
   const DescriptorPtr& relation = values.resolved_name.sequence;
   SequenceRange& range = *values.resolved_name.range;
-  std::optional<int64_t> value;
-  if (values.log != nullptr) value = values.log->take_value(relation->oid);
-  if (!value) {
-    const SequenceDefinition& definition = get_sequence(*relation);
-    value = compute_value({relation, &definition}, range.base, range.next_index++);
-    if (values.log != nullptr)
-      values.log->record_value(relation->oid, definition.increment, *value);
-  }
+  const int64_t value =
+      compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
   values.last_oid = relation->oid;
-  return values.current_values[relation->oid] = *value;
+  return values.current_values[relation->oid] = value;
 }
 
 }  // namespace

@@ -10,8 +10,6 @@
 
 namespace tessera {
 
-class SequenceValueLog;
-
 // The values of one sequence that an event loop has reserved for its sessions. An index counts
 // increments from `base`.
 struct SequenceRange {
@@ -53,8 +51,6 @@ struct SessionSequenceValues {
     bool is_schema_checked = false;
   };
   ResolvedName resolved_name;
-  // Null unless the running statement can be replayed.
-  SequenceValueLog* log = nullptr;
 };
 
 }  // namespace tessera

@@ -14,7 +14,8 @@ void ShardState::apply_entry(std::string_view payload) {
   TESSERA_CHECK(entry.ParseFromArray(payload.data(), static_cast<int>(payload.size())),
                 "malformed log entry on shard {}", shard_id_);
   const TransactionId id = entry.transaction_id();
-  observe_timestamp(entry.timestamp());
+  // A SPILL entry changes no table, so its writer can still skip rereading the rows that it locks.
+  if (entry.kind() != proto::ShardEntry::SPILL) observe_timestamp(entry.timestamp());
   // A commit barrier can name any id that a client typed, so it does not prove that the id was
   // allocated.
   if (entry.kind() != proto::ShardEntry::COMMIT_BARRIER) {
@@ -51,6 +52,7 @@ void ShardState::apply_entry(std::string_view payload) {
     case proto::ShardEntry::ALLOCATE_ID_BLOCK:
       break;
     case proto::ShardEntry::SPILL:
+      environment_.clock.observe_timestamp(entry.timestamp());
       spills_.add_rows(entry);
       break;
     case proto::ShardEntry::MERGE_SPILL:
@@ -253,6 +255,9 @@ void ShardState::restore_state(std::string_view bytes) {
   decisions_.restore_state(state);
   increments_.restore_state(state);
   spills_.restore_state(state);
+  // New spill ids come from the clock.
+  for (const auto& [id, spill] : spills_.get_spills())
+    environment_.clock.observe_timestamp(id - make_spill_id(0));
 }
 
 }  // namespace tessera

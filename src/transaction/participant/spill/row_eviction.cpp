@@ -196,7 +196,6 @@ bool RowEviction::release_rows() {
   }
   if (rows.size() > kept_row_count_) return false;
   transaction_.spill->kept_memory_size = transaction_.get_memory_size();
-  transaction_.charge_memory(primary_.get_environment().store.get_transaction_memory());
   return true;
 }
 

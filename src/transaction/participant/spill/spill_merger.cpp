@@ -55,7 +55,7 @@ Task<> SpillMerger::merge_spill(SpillId id) {
     const Spill& spill = primary_.get_spills().get_spills().at(id);
     if (spill.relations.empty()) break;
     // A move must be able to catch up. The next primary continues the merge.
-    if (environment.store.is_overloaded() || primary_.is_draining() ||
+    if (environment.store.has_write_backlog() || primary_.is_draining() ||
         primary_.get_write_delay() > Duration::zero()) {
       co_await environment.loop.sleep_for(kOverloadPollInterval);
       continue;

@@ -114,7 +114,11 @@ Task<> SpillWriter::spill_rows() {
     }
     co_await evict_rows(targets);
   }
-  for (const RequestTarget* target : targets) context_.check_target(*target);
+  // A charge can also grow and fail, which must not interrupt the evictions.
+  for (const RequestTarget* target : targets) {
+    context_.check_target(*target);
+    target->transaction->charge_memory(context_.environment.store.get_transaction_memory());
+  }
   co_await enter_gates();
 }
 
@@ -165,7 +169,7 @@ Task<> SpillWriter::pace_entries(const RequestTarget& target) {
   if (can_wait() && target.primary->get_write_delay() > Duration::zero()) {
     co_await environment.loop.sleep_for(target.primary->reserve_write_slot());
   }
-  while (can_wait() && environment.store.is_overloaded()) {
+  while (can_wait() && environment.store.has_write_backlog()) {
     co_await environment.loop.sleep_for(kOverloadPollInterval);
   }
 }

@@ -1,0 +1,32 @@
+#include "coordinator/copy/prefetched_rows.h"
+
+namespace tessera {
+
+class PrefetchedRows::Reader final : public RowSource {
+ public:
+  explicit Reader(PrefetchedRows& rows) : rows_(rows) {}
+  Task<bool> read_rows(RowBatch& batch) override { return rows_.read_rows(batch); }
+
+ private:
+  PrefetchedRows& rows_;
+};
+
+Task<bool> PrefetchedRows::prefetch_batch() {
+  prefetched_batches_.emplace_back().reset_rows(column_count_);
+  has_more_input_ = co_await input_.read_rows(prefetched_batches_.back());
+  co_return has_more_input_;
+}
+
+std::unique_ptr<RowSource> PrefetchedRows::open_reader() { return std::make_unique<Reader>(*this); }
+
+Task<bool> PrefetchedRows::read_rows(RowBatch& batch) {
+  if (!prefetched_batches_.empty()) {
+    batch = std::move(prefetched_batches_.front());
+    prefetched_batches_.pop_front();
+  } else if (has_more_input_) {
+    has_more_input_ = co_await input_.read_rows(batch);
+  }
+  co_return has_more_input_ || !prefetched_batches_.empty();
+}
+
+}  // namespace tessera

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "sql/executor/operator.h"
+#include "sql/plan/session_services.h"
+
+namespace tessera {
+
+// Adds read-ahead to a RowSource.
+class PrefetchedRows {
+ public:
+  PrefetchedRows(RowSource& input, size_t column_count)
+      : input_(input), column_count_(column_count) {}
+
+  // Reads one batch ahead, into memory. Returns false at the end of the input.
+  Task<bool> prefetch_batch();
+  // Returns a source for the remaining rows, which must not outlive this object.
+  std::unique_ptr<RowSource> open_reader();
+
+ private:
+  class Reader;
+
+  Task<bool> read_rows(RowBatch& batch);
+
+  RowSource& input_;
+  const size_t column_count_;
+  bool has_more_input_ = true;
+  std::deque<RowBatch> prefetched_batches_;
+};
+
+}  // namespace tessera
