@@ -35,3 +35,27 @@ relation and the store's own filters replace it.
 - A worker of 256 MiB reached 268 MiB in a test with four merges per loop. Merges are now two per loop, and
   take memory from the caches.
 - `SPILL` entries raised the shard's newest timestamp, so the statement reread every row that it locked.
+
+## Measurements
+
+Single runs on one 32-core machine with a load average of 70 to 100. Four workers and a coordinator have
+256 MiB each, with 16 shards and 3 replicas. Rows have 120 bytes. The `UPDATE` starts right after the
+`INSERT`, so it includes that statement's merge. CPU time is the sum over all nodes.
+
+| Rows | Statement | Seconds | CPU seconds | `COMMIT`, ms | Peak RSS of a worker, of the coordinator |
+|---|---|---|---|---|---|
+| 1 million | `INSERT ... SELECT` | 6.3 | 20 | 70 | 113, 98 MiB |
+| 10 million | `INSERT ... SELECT` | 99 | 352 | 40 | 191, 103 MiB |
+| 1 million | `UPDATE` | 15 | 53 | 30 | 155, 83 MiB |
+| 10 million | `UPDATE` | 163 | 750 | 30 | 195, 73 MiB |
+
+Ten times the rows took 14 to 18 times the CPU time. Compaction was prominent in one profile, as for
+[rewrites](staged-rewrites.md). Before the rereads were removed and merges paused for the store's backlog, the
+large `UPDATE` took 287 s and 1,125 CPU seconds. In that run, a full scan beside the merge took a worker to
+267 MiB, above its budget. That scan has not been repeated.
+
+## Not built
+
+- The coordinator keeps the keys of pending foreign key checks and of deferrable unique constraints in memory.
+- A row keeps the write of every statement, because a worker does not know which of them a cursor needs.
+- Spills and merges do not yield to foreground traffic as loads do. The mix beside them was not measured.

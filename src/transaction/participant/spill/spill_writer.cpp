@@ -21,6 +21,18 @@ size_t get_growth(const ShardTransaction& transaction) {
   return transaction.spill ? size - std::min(size, transaction.spill->kept_memory_size) : size;
 }
 
+using Evictions = std::deque<std::pair<const RequestTarget*, RowEviction>>;
+
+// Releases the rows of all but the last `kept_count` evictions, and removes them.
+Task<> finish_evictions(EventLoop& loop, Evictions& evictions, size_t kept_count) {
+  for (; evictions.size() > kept_count; evictions.pop_front()) {
+    auto& [target, eviction] = evictions.front();
+    co_await target->primary->wait_until_applied(eviction.get_last_index());
+    while (target->transaction->commit.is_active() && !eviction.release_rows())
+      co_await loop.yield_thread();
+  }
+}
+
 }  // namespace
 
 bool is_memory_exhausted(const ShardEnvironment& environment, const ShardTransaction& transaction) {
@@ -126,39 +138,29 @@ Task<> SpillWriter::spill_rows() {
 // savepoint, and must then know which rows its spill has.
 Task<> SpillWriter::evict_rows(const Targets& targets) {
   EventLoop& loop = context_.environment.loop;
-  std::deque<RowEviction> evictions;
-  size_t finished_count = 0;
+  Evictions evictions;
   size_t unapplied_size = 0;
-  // Finishes the evictions of the shards before `end_index`.
-  const auto release_rows = [&](size_t end_index) -> Task<> {
-    for (; finished_count < end_index; ++finished_count, evictions.pop_front()) {
-      const RequestTarget& target = *targets[finished_count];
-      co_await target.primary->wait_until_applied(evictions.front().get_last_index());
-      while (target.transaction->commit.is_active() && !evictions.front().release_rows()) {
-        co_await loop.yield_thread();
-      }
-    }
-  };
-  for (size_t index = 0; index < targets.size(); ++index) {
-    const RequestTarget& target = *targets[index];
+  for (const RequestTarget* target_pointer : targets) {
+    const RequestTarget& target = *target_pointer;
     const CommitState& commit = target.transaction->commit;
     co_await pace_entries(target);
     if (!commit.is_active()) break;
-    evictions.emplace_back(*target.primary, *target.transaction);
+    RowEviction& eviction =
+        evictions.emplace_back(&target, RowEviction(*target.primary, *target.transaction)).second;
     while (commit.is_active()) {
-      const size_t byte_count = evictions.back().append_batch();
+      const size_t byte_count = eviction.append_batch();
       if (byte_count == 0) break;
       unapplied_size += byte_count;
       if (unapplied_size > kMaxUnappliedSize) {
         unapplied_size = 0;
-        co_await release_rows(index);
-        co_await target.primary->wait_until_applied(evictions.back().get_last_index());
+        co_await finish_evictions(loop, evictions, /*kept_count=*/1);
+        co_await target.primary->wait_until_applied(eviction.get_last_index());
       }
       co_await loop.yield_thread();
       co_await pace_entries(target);
     }
   }
-  co_await release_rows(finished_count + evictions.size());
+  co_await finish_evictions(loop, evictions, /*kept_count=*/0);
 }
 
 Task<> SpillWriter::pace_entries(const RequestTarget& target) {
