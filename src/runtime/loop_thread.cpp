@@ -34,6 +34,8 @@ constexpr int kWakeSignal = SIGURG;
 constexpr timespec kCheckInterval{.tv_nsec = 2'000'000};
 // Long computations often arrive together, so a new standby first checks without that delay.
 constexpr int kImmediateCheckCount = 200;
+// The kernel adds up the shares of threads, so many computations would together displace the loops.
+constexpr size_t kMaxWeightedThreadCount = 3;
 
 // Unlike swapcontext, this makes no system call.
 [[gnu::noinline]] void switch_stack(std::jmp_buf& saved_registers, std::jmp_buf& next_registers) {
@@ -124,12 +126,14 @@ void LoopThread::start_standby() {
 void LoopThread::run_standby() {
   set_current_thread_name("standby");
   const bool has_loop = watch_carrier();
+  ThreadPriority priority = ThreadPriority::kComputation;
   {
     const std::lock_guard lock(mutex_);
     standby_id_ = 0;
+    if (thread_count_ > kMaxWeightedThreadCount) priority = ThreadPriority::kIdle;
   }
   if (!has_loop) return;
-  set_thread_priority(carrier_id_, ThreadPriority::kComputation);
+  set_thread_priority(carrier_id_, priority);
   set_current_thread_name(thread_name_);
   carry_loop();
 }

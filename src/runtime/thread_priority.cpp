@@ -34,6 +34,8 @@ void set_thread_priority(pid_t thread_id, ThreadPriority priority) {
   SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, getpid())};
   if (priority == ThreadPriority::kLowLatency) {
     attributes.runtime = kLowLatencySliceNanoseconds;
+  } else if (priority == ThreadPriority::kIdle) {
+    attributes.policy = SCHED_IDLE;
   } else {
     attributes.policy = SCHED_BATCH;
     attributes.nice += priority == ThreadPriority::kBackground ? kBackgroundNiceIncrement

@@ -15,6 +15,8 @@ enum class ThreadPriority : uint8_t {
   kBackground,
   // Like kBackground, with a tenth of a contended core.
   kComputation,
+  // Runs almost only on a core that has nothing else to do.
+  kIdle,
 };
 
 // Applies to a thread of this process, and to the threads that it creates. A failure is ignored,
