@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "transaction/messages.pb.h"
+#include "worker/worker.h"
 
 namespace tessera {
 namespace {
@@ -31,6 +32,16 @@ void FaultInjector::add_process_faults() {
   add_fault_kind("crash", 5, [this](SimulatedProcess& process) { crash_process(process); });
   add_fault_kind("crash of all nodes", 1, [this](SimulatedProcess& /*process*/) {
     for (SimulatedProcess* each : cluster_.list_processes()) crash_process(*each);
+  });
+  // The process is killed at any step of it, or after it.
+  add_fault_kind("clean stop", 3, [this](SimulatedProcess& process) {
+    SimulatedCluster::WorkerNode& worker = find_worker_or_draw(process);
+    if (!worker.process.is_running() || worker.process.is_paused()) return;
+    worker.process.get_loop(0).spawn_task(worker.role->prepare_exit(ShutdownMode::kFast));
+    simulator_.schedule_event(simulator_.generate_duration(0ms, 100ms), [this, &worker] {
+      crash_process(worker.process);
+      if (!is_running_) cluster_.start_process(worker.process);
+    });
   });
   add_fault_kind("pause", 3, [this](SimulatedProcess& process) {
     process.pause_process();
