@@ -1,0 +1,66 @@
+# Why failovers and handovers were slow under load
+
+A handover took a few milliseconds per shard, yet SIGTERM raised the p99 to 371 ms. The figures are from
+`bench/cluster/latency_events.py` on 16 cores at about 75,000 transactions/s, one run each, with the CPU
+time of every thread sampled beside it.
+
+## The cause
+
+| Event | Served in successive 100 ms, thousands/s | Worker loops |
+|---|---|---|
+| Kill | 0, ..., 46, 51, 58, 67, 72, 84, 82, 83, 81, 109, 115 | 100% busy |
+| Pause of the same worker, on the same cluster afterwards | 0, 42, 113, 137 | Half idle |
+
+SIGTERM, a rejoin and a hung disk looked like the first row. The only difference of the second is that its
+new primaries had served those shards before. Followers cache no rows, and a miss fills up to 256 of them.
+So the remaining loops spent their first second on fills. The benchmark had hidden part of this, and now
+starts a new cluster for each event.
+
+The first guesses were the exiting process's flush and the 30 ms drain timeouts. The disk was quiet, and the
+backlog grew before the exit.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Followers cache rows too | Triples the cache's memory and write cost, all the time |
+| The target of a handover fills its cache first | Does not help a failover |
+| Always limit fills | A restarted or newly loaded cluster would reach its peak much later |
+| Limit fills to an eighth of the loop after a takeover | The other misses read only their own rows. Frequently read rows miss most often, and so enter first |
+
+A profile of a handover without load also showed about 0.25 ms per loop for each heartbeat and each map,
+of which there are hundreds per second. Both now visit only the shards that are changing. A rejoined worker
+has nothing cached, so it gets 8 shards back at a time instead of 48. These changes were measured only
+together.
+
+## A killed coordinator
+
+The generator assigned clients to its 6 threads and to the 2 coordinators by the same index. Three threads
+therefore lost all their clients, and their arrivals waited 1.3 s for logins. 256 concurrent SCRAM logins
+took 28 ms of client CPU time each on a busy machine, against 6.5 ms for one. Each thread now uses both
+coordinators. The server did not change.
+
+## Forty heavy statements
+
+Each endless expression gets a thread at nice 10, and the kernel adds up their weights: about 100 of them
+left the loops 60% of their cores. These runs had only the `ILIKE` statement, on 7 cores of a virtual machine.
+
+| Detached threads | Served share of the offered rate | With `sched_autogroup_enabled=0` |
+|---|---|---|
+| Nice 10 | 60% | 62% |
+| Nice 19 | | 72% |
+| `SCHED_IDLE` | 71% | 82%, 88% |
+
+All but the first detached threads of a loop now use `SCHED_IDLE`; those first ones must not starve on a
+saturated machine. With the three statements mixed, no policy made a difference, and a 50 ms time slice
+was worse. The target is missed by far. Even a sort without detached threads costs 14 to 22% of the offered
+rate, and throughput collapses whenever 40 statements start, since each begins in the foreground. Not
+built: one foreground allowance for all of them, and admission control for long statements.
+
+## A worker and the leading controller
+
+The standby waited 2 s for the lease, and then 1.5 s for the dead worker's first heartbeat. It now takes over
+after most workers have come to it for 400 ms, and accepts the probes' verdict on a worker that has not
+reported. In the simulation, the slowest transaction takes 0.6 s after a kill and 1.2 s after a power loss.
