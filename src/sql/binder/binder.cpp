@@ -31,6 +31,7 @@ BoundStatement finish_statement(StatementState& state, BoundStatement statement)
   statement.subqueries = std::move(state.subqueries);
   statement.ctes = std::move(state.ctes);
   statement.variable_count = state.variable_count;
+  statement.work_table_count = state.work_table_count;
   statement.depends_on_session = !state.builder.get_datetime_literals().empty();
   return statement;
 }

@@ -174,6 +174,7 @@ struct BoundStatement {
   BoundCommand node;
   std::vector<BoundCte> ctes;
   uint32_t variable_count = 0;
+  uint32_t work_table_count = 0;
   // Each one can use those before it.
   std::vector<BoundSubquery> subqueries;
   std::vector<ResultColumn> result_columns;

@@ -354,6 +354,14 @@ class NodeDescriber {
   std::string operator()(const RecursiveUnionNode& node) {
     return node.is_all ? "Recursive Union All" : "Recursive Union";
   }
+  std::string operator()(const PagedReadNode& node) {
+    add_property("Page Limit", {fmt::format("outer{}", node.limit_variable + 1)});
+    return "Paged Read";
+  }
+  std::string operator()(const ForEachChunkNode& /*node*/) {
+    columns_ = right_columns_;
+    return "For Each Chunk";
+  }
   std::string operator()(const WorkTableNode& node) {
     columns_ = list_numbered_columns(node.column_count);
     return "Work Table Scan";

@@ -115,6 +115,12 @@ class OperatorFactory {
   OperatorPtr operator()(const RecursiveUnionNode& /*recursion*/) {
     return create_recursive_union_operator(node_, context_);
   }
+  OperatorPtr operator()(const PagedReadNode& /*read*/) {
+    return create_paged_read_operator(node_, context_);
+  }
+  OperatorPtr operator()(const ForEachChunkNode& /*loop*/) {
+    return create_for_each_chunk_operator(node_, context_);
+  }
   OperatorPtr operator()(const WorkTableNode& table) {
     return create_work_table_operator(table, context_);
   }

@@ -25,6 +25,8 @@ class Operator {
   virtual Task<bool> read_batch(RowBatch& batch, size_t max_row_count) = 0;
   // Promises, before the first read_batch, that only the first `row_count` rows will be read.
   virtual void set_row_limit(uint64_t /*row_count*/) {}
+  // Before the first read_batch: lets a Gather send its request with the current variables.
+  virtual Task<> prefetch_rows() { co_return; }
 };
 
 using OperatorPtr = std::unique_ptr<Operator>;
@@ -76,6 +78,10 @@ OperatorPtr create_set_operator(const PlanNode& node, ExecutionContext& context)
 OperatorPtr create_recursive_union_operator(const PlanNode& node, ExecutionContext& context);
 OperatorPtr create_work_table_operator(const WorkTableNode& node, ExecutionContext& context);
 
+// incremental_operators.cpp. `node` has the operation of that name.
+OperatorPtr create_paged_read_operator(const PlanNode& node, ExecutionContext& context);
+OperatorPtr create_for_each_chunk_operator(const PlanNode& node, ExecutionContext& context);
+
 // window_operator.cpp
 OperatorPtr create_window_operator(const WindowNode& node, OperatorPtr input,
                                    ExecutionContext& context);
@@ -121,6 +127,10 @@ OperatorPtr create_increment_operator(const UpdateNode& node, const ScanNode& sc
 
 // gather_operators.cpp and routed_insert_operator.cpp. `node` has the operation of that name.
 OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context);
+// Whether `node` is a Gather that only reads one shard, of which kMaxPrefetchCount runs can be
+// open.
+bool can_prefetch_rows(const PlanNode& node);
+inline constexpr size_t kMaxPrefetchCount = 32;
 OperatorPtr create_keyed_gather_operator(const PlanNode& node, OperatorPtr input,
                                          ExecutionContext& context);
 OperatorPtr create_routed_lock_operator(const PlanNode& node, OperatorPtr input,

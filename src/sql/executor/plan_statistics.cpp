@@ -21,6 +21,7 @@ class MeasuringOperator final : public Operator {
   }
 
   void set_row_limit(uint64_t row_count) override { source_->set_row_limit(row_count); }
+  Task<> prefetch_rows() override { return source_->prefetch_rows(); }
 
  private:
   OperatorPtr source_;

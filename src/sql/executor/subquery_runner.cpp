@@ -1,6 +1,7 @@
 #include "sql/executor/subquery_runner.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "sql/executor/broadcast.h"
@@ -44,6 +45,52 @@ std::string encode_cache_key(uint32_t index, std::span<const Value> arguments) {
   return key;
 }
 
+// Appends the kSubplans that every evaluation of `node` evaluates.
+void collect_unconditional_subplans(const Expression& node,
+                                    std::vector<const Expression*>& subplans) {
+  using enum ExpressionKind;
+  if (!node.contains_kind(kSubplan)) return;
+  if (node.kind == kSubplan) return subplans.push_back(&node);
+  for (const ExpressionPtr& child : node.children) {
+    collect_unconditional_subplans(*child, subplans);
+    if (node.kind != kCall) break;
+  }
+}
+
+Task<Value> read_single_value(const Subquery& subquery, OperatorPtr root) {
+  const bool is_exists = subquery.kind == Subquery::Kind::kExists;
+  const size_t row_limit = is_exists ? 1 : 2;
+  root->set_row_limit(row_limit);
+  RowBatch batch;
+  Value value;
+  size_t row_count = 0;
+  for (bool has_more = true; has_more && row_count < row_limit;) {
+    has_more = co_await root->read_batch(batch, row_limit - row_count);
+    row_count += batch.get_row_count();
+    if (!is_exists && batch.get_row_count() > 0) value = batch.get_row(0)[0];
+  }
+  if (is_exists) co_return Value::from_bool(row_count > 0);
+  if (row_count > 1) {
+    throw SqlError(SqlState::kCardinalityViolation,
+                   "more than one row returned by a subquery used as an expression");
+  }
+  co_return value;
+}
+
+Task<Value> read_disjunction(OperatorPtr root) {
+  RowBatch batch;
+  Value result = Value::from_bool(false);
+  for (bool has_more = true; has_more;) {
+    has_more = co_await root->read_batch(batch, kBatchRowCount);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const Value& value = batch.get_row(index)[0];
+      if (value.is_true()) co_return value;
+      if (value.is_null()) result = Value();
+    }
+  }
+  co_return result;
+}
+
 }  // namespace
 
 Task<> SubqueryRunner::run_uncorrelated_subqueries() {
@@ -61,7 +108,7 @@ Task<> SubqueryRunner::run_uncorrelated_subqueries() {
       } else if (subquery.kind == Subquery::Kind::kBroadcast) {
         result.values = co_await read_broadcast_values(*subquery.root, context_);
       } else {
-        result.values.push_back(co_await read_single_value(subquery));
+        result.values.push_back(co_await read_result(subquery, open_subquery(subquery)));
       }
     } catch (const SqlError& error) {
       if (!is_data_error(error) || has_locking_subplan || can_take_locks(*subquery.root, plan)) {
@@ -81,56 +128,70 @@ const Value* SubqueryRunner::find_result(uint32_t index, std::span<const Value> 
 Task<Value> SubqueryRunner::run_subplan(uint32_t index, std::span<const Value> arguments) {
   co_await context_.yield_if_needed();
   const Subquery& subquery = context_.plan->subqueries[index];
-  for (size_t argument_index = 0; argument_index < arguments.size(); ++argument_index) {
-    context_.variables[subquery.variables[argument_index]] = arguments[argument_index];
-  }
-  Task<Value> reading = subquery.kind == Subquery::Kind::kAny ? read_disjunction(*subquery.root)
-                                                              : read_single_value(subquery);
-  Value result = co_await reading;
+  Value result = co_await read_result(subquery, open_subquery(subquery, arguments));
   if (subquery.is_cacheable && (arguments.empty() || cache_byte_count_ < kMaxCacheByteCount)) {
-    std::string key = encode_cache_key(index, arguments);
-    const size_t byte_count = sizeof(std::string) + key.size() + result.get_memory_size();
-    cache_byte_count_ += byte_count;
-    cache_memory_.reserve_bytes(byte_count);
-    cached_results_.emplace(std::move(key), result);
+    cache_result(encode_cache_key(index, arguments), result);
   }
   co_return result;
 }
 
-Task<Value> SubqueryRunner::read_single_value(const Subquery& subquery) {
-  const bool is_exists = subquery.kind == Subquery::Kind::kExists;
-  const size_t row_limit = is_exists ? 1 : 2;
-  const OperatorPtr root = create_operator(*subquery.root, context_);
-  root->set_row_limit(row_limit);
-  RowBatch batch;
-  Value value;
-  size_t row_count = 0;
-  for (bool has_more = true; has_more && row_count < row_limit;) {
-    has_more = co_await root->read_batch(batch, row_limit - row_count);
-    row_count += batch.get_row_count();
-    if (!is_exists && batch.get_row_count() > 0) value = batch.get_row(0)[0];
+Task<> SubqueryRunner::prefetch_results(const ExpressionList& expressions, const RowBatch& rows) {
+  std::vector<const Expression*> subplans;
+  for (const ExpressionPtr& expression : expressions) {
+    // Its effects must precede the subplans of later rows, and their errors.
+    if (expression->volatility == Volatility::kVolatile) co_return;
+    collect_unconditional_subplans(*expression, subplans);
   }
-  if (is_exists) co_return Value::from_bool(row_count > 0);
-  if (row_count > 1) {
-    throw SqlError(SqlState::kCardinalityViolation,
-                   "more than one row returned by a subquery used as an expression");
-  }
-  co_return value;
-}
-
-Task<Value> SubqueryRunner::read_disjunction(const PlanNode& node) {
-  const OperatorPtr root = create_operator(node, context_);
-  RowBatch batch;
-  Value result = Value::from_bool(false);
-  for (bool has_more = true; has_more;) {
-    has_more = co_await root->read_batch(batch, kBatchRowCount);
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const Value& value = batch.get_row(index)[0];
-      if (value.is_true()) co_return value;
-      if (value.is_null()) result = Value();
+  for (const Expression* subplan : subplans) {
+    const Subquery& subquery = context_.plan->subqueries[subplan->index];
+    if (subquery.is_cacheable && can_prefetch_rows(*subquery.root) &&
+        !has_operations(subplan->children) && !can_any_suspend(subplan->children) &&
+        !subplan->has_free_let_value) {
+      co_await prefetch_subplan(*subplan, rows);
     }
   }
-  co_return result;
+}
+
+Task<> SubqueryRunner::prefetch_subplan(const Expression& subplan, const RowBatch& rows) {
+  const Subquery& subquery = context_.plan->subqueries[subplan.index];
+  Row arguments(subplan.children.size());
+  for (size_t index = 0; index < rows.get_row_count() && cache_byte_count_ < kMaxCacheByteCount;) {
+    co_await context_.yield_if_needed();
+    // By the cache key.
+    std::map<std::string, OperatorPtr> runs;
+    for (; index < rows.get_row_count() && runs.size() < kMaxPrefetchCount; ++index) {
+      evaluate_expressions(subplan.children, rows.get_row(index), context_, arguments);
+      std::string key = encode_cache_key(subplan.index, arguments);
+      if (cached_results_.contains(key) || runs.contains(key)) continue;
+      OperatorPtr& root = runs[std::move(key)];
+      root = open_subquery(subquery, arguments);
+      co_await root->prefetch_rows();
+    }
+    for (auto& [key, root] : runs) {
+      const Value result = co_await read_result(subquery, std::move(root));
+      cache_result(key, result);
+    }
+  }
+}
+
+OperatorPtr SubqueryRunner::open_subquery(const Subquery& subquery,
+                                          std::span<const Value> arguments) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    context_.variables[subquery.variables[index]] = arguments[index];
+  }
+  return create_operator(*subquery.root, context_);
+}
+
+Task<Value> SubqueryRunner::read_result(const Subquery& subquery, OperatorPtr root) {
+  if (subquery.kind == Subquery::Kind::kAny) return read_disjunction(std::move(root));
+  return read_single_value(subquery, std::move(root));
+}
+
+void SubqueryRunner::cache_result(std::string key, const Value& result) {
+  const size_t byte_count = sizeof(std::string) + key.size() + result.get_memory_size();
+  cache_byte_count_ += byte_count;
+  cache_memory_.reserve_bytes(byte_count);
+  cached_results_.emplace(std::move(key), result);
 }
 
 Task<Row> SubqueryRunner::read_distinct_values(const PlanNode& node) {

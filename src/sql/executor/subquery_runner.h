@@ -19,10 +19,16 @@ class SubqueryRunner final : public SubplanRunner {
 
   const Value* find_result(uint32_t index, std::span<const Value> arguments) override;
   Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) override;
+  Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) override;
 
  private:
-  Task<Value> read_single_value(const Subquery& subquery);
-  Task<Value> read_disjunction(const PlanNode& node);
+  // `subplan` is a kSubplan over `rows`.
+  Task<> prefetch_subplan(const Expression& subplan, const RowBatch& rows);
+  // Sets the variables of `subquery` to `arguments`.
+  OperatorPtr open_subquery(const Subquery& subquery, std::span<const Value> arguments = {});
+  // `root` is the operator of `subquery`, which is not an IN or a broadcast.
+  static Task<Value> read_result(const Subquery& subquery, OperatorPtr root);
+  void cache_result(std::string key, const Value& result);
   // Returns the values in ascending order. Throws kBroadcastTooLarge if the fallback should run.
   Task<Row> read_distinct_values(const PlanNode& node);
 

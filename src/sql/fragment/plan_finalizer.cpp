@@ -49,7 +49,8 @@ class PlanFinalizer {
                                 (keyed_gather != nullptr && input == node.inputs[1]));
     }
     JoinDefinition* join = find_join(operation);
-    repeats_scans_ |= join != nullptr || std::holds_alternative<RecursiveUnionNode>(operation);
+    repeats_scans_ |= join != nullptr || std::holds_alternative<RecursiveUnionNode>(operation) ||
+                      std::holds_alternative<PagedReadNode>(operation);
     const bool can_await = std::holds_alternative<ValuesNode>(operation) ||
                            std::holds_alternative<FilterNode>(operation) ||
                            std::holds_alternative<ProjectNode>(operation);

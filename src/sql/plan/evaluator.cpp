@@ -224,8 +224,23 @@ class Evaluator {
     return call_log_->results[call_log_->next_index++];
   }
 
+  // Returns nullptr if the elements of `node`, a kOr or a kInList, must be tested one by one.
+  MembershipIndex* find_membership_index(const Expression& node) {
+    if (node.children.size() < MembershipIndex::kMinElementCount) return nullptr;
+    MembershipIndex& index =
+        context_.membership_indexes.try_emplace(&node, node, context_).first->second;
+    return index.get_operands().empty() ? nullptr : &index;
+  }
+
   [[gnu::noinline]] Value evaluate_connective(const Expression& node) {
     const bool deciding_value = node.kind == ExpressionKind::kOr;
+    if (MembershipIndex* index = deciding_value ? find_membership_index(node) : nullptr) {
+      Arguments operands;
+      for (const ExpressionPtr& operand : index->get_operands()) {
+        operands.push_back(evaluate_node(*operand));
+      }
+      return index->test_membership(operands);
+    }
     bool has_null = false;
     for (const ExpressionPtr& child : node.children) {
       const Value value = evaluate_node(*child);
@@ -275,6 +290,9 @@ class Evaluator {
     }
     if (!node.sorted_constants.empty()) return search_sorted_values(operand, node.sorted_constants);
     if (operand.is_null()) return {};
+    if (MembershipIndex* index = find_membership_index(node)) {
+      return index->test_membership({&operand, 1});
+    }
     bool has_null = false;
     for (const ExpressionPtr& child : std::span(node.children).subspan(1)) {
       Value element_storage;

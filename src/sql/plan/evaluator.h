@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -9,10 +10,13 @@
 #include "runtime/task.h"
 #include "sql/plan/array_comparison.h"
 #include "sql/plan/expression.h"
+#include "sql/plan/membership_index.h"
 #include "sql/plan/session_services.h"
 #include "types/comparison.h"
 
 namespace tessera {
+
+class RowBatch;
 
 // The order of compare_values, for standard algorithms.
 inline constexpr auto is_value_less = [](const Value& left, const Value& right) {
@@ -40,6 +44,9 @@ class SubplanRunner {
   // Returns the result if an earlier run has determined it, and otherwise nullptr.
   virtual const Value* find_result(uint32_t index, std::span<const Value> arguments) = 0;
   virtual Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) = 0;
+  // Runs subplans of `expressions` concurrently for `rows`, which are about to be evaluated.
+  // find_result then has their results.
+  virtual Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) = 0;
 };
 
 struct LongCall {};
@@ -55,6 +62,8 @@ struct EvaluationContext {
   // A function or cast whose arguments are large throws LongCall instead (see long_calls.h).
   bool rejects_long_calls = false;
   std::vector<SortedArray> sorted_arrays = {};
+  // Must be cleared when `parameters` change.
+  std::map<const Expression*, MembershipIndex> membership_indexes = {};
 };
 
 // `expression` has no session calls. Throws SqlError.

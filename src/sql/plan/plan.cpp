@@ -68,6 +68,7 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const JoinNode& join) { return join.output_columns.size(); },
           [](const LateralJoinNode& join) { return join.output_columns.size(); },
           [&](const KeyedGatherNode&) { return size_t{count_output_columns(*node.inputs[1])}; },
+          [&](const ForEachChunkNode&) { return size_t{count_output_columns(*node.inputs[1])}; },
           [&](const WindowNode& window) {
             return count_output_columns(*node.inputs[0]) + window.calls.size();
           },

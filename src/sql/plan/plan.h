@@ -35,7 +35,8 @@
 //                                Aggregate(partial) > Scan
 //     DISTINCT aggregates        Aggregate(complete) > Gather > Project > Scan
 //     FOR UPDATE                 Gather > Project > Lock > Scan
-//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > Sort > Gather > Project > Scan
+//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > PagedRead > Limit > Sort > Gather >
+//                                Project > Limit(partial) > Sort > Scan
 //   INSERT ... VALUES            RoutedInsert > Values
 //   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. FunctionScan)
 //   COPY FROM                    RoutedInsert > Project > CopySource
@@ -47,6 +48,8 @@
 //
 //   colocated join               Gather > Join > (Project > Scan, Project > Scan)
 //   any other join               Join > (Gather > Project > Scan, Gather > Project > Scan)
+//   join with ORDER BY, LIMIT    Limit > ForEachChunk > (PagedRead > the first table with ORDER BY
+//                                and LIMIT, Sort > Join > (WorkTable, Gather > Project > Scan))
 //   UPDATE ... FROM              KeyedGather > (Distinct > the join, Update > Scan)
 //
 // Session calls and subplans can be anywhere in a Values, Filter, Project or join condition on the
@@ -375,7 +378,8 @@ using PlanOperation =
                  LockNode, UpdateNode, DeleteNode, InsertNode, IndexTaskNode, GlobalEntriesNode,
                  RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
                  JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
-                 BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode>;
+                 BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode, PagedReadNode,
+                 ForEachChunkNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;

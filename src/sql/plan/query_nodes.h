@@ -81,6 +81,21 @@ struct WorkTableNode {
   uint32_t column_count = 0;
 };
 
+// Outputs all rows of a sorted input whose LIMIT is a variable, for a parent that probably needs
+// only the first ones. Each time that the parent has read all rows of a page, the input runs again
+// with a larger limit, and finally with NULL. The input must have the same rows in each run.
+struct PagedReadNode {
+  uint32_t limit_variable = 0;
+  // The least limit of the first run.
+  uint32_t min_row_count = 0;
+};
+
+// Divides its first input into consecutive chunks of growing size, as the parent requests rows.
+// Outputs the rows of its second input for each chunk, which a WorkTableNode in it reads.
+struct ForEachChunkNode {
+  uint32_t work_table_index = 0;
+};
+
 // The rows of a Subquery::Kind::kBroadcast, in a fragment.
 struct BroadcastScanNode {
   uint32_t subquery_index = 0;

@@ -15,31 +15,6 @@ bool is_uncorrelated(const ExpressionPtr& expression) {
   return is_movable(*expression) && !expression->contains_kind(ExpressionKind::kVariable);
 }
 
-// The join can aggregate groups that no outer row needs, so the arguments must be unable to fail.
-bool is_plain_aggregation(const BoundSubquery& subquery) {
-  const BoundSelect& select = subquery.select;
-  if (subquery.kind != Subquery::Kind::kScalar || subquery.is_volatile ||
-      !std::holds_alternative<BoundTable>(select.source) || !select.grouping ||
-      !select.grouping->group_keys.empty() || select.having || !select.windows.empty() ||
-      !select.set_returning_calls.empty() || select.limit || select.offset ||
-      !is_movable(*select.outputs[0])) {
-    return false;
-  }
-  return absl::c_all_of(select.grouping->aggregates, [](const AggregateCall& call) {
-    return (!call.filter || is_uncorrelated(call.filter)) &&
-           absl::c_all_of(call.arguments, [](const ExpressionPtr& argument) {
-             return find_plain_column(*argument) != nullptr;
-           });
-  });
-}
-
-// Returns the operand of `condition` that is a column which equals a value of the outer row.
-std::optional<size_t> find_key_operand(const Expression& condition) {
-  if (!is_equality_test(condition) || !is_movable(condition)) return std::nullopt;
-  const std::optional<size_t> index = find_tested_operand(condition);
-  return index && find_plain_column(*condition.children[*index]) != nullptr ? index : std::nullopt;
-}
-
 // Joins the groups for `subplan` to `source`, and returns the expression that replaces `subplan`.
 // Returns null, and changes nothing, if the subquery has other correlations than equalities.
 ExpressionPtr join_groups(const Expression& subplan, const BoundSubquery& subquery,
@@ -100,6 +75,24 @@ ExpressionPtr join_groups(const Expression& subplan, const BoundSubquery& subque
 }
 
 }  // namespace
+
+// The join can aggregate groups that no outer row needs, so the arguments must be unable to fail.
+bool is_plain_aggregation(const BoundSubquery& subquery) {
+  const BoundSelect& select = subquery.select;
+  if (subquery.kind != Subquery::Kind::kScalar || subquery.is_volatile ||
+      !std::holds_alternative<BoundTable>(select.source) || !select.grouping ||
+      !select.grouping->group_keys.empty() || select.having || !select.windows.empty() ||
+      !select.set_returning_calls.empty() || select.limit || select.offset ||
+      !is_movable(*select.outputs[0])) {
+    return false;
+  }
+  return absl::c_all_of(select.grouping->aggregates, [](const AggregateCall& call) {
+    return (!call.filter || is_uncorrelated(call.filter)) &&
+           absl::c_all_of(call.arguments, [](const ExpressionPtr& argument) {
+             return find_plain_column(*argument) != nullptr;
+           });
+  });
+}
 
 void decorrelate_aggregates(BoundSelect& select, PlanningContext& context) {
   if (context.subqueries.empty() || select.lock_policy) return;

@@ -9,4 +9,7 @@ namespace tessera {
 // subqueries stay in `context`, because other expressions can share them.
 void decorrelate_aggregates(BoundSelect& select, PlanningContext& context);
 
+// Whether `subquery` aggregates the columns of one table, as those subqueries must.
+bool is_plain_aggregation(const BoundSubquery& subquery);
+
 }  // namespace tessera

@@ -80,6 +80,11 @@ bool is_movable(const Expression& expression) {
   return expression.volatility != Volatility::kVolatile && !needs_coordinator(expression);
 }
 
+bool has_row_per_source_row(const BoundSelect& select) {
+  return !select.grouping && select.windows.empty() && select.set_returning_calls.empty() &&
+         !select.is_distinct && select.distinct_on.empty() && !select.lock_policy;
+}
+
 const Expression* find_plain_column(const Expression& expression) {
   if (expression.kind == ExpressionKind::kCast && expression.cast.is_identity()) {
     return find_plain_column(*expression.children[0]);
@@ -106,6 +111,12 @@ std::optional<size_t> find_tested_operand(const Expression& condition) {
     return 0;
   }
   return std::nullopt;
+}
+
+std::optional<size_t> find_key_operand(const Expression& condition) {
+  if (!is_equality_test(condition) || !is_movable(condition)) return std::nullopt;
+  const std::optional<size_t> index = find_tested_operand(condition);
+  return index && find_plain_column(*condition.children[*index]) != nullptr ? index : std::nullopt;
 }
 
 ExpressionList list_lookup_conditions(const ExpressionPtr& condition) {

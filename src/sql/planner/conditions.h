@@ -32,12 +32,17 @@ bool needs_coordinator(const Expression& expression);
 // Whether `expression` can be evaluated anywhere, and any number of times.
 bool is_movable(const Expression& expression);
 
+// Whether `select` computes one row from each row that passes its WHERE, and locks none.
+bool has_row_per_source_row(const BoundSelect& select);
+
 // Returns the kColumn that `expression` is, except for casts that keep its value, or nullptr.
 const Expression* find_plain_column(const Expression& expression);
 bool is_equality_test(const Expression& condition);
 // If `condition` compares its first operand, or its second, with row-independent values only,
 // returns the index of that operand.
 std::optional<size_t> find_tested_operand(const Expression& condition);
+// The same for an equality of a column with a row-independent value, such as a variable.
+std::optional<size_t> find_key_operand(const Expression& condition);
 // Returns the conjuncts of `condition` that qualify for VirtualTableNode::lookup_conditions.
 ExpressionList list_lookup_conditions(const ExpressionPtr& condition);
 // Whether `condition` cannot be TRUE if all columns of `item` are NULL.

@@ -255,8 +255,43 @@ JoinGraph::Member JoinGraph::take_best_member(bool postpones_references) {
       best_index = index;
     }
   }
-  Member member = std::move(members_[best_index]);
-  members_.erase(members_.begin() + best_index);
+  return take_member(best_index);
+}
+
+bool JoinGraph::has_key_prefix(const BoundFromItem& item) const {
+  std::vector<uint32_t> equated_columns;
+  for (const Condition& condition : conditions_) {
+    if (uses_only_item(condition.expression, item))
+      collect_equated_columns(*condition.expression, item, equated_columns);
+  }
+  const RelationDescriptor& table = *std::get<BoundTable>(item.source).relation;
+  if (rank_keys(table, equated_columns) == kSingleRow) return true;
+  if (table.is_hash_distributed())
+    return absl::c_linear_search(equated_columns, table.placement.distribution_column);
+  return !table.primary_key.empty() && absl::c_linear_search(equated_columns, table.primary_key[0]);
+}
+
+std::optional<JoinGraph::Member> JoinGraph::take_ordering_member(std::span<const SortKey> keys) {
+  std::optional<size_t> ordering_index;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    // A LATERAL item runs for each row anyway. Any other subquery would run for each chunk.
+    if (!member.bindings.empty()) continue;
+    if (!std::holds_alternative<BoundTable>(member.item->source)) return std::nullopt;
+    if (member.kind != JoinKind::kInner) continue;
+    const bool has_keys = absl::c_all_of(
+        keys, [&](const SortKey& key) { return uses_only_item(key.expression, *member.item); });
+    if (has_keys ? has_key_prefix(*member.item) : rank_member(member) <= kKeyPrefix)
+      return std::nullopt;
+    if (has_keys) ordering_index = index;
+  }
+  if (!ordering_index) return std::nullopt;
+  return take_member(*ordering_index);
+}
+
+JoinGraph::Member JoinGraph::take_member(size_t index) {
+  Member member = std::move(members_[index]);
+  members_.erase(members_.begin() + index);
   taken_items_.push_back(member.item);
   return member;
 }

@@ -39,6 +39,9 @@ class JoinGraph {
   // Removes the member that is expected to add the fewest rows to those taken so far.
   // With `postpones_references`, a reference table comes later if it can then be broadcast.
   Member take_best_member(bool postpones_references = false);
+  // Removes the table that has all columns of `keys`, as the first member, if joining its rows
+  // chunk by chunk is possible, and no member is expected to have only a few rows.
+  std::optional<Member> take_ordering_member(std::span<const SortKey> keys);
   // Removes the movable conditions whose columns are all in `item`.
   ExpressionList take_item_conditions(const BoundFromItem& item);
   // Removes the movable conditions over the members taken so far.
@@ -51,6 +54,9 @@ class JoinGraph {
   void add_item(BoundFromItem& item, ExpressionList& conditions);
   void add_member(JoinKind kind, BoundFromItem& item, ExpressionList conditions);
   void add_derived_conditions(ExpressionList& conditions);
+  Member take_member(size_t index);
+  // Whether the conditions on the table `item` limit it to a key prefix or to listed shards.
+  [[nodiscard]] bool has_key_prefix(const BoundFromItem& item) const;
   ExpressionList take_conditions(absl::FunctionRef<bool(const Condition&)> predicate);
   [[nodiscard]] bool is_available(uint32_t column_index) const;
   // Whether a distributed member exists, and no member has a key that `item` gives values for.

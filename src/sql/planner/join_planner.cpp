@@ -5,11 +5,16 @@
 #include "sql/binder/select_binder.h"
 #include "sql/executor/restrictions.h"
 #include "sql/planner/broadcasts.h"
+#include "sql/planner/correlated_lookups.h"
 #include "sql/planner/join_graph.h"
+#include "sql/planner/paging.h"
+#include "sql/planner/restrictions.h"
 #include "sql/planner/select_planner.h"
 
 namespace tessera {
 namespace {
+
+constexpr uint32_t kMinPageRowCount = 32;
 
 // A pipeline, and the index in the FROM clause of each of its columns.
 struct JoinedRows {
@@ -95,34 +100,126 @@ std::vector<uint32_t> define_pairs(JoinDefinition& join, const JoinedRows& left,
   return columns;
 }
 
+// Returns a query of the rows of `item` that pass `filters`. Appends the index in the FROM clause
+// of each of its columns to `columns`.
+BoundSelect project_item(BoundFromItem& item, ExpressionList filters, const ColumnSet& used_columns,
+                         std::vector<uint32_t>& columns) {
+  const int64_t offset = -int64_t{item.first_column};
+  ExpressionList outputs;
+  for (const auto& [index, column] : used_columns) {
+    if (!item.has_column(index)) continue;
+    columns.push_back(index);
+    outputs.push_back(shift_columns(column, offset));
+  }
+  BoundSelect select = project_source(std::move(item.source), std::move(outputs));
+  if (!filters.empty()) select.where = shift_columns(make_conjunction(std::move(filters)), offset);
+  return select;
+}
+
+ColumnSet list_later_columns(const JoinGraph& graph, ColumnSet used_columns) {
+  graph.collect_used_columns(used_columns);
+  return used_columns;
+}
+
+// Whether the tree `node` is known to output at most one row.
+bool has_one_row(const PlanNode& node) {
+  const PlanOperation& operation = node.operation;
+  if (const auto* scan = std::get_if<ScanNode>(&operation))
+    return selects_one_row(*scan->relation, scan->filter);
+  return (std::holds_alternative<ProjectNode>(operation) ||
+          std::holds_alternative<FilterNode>(operation) ||
+          std::holds_alternative<GatherNode>(operation)) &&
+         has_one_row(*node.inputs[0]);
+}
+
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  JoinPlanner(uint32_t column_count, PlanningContext& context, bool allows_broadcasts)
-      : next_column_(column_count), context_(context), allows_broadcasts_(allows_broadcasts) {}
+  JoinPlanner(PlanningContext& context, bool allows_broadcasts)
+      : context_(context), allows_broadcasts_(allows_broadcasts) {}
 
+  // Clears `limited_order`, the keys of an ORDER BY with a small LIMIT, if the result has that
+  // order.
+  Pipeline plan_source(BoundSource source, const ExpressionPtr& condition,
+                       const ExpressionUses& uses, std::vector<SortKey>& limited_order) {
+    if (auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
+      (*join)->has_own_numbering = false;
+    }
+    next_column_ = count_source_columns(source);
+    BoundFromItem root{.source = std::move(source), .column_count = next_column_};
+    ExpressionList conditions;
+    append_conjuncts(condition, conditions);
+    ColumnSet used_columns;
+    for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
+    JoinGraph graph(root, std::move(conditions), next_column_, context_);
+    const auto ordering_member =
+        limited_order.empty() ? std::nullopt : graph.take_ordering_member(limited_order);
+    JoinedRows rows = ordering_member
+                          ? plan_in_order(graph, *ordering_member->item,
+                                          std::exchange(limited_order, {}), used_columns)
+                          : plan_graph(graph, used_columns);
+    for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
+    return std::move(rows.pipeline);
+  }
+
+ private:
   JoinedRows plan_tree(BoundFromItem& root, ExpressionList conditions,
                        const ColumnSet& used_columns) {
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
-    const auto list_later_columns = [&] {
-      ColumnSet columns = used_columns;
-      graph.collect_used_columns(columns);
-      return columns;
-    };
+    return plan_graph(graph, used_columns);
+  }
+
+  JoinedRows plan_graph(JoinGraph& graph, const ColumnSet& used_columns) {
     BoundFromItem& first_item = *graph.take_best_member(allows_broadcasts_).item;
     ExpressionList filters = graph.take_item_conditions(first_item);
-    JoinedRows rows = plan_inner_member(first_item, std::move(filters), list_later_columns());
+    JoinedRows rows =
+        plan_inner_member(first_item, std::move(filters), list_later_columns(graph, used_columns));
+    return join_remaining_members(graph, std::move(rows), used_columns);
+  }
+
+  JoinedRows join_remaining_members(JoinGraph& graph, JoinedRows rows,
+                                    const ColumnSet& used_columns) {
     while (graph.has_members()) {
       JoinGraph::Member member = graph.take_best_member();
       if (member.kind == JoinKind::kInner) member.conditions = graph.take_available_conditions();
-      rows = join_member(std::move(rows), std::move(member), list_later_columns());
+      rows =
+          join_member(std::move(rows), std::move(member), list_later_columns(graph, used_columns));
       filter_rows(graph.take_available_conditions(), rows);
     }
     filter_rows(graph.take_remaining_conditions(), rows);
     return rows;
   }
 
- private:
+  // Reads `first_item` in the order of `keys`. A join does not keep the order of its rows, so each
+  // chunk of them is joined and sorted by itself.
+  JoinedRows plan_in_order(JoinGraph& graph, BoundFromItem& first_item, std::vector<SortKey> keys,
+                           const ColumnSet& used_columns) {
+    ExpressionList filters = graph.take_item_conditions(first_item);
+    std::vector<uint32_t> columns;
+    BoundSelect select = project_item(first_item, std::move(filters),
+                                      list_later_columns(graph, used_columns), columns);
+    for (const SortKey& key : keys) {
+      select.order_by.push_back(
+          {static_cast<uint32_t>(select.outputs.size()), key.is_descending, key.is_nulls_first});
+      select.outputs.push_back(shift_columns(key.expression, -int64_t{first_item.first_column}));
+    }
+    const PagedReadNode read{context_.variable_count++, kMinPageRowCount};
+    select.limit = make_page_limit(read.limit_variable);
+    std::vector<Pipeline> inputs;
+    inputs.push_back(plan_query(std::move(select), context_));
+    inputs[0].gather_rows();
+    inputs[0].add_operator(read);
+
+    const WorkTableNode chunk{context_.work_table_count++, static_cast<uint32_t>(columns.size())};
+    JoinedRows rows =
+        join_remaining_members(graph, {Pipeline(chunk), std::move(columns)}, used_columns);
+    for (SortKey& key : keys) key.expression = map_columns(key.expression, rows.columns);
+    rows.pipeline.add_operator(SortNode{std::move(keys)});
+    inputs.push_back(std::move(rows.pipeline));
+    return {Pipeline(ForEachChunkNode{chunk.work_table_index}, std::move(inputs)),
+            std::move(rows.columns)};
+  }
+
   JoinedRows plan_inner_member(BoundFromItem& item, ExpressionList filters,
                                const ColumnSet& used_columns) {
     if (BoundJoin* join = find_nested_join(item)) {
@@ -130,17 +227,8 @@ class JoinPlanner {
       filter_rows(std::move(filters), rows);
       return rows;
     }
-    const int64_t offset = -int64_t{item.first_column};
     std::vector<uint32_t> columns;
-    ExpressionList outputs;
-    for (const auto& [index, column] : used_columns) {
-      if (!item.has_column(index)) continue;
-      columns.push_back(index);
-      outputs.push_back(shift_columns(column, offset));
-    }
-    BoundSelect select = project_source(std::move(item.source), std::move(outputs));
-    if (!filters.empty())
-      select.where = shift_columns(make_conjunction(std::move(filters)), offset);
+    BoundSelect select = project_item(item, std::move(filters), used_columns, columns);
     return {plan_query(std::move(select), context_), std::move(columns)};
   }
 
@@ -157,8 +245,37 @@ class JoinPlanner {
                        used_columns);
   }
 
+  // Joins `lookup` instead of the LATERAL item of `member`, under new column indexes.
+  JoinedRows join_batched_lookup(JoinedRows left, const JoinGraph::Member& member,
+                                 BatchedLookup lookup, const ColumnSet& used_columns) {
+    const BoundFromItem& lateral_item = *member.item;
+    const uint32_t offset = lookup.item.first_column - lateral_item.first_column;
+    next_column_ += lookup.item.column_count;
+    const auto renumber_columns = [&](const ExpressionPtr& expression) {
+      return replace_columns(expression, [&](const Expression& column) {
+        return make_column(column.index + (lateral_item.has_column(column.index) ? offset : 0),
+                           column.type);
+      });
+    };
+    for (const ExpressionPtr& condition : member.conditions)
+      lookup.conditions.push_back(renumber_columns(condition));
+    ColumnSet columns;
+    for (const auto& [index, column] : used_columns)
+      collect_columns(renumber_columns(column), columns);
+    JoinedRows rows = join_member(
+        std::move(left),
+        {.kind = member.kind, .item = &lookup.item, .conditions = std::move(lookup.conditions)},
+        columns);
+    for (uint32_t& index : rows.columns) index -= lookup.item.has_column(index) ? offset : 0;
+    return rows;
+  }
+
   JoinedRows join_member(JoinedRows left, JoinGraph::Member member, const ColumnSet& used_columns) {
     BoundFromItem& item = *member.item;
+    if (!member.bindings.empty() && !has_one_row(left.pipeline.get_root())) {
+      if (auto lookup = batch_lateral_lookup(item.source, member.bindings, next_column_))
+        return join_batched_lookup(std::move(left), member, std::move(*lookup), used_columns);
+    }
     ExpressionList filters;
     std::erase_if(member.conditions, [&](const ExpressionPtr& condition) {
       if (condition->volatility == Volatility::kVolatile || !uses_only_item(condition, item)) {
@@ -217,7 +334,7 @@ class JoinPlanner {
         std::move(columns)};
   }
 
-  uint32_t next_column_;
+  uint32_t next_column_ = 0;
   PlanningContext& context_;
   bool allows_broadcasts_;
 };
@@ -225,20 +342,24 @@ class JoinPlanner {
 }  // namespace
 
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context, bool is_reduced) {
-  if (auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
-    (*join)->has_own_numbering = false;
-  }
-  const uint32_t column_count = count_source_columns(source);
-  BoundFromItem root{.source = std::move(source), .column_count = column_count};
-  ExpressionList conditions;
-  append_conjuncts(condition, conditions);
-  ColumnSet used_columns;
-  for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
-  JoinedRows rows = JoinPlanner(column_count, context, is_reduced && context.allows_broadcasts)
-                        .plan_tree(root, std::move(conditions), used_columns);
-  for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
-  return std::move(rows.pipeline);
+                    PlanningContext& context) {
+  std::vector<SortKey> no_order;
+  return JoinPlanner(context, /*allows_broadcasts=*/false)
+      .plan_source(std::move(source), condition, uses, no_order);
+}
+
+Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context) {
+  // Workers would send on only aggregates or the top rows, so broadcasts pay off.
+  const bool is_reduced =
+      select.grouping || select.is_distinct || (select.limit && !select.order_by.empty());
+  std::vector<SortKey> order = list_limited_order(select);
+  const bool has_limited_order = !order.empty();
+  Pipeline pipeline =
+      JoinPlanner(context, is_reduced && context.allows_broadcasts)
+          .plan_source(std::move(select.source), std::exchange(select.where, nullptr),
+                       list_source_uses(select), order);
+  if (has_limited_order && order.empty()) select.order_by.clear();
+  return pipeline;
 }
 
 }  // namespace tessera

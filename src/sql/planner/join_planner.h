@@ -8,8 +8,11 @@ namespace tessera {
 // Returns the rows of `source` that satisfy `condition`, which can be null. Subqueries that the
 // condition tests become joins where possible. `uses`, which are over the source's columns, are
 // changed to be over the result's.
-// `is_reduced`: workers would send on only aggregates or the top rows, so broadcasts pay off.
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context, bool is_reduced = false);
+                    PlanningContext& context);
+
+// The same for the FROM and WHERE clauses of `select`, which it removes. It also removes ORDER BY
+// if the rows have that order.
+Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context);
 
 }  // namespace tessera

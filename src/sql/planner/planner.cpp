@@ -6,6 +6,7 @@
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
 #include "sql/planner/access_paths.h"
+#include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/relocation.h"
@@ -26,6 +27,7 @@ template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
   if (!statement.from && !needs_keyed_scan(statement.where) &&
+      !can_split_disjunction(*statement.relation, statement.where) &&
       absl::c_none_of(assignments,
                       [](const auto& target) { return needs_keyed_scan(target.value); })) {
     PlanNodePtr scan =
@@ -176,7 +178,8 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
       std::ranges::any_of(statement.subqueries, &BoundSubquery::is_joinable);
   PlanningContext context{.subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
-                          .variable_count = statement.variable_count};
+                          .variable_count = statement.variable_count,
+                          .work_table_count = statement.work_table_count};
   context.allows_broadcasts = allows_broadcasts;
   context.locks_on_demand = is_cursor;
   context.is_decorrelated.resize(context.subqueries.size());

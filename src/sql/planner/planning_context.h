@@ -16,6 +16,7 @@ struct PlanningContext {
   // A subquery can then depend on variables that are not among its own.
   bool has_correlated_cte = false;
   uint32_t variable_count = 0;
+  uint32_t work_table_count = 0;
   // The key sets of joins are numbered after `subqueries`.
   uint32_t key_set_count = 0;
   bool allows_broadcasts = false;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/implication.h"
+#include "sql/executor/restrictions.h"
 
 namespace tessera {
 namespace {
@@ -134,6 +135,15 @@ class RestrictionBuilder {
   TypeId column_type_;
 };
 
+ColumnRestriction derive_column_restriction(const RelationDescriptor& table,
+                                            const ExpressionPtr& filter, uint32_t column_index) {
+  return derive_restriction(filter, *make_column(column_index, table.columns[column_index].type));
+}
+
+bool covers_all_rows(const IndexDescriptor& index) {
+  return index.state == IndexState::kValid && index.predicate.empty();
+}
+
 }  // namespace
 
 bool is_restricted(const ColumnRestriction& restriction) {
@@ -146,13 +156,42 @@ ColumnRestriction derive_restriction(const ExpressionPtr& filter, const Expressi
   return filter ? RestrictionBuilder(key).derive_restriction(*filter) : ColumnRestriction{};
 }
 
+std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
+                                              const ExpressionPtr& filter) {
+  const auto is_selective = [&](std::optional<uint32_t> column, bool has_order) {
+    if (!column || table.columns[*column].type.id == TypeId::kBool) return false;
+    const ColumnRestriction restriction = derive_column_restriction(table, filter, *column);
+    return is_equality(&restriction) ||
+           (has_order && restriction.lower_bound && restriction.upper_bound);
+  };
+  if (table.is_hash_distributed() && is_selective(table.placement.distribution_column, false))
+    return table.placement.distribution_column;
+  if (!table.primary_key.empty() && is_selective(table.primary_key[0], true))
+    return table.primary_key[0];
+  for (const IndexDescriptor& index : table.indexes) {
+    if (covers_all_rows(index) && is_selective(index.keys[0].column, true))
+      return index.keys[0].column;
+  }
+  return std::nullopt;
+}
+
+bool selects_one_row(const RelationDescriptor& table, const ExpressionPtr& filter) {
+  const auto has_one_value = [&](std::optional<uint32_t> column) {
+    return column && derive_column_restriction(table, filter, *column).equal_values.size() == 1;
+  };
+  return (!table.primary_key.empty() && absl::c_all_of(table.primary_key, has_one_value)) ||
+         absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
+           return covers_all_rows(index) && index.has_unique_entries() &&
+                  std::ranges::all_of(index.keys, has_one_value, &IndexKey::column);
+         });
+}
+
 ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, ExpressionPtr filter) {
   ScanNode scan{.relation = std::move(relation), .filter = std::move(filter)};
   if (scan.filter == nullptr) return scan;
   const RelationDescriptor& table = *scan.relation;
   const auto restrict_column = [&](uint32_t index) {
-    ColumnRestriction restriction =
-        derive_restriction(scan.filter, *make_column(index, table.columns[index].type));
+    ColumnRestriction restriction = derive_column_restriction(table, scan.filter, index);
     if (is_restricted(restriction)) scan.restrictions.push_back(std::move(restriction));
   };
   scan.restrictions.reserve(table.primary_key.size());

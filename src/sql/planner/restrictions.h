@@ -14,4 +14,11 @@ ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, Expressi
 ColumnRestriction derive_restriction(const ExpressionPtr& filter, const Expression& key);
 bool is_restricted(const ColumnRestriction& restriction);
 
+// Returns the distribution column, or the first column of the primary key or of an index, that
+// `filter` limits to listed values or to a closed range, if there is one.
+std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
+                                              const ExpressionPtr& filter);
+// Whether `filter` gives one value for each column of a unique key.
+bool selects_one_row(const RelationDescriptor& table, const ExpressionPtr& filter);
+
 }  // namespace tessera

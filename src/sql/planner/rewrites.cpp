@@ -17,9 +17,7 @@ constexpr uint32_t kMaxExpandedConditionNodeCount = 256;
 bool has_row_limit(const BoundSelect& select) { return select.limit || select.offset; }
 
 bool only_filters_and_projects(const BoundSelect& select) {
-  return !select.grouping && select.windows.empty() && select.set_returning_calls.empty() &&
-         !select.is_distinct && select.order_by.empty() && !select.lock_policy &&
-         !has_row_limit(select);
+  return has_row_per_source_row(select) && select.order_by.empty() && !has_row_limit(select);
 }
 
 bool can_copy(const ExpressionPtr& output) {

@@ -3,9 +3,11 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
-#include "sql/planner/aggregate_decorrelation.h"
+#include "sql/planner/correlated_lookups.h"
+#include "sql/planner/disjunctions.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
 
@@ -13,6 +15,9 @@ namespace tessera {
 namespace {
 
 using Location = Pipeline::Location;
+
+// The first page of a locking query has room for the rows that other consumers of a queue hold.
+constexpr uint32_t kMinLockedPageRowCount = 128;
 
 [[noreturn]] void throw_unsupported_locking(std::string_view construct) {
   throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE with {} is not supported", construct);
@@ -90,6 +95,7 @@ class SelectPlanner {
  public:
   SelectPlanner(BoundSelect& select, PlanningContext& context)
       : select_(select),
+        context_(context),
         locks_on_demand_(std::exchange(context.locks_on_demand, false)),
         pipeline_(plan_source(select, context, locks_on_demand_)) {}
 
@@ -136,12 +142,8 @@ class SelectPlanner {
       select.lock_policy.reset();
       return pipeline;
     }
-    if (is_join || has_subquery_test(select.where, context)) {
-      return plan_joins(std::move(select.source), std::exchange(select.where, nullptr),
-                        list_source_uses(select), context,
-                        /*is_reduced=*/select.grouping || select.is_distinct ||
-                            (select.limit && !select.order_by.empty()));
-    }
+    if (is_join || has_subquery_test(select.where, context))
+      return plan_query_joins(select, context);
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = std::move(select.where);
       select.where = split_coordinator_conjuncts(filter);
@@ -405,9 +407,23 @@ class SelectPlanner {
     ExpressionPtr key_column = make_column(column_count + 1, TypeId::kBytea);
     ExpressionUses uses = {&shard_column, &key_column};
     for (SortKey& key : keys) uses.push_back(&key.expression);
+    // Rows can be skipped or stop matching, so the workers cannot apply LIMIT itself.
+    const bool is_paged =
+        has_small_limit(select_) && (!scan.filter || is_movable(*scan.filter)) &&
+        absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
+    const uint32_t limit_variable = is_paged ? context_.variable_count++ : 0;
+    const ExpressionPtr page_limit = make_page_limit(limit_variable);
+    if (is_paged) {
+      add_sort(keys);
+      pipeline_.add_operator(LimitNode{.count = page_limit, .is_partial = true});
+    }
     pipeline_.compute_uses(uses);
     pipeline_.gather_rows();
     add_sort(std::move(keys));
+    if (is_paged) {
+      pipeline_.add_operator(LimitNode{.count = page_limit});
+      pipeline_.add_operator(PagedReadNode{limit_variable, kMinLockedPageRowCount});
+    }
     pipeline_.add_operator(RoutedLockNode{.relation = scan.relation,
                                           .filter = scan.filter,
                                           .shard_column = shard_column->index,
@@ -416,6 +432,7 @@ class SelectPlanner {
   }
 
   BoundSelect& select_;
+  PlanningContext& context_;
   bool locks_on_demand_;
   Pipeline pipeline_;
 };
@@ -424,7 +441,8 @@ class SelectPlanner {
 
 Pipeline plan_query(BoundSelect select, PlanningContext& context) {
   merge_simple_subqueries(select, context);
-  decorrelate_aggregates(select, context);
+  join_lookup_subqueries(select, context);
+  split_disjunction(select);
   return SelectPlanner(select, context).plan_clauses();
 }
 

@@ -19,7 +19,7 @@ std::string format_shape(const PlanNode& node) {
       "IndexTask",      "GlobalEntries", "Relocate",      "Gather",      "RoutedInsert",
       "RoutedLock",     "KeyedGather",   "Join",          "LateralJoin", "SetOperation",
       "RecursiveUnion", "WorkTable",     "BroadcastScan", "CteScan",     "Window",
-      "ProjectSet"};
+      "ProjectSet",     "PagedRead",     "ForEachChunk"};
   static_assert(std::size(kNames) == std::variant_size_v<PlanOperation>);
   const std::string name(kNames[node.operation.index()]);
   return node.inputs.empty() ? name : name + " " + format_shape(*node.inputs[0]);
@@ -71,7 +71,7 @@ TEST_F(Planner, RunsOperatorsOnWorkersWherePossible) {
       {"SELECT c FROM t WHERE a = 1 ORDER BY c LIMIT 1 FOR UPDATE",
        "Gather Project Limit Lock Sort Scan"},
       {"SELECT c FROM t ORDER BY c LIMIT 1 FOR UPDATE",
-       "Project Limit RoutedLock Sort Gather Project Scan"},
+       "Project Limit RoutedLock PagedRead Limit Sort Gather Project Limit Sort Scan"},
       {"SELECT pg_sleep(b) FROM t WHERE a = 1", "Project Gather Project Scan"},
       {"SELECT current_user, b FROM t WHERE a = 1", "Gather Project Scan"},
       {"INSERT INTO t VALUES (1, 1)", "RoutedInsert Values"},

@@ -20,7 +20,10 @@ class BufferedInput {
   [[nodiscard]] bool has_ended() const { return source_ == nullptr; }
   [[nodiscard]] bool has_next_row() const { return next_index_ < rows_.get_row_count(); }
   [[nodiscard]] bool is_exhausted() const { return has_ended() && !has_next_row(); }
-  [[nodiscard]] std::span<const Value> get_next_row() const { return rows_.get_row(next_index_); }
+  [[nodiscard]] size_t count_remaining_rows() const { return rows_.get_row_count() - next_index_; }
+  [[nodiscard]] std::span<const Value> get_next_row(size_t offset = 0) const {
+    return rows_.get_row(next_index_ + offset);
+  }
   [[nodiscard]] bool should_spill() const { return memory_.should_spill(); }
   void skip_row() { ++next_index_; }
 

@@ -1,6 +1,7 @@
 // Coordinator operators that read rows from shards.
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <limits>
 #include <utility>
@@ -16,6 +17,13 @@ namespace tessera {
 
 namespace {
 
+std::vector<ShardInput> list_shard_inputs(absl::btree_map<ShardId, std::string> data_by_shard) {
+  std::vector<ShardInput> inputs;
+  inputs.reserve(data_by_shard.size());
+  for (auto& [shard_id, data] : data_by_shard) inputs.push_back({shard_id, std::move(data)});
+  return inputs;
+}
+
 class GatherOperator final : public Operator {
  public:
   GatherOperator(const PlanNode& node, ExecutionContext& context)
@@ -24,25 +32,29 @@ class GatherOperator final : public Operator {
         column_count_(count_output_columns(node)),
         queue_charge_(context) {}
 
+  Task<> prefetch_rows() override {
+    const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
+    ShardList shard_ids;
+    co_await ComputationStep(context_,
+                             [&] { shard_ids = select_shards(*find_scan(node_), context_); });
+    // With several cursors, the statement has acquired its snapshot before this operator.
+    if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
+      co_await acquire_statement_snapshot(shard_ids, context_);
+    }
+    std::vector<ShardInput> shards(shard_ids.size());
+    for (size_t index = 0; index < shards.size(); ++index) {
+      shards[index].shard_id = shard_ids[index];
+    }
+    stream_ = send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
+  }
+
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
     if (stream_) {
       // A request that takes locks can have committed, and a cancellation would hide that.
       if (decoder_.has_rows() && !fragment.takes_locks) co_await context_.yield_if_needed();
     } else {
-      ShardList shard_ids;
-      co_await ComputationStep(context_,
-                               [&] { shard_ids = select_shards(*find_scan(node_), context_); });
-      // With several cursors, the statement has acquired its snapshot before this operator.
-      if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
-        co_await acquire_statement_snapshot(shard_ids, context_);
-      }
-      std::vector<ShardInput> shards(shard_ids.size());
-      for (size_t index = 0; index < shards.size(); ++index) {
-        shards[index].shard_id = shard_ids[index];
-      }
-      stream_ =
-          send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
+      co_await prefetch_rows();
     }
     batch.reset_rows(column_count_);
     while (!decoder_.has_rows()) {
@@ -68,7 +80,8 @@ class GatherOperator final : public Operator {
 };
 
 // Applications order their locks with ORDER BY to avoid deadlocks, so requests are sent one at a
-// time, each for consecutive input rows of one shard.
+// time, each for consecutive input rows of one shard. SKIP LOCKED does not wait, so it locks all
+// the rows that the parent requests at once.
 class RoutedLockOperator final : public Operator {
  public:
   RoutedLockOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
@@ -84,28 +97,59 @@ class RoutedLockOperator final : public Operator {
     }
     batch.reset_rows(count_output_columns(node_));
     if (next_index_ < input_rows_.get_row_count()) {
+      const size_t first_index = next_index_;
+      std::vector<ShardInput> shards = take_keys(max_row_count);
+      const bool has_several_shards = shards.size() > 1;
       const std::unique_ptr<ShardStream> stream = send_fragment(
-          node_, lock_.fragment, {take_keys(max_row_count)}, /*is_last_request=*/false, context_);
+          node_, lock_.fragment, std::move(shards), /*is_last_request=*/false, context_);
       while (co_await stream->read_batch(decoder_.get_buffer())) {
         decoder_.start_batch(context_);
         decoder_.decode_rows(batch, max_row_count);
       }
+      if (has_several_shards) restore_input_order(first_index, batch);
     }
     co_return has_more_input_ || next_index_ < input_rows_.get_row_count();
   }
 
  private:
-  [[nodiscard]] ShardId get_next_shard() const {
-    return static_cast<ShardId>(input_rows_.get_row(next_index_)[lock_.shard_column].get_integer());
+  [[nodiscard]] ShardId get_input_shard(size_t index) const {
+    return static_cast<ShardId>(input_rows_.get_row(index)[lock_.shard_column].get_integer());
   }
 
-  ShardInput take_keys(size_t max_row_count) {
-    ShardInput input{.shard_id = get_next_shard()};
+  std::vector<ShardInput> take_keys(size_t max_row_count) {
+    const bool can_wait = lock_.policy.wait_policy != LockWaitPolicy::kSkipLocked;
     const size_t end_index = std::min(input_rows_.get_row_count(), next_index_ + max_row_count);
-    while (next_index_ < end_index && get_next_shard() == input.shard_id) {
-      encode_value(input_rows_.get_row(next_index_++)[lock_.key_column], input.data);
+    const ShardId first_shard_id = get_input_shard(next_index_);
+    absl::btree_map<ShardId, std::string> data_by_shard;
+    for (; next_index_ < end_index; ++next_index_) {
+      const ShardId shard_id = get_input_shard(next_index_);
+      if (can_wait && shard_id != first_shard_id) break;
+      encode_value(input_rows_.get_row(next_index_)[lock_.key_column], data_by_shard[shard_id]);
     }
-    return input;
+    return list_shard_inputs(std::move(data_by_shard));
+  }
+
+  // `batch` has the results for the input rows from `first_index` on. A row whose key has been
+  // updated concurrently comes last.
+  void restore_input_order(size_t first_index, RowBatch& batch) const {
+    absl::flat_hash_map<std::pair<ShardId, std::string_view>, size_t> input_indexes;
+    for (size_t index = first_index; index < next_index_; ++index) {
+      const std::string_view key = input_rows_.get_row(index)[lock_.key_column].get_string();
+      input_indexes.try_emplace({get_input_shard(index), key}, index);
+    }
+    // The input index and the index in `batch`.
+    std::vector<std::pair<size_t, size_t>> order;
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<const Value> row = batch.get_row(index);
+      const auto entry = input_indexes.find({get_scanned_shard(row), get_scanned_key(row)});
+      order.emplace_back(entry == input_indexes.end() ? next_index_ : entry->second, index);
+    }
+    std::ranges::sort(order);
+    RowBatch rows = std::exchange(batch, {});
+    batch.reset_rows(rows.get_column_count());
+    for (const auto& [input_index, index] : order) {
+      std::ranges::move(rows.get_row(index), batch.append_row().begin());
+    }
   }
 
   const PlanNode& node_;
@@ -161,9 +205,7 @@ class KeyedGatherOperator final : public Operator {
       byte_count += get_row_memory_size(row);
       input_.skip_row();
     }
-    std::vector<ShardInput> inputs;
-    for (auto& [shard_id, data] : data_by_shard) inputs.push_back({shard_id, std::move(data)});
-    return inputs;
+    return list_shard_inputs(std::move(data_by_shard));
   }
 
   // The request takes locks, so it is read to its end.
@@ -195,6 +237,12 @@ class KeyedGatherOperator final : public Operator {
 
 OperatorPtr create_gather_operator(const PlanNode& node, ExecutionContext& context) {
   return std::make_unique<GatherOperator>(node, context);
+}
+
+bool can_prefetch_rows(const PlanNode& node) {
+  const auto* gather = std::get_if<GatherNode>(&node.operation);
+  return gather != nullptr && !gather->fragment.takes_locks &&
+         is_single_shard_scan(*find_scan(node));
 }
 
 OperatorPtr create_keyed_gather_operator(const PlanNode& node, OperatorPtr input,

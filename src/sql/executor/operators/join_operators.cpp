@@ -1,6 +1,7 @@
 // Operators that join two inputs.
 
 #include <algorithm>
+#include <deque>
 #include <limits>
 #include <optional>
 #include <utility>
@@ -9,7 +10,9 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/operators/join_hash_table.h"
+#include "sql/executor/restrictions.h"
 #include "sql/executor/spill/row_spool.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 
@@ -397,12 +400,9 @@ class LateralJoinOperator final : public Operator {
     if (!left_.has_next_row()) co_return !left_.has_ended();
     const std::span<const Value> left = left_.get_next_row();
     if (!right_) {
-      co_await ComputationStep(context_, [&] {
-        for (const auto& [variable_index, value] : join_.bindings) {
-          context_.variables[variable_index] = evaluate_expression(*value, left, context_);
-        }
-      });
-      right_ = create_operator(*node_.inputs[1], context_);
+      co_await open_right_inputs();
+      right_ = std::move(next_right_inputs_.front());
+      next_right_inputs_.pop_front();
       has_match_ = false;
     }
     bool has_more = co_await right_->read_batch(right_rows_, max_row_count);
@@ -427,13 +427,47 @@ class LateralJoinOperator final : public Operator {
   }
 
  private:
+  // A LIMIT can end the join before a prefetched row, so sending its request must not fail.
+  [[nodiscard]] bool can_prefetch_right() const {
+    const PlanNode& right = *node_.inputs[1];
+    if (!can_prefetch_rows(right)) return false;
+    const auto is_plain = [](const ExpressionPtr& value) {
+      return value->children.empty() || (value->kind == ExpressionKind::kCast &&
+                                         value->cast.is_identity() && value->node_count == 2);
+    };
+    const ScanNode& scan = *find_scan(right);
+    return std::ranges::all_of(join_.bindings, is_plain, &VariableBinding::value) &&
+           (!scan.relation->is_hash_distributed() ||
+            is_plain(find_restriction(scan, scan.relation->placement.distribution_column)
+                         ->equal_values[0]));
+  }
+
+  // For the next left row, and if possible for those after it.
+  Task<> open_right_inputs() {
+    const size_t input_count =
+        can_prefetch_ ? std::min(kMaxPrefetchCount, left_.count_remaining_rows()) : 1;
+    while (next_right_inputs_.size() < input_count) {
+      const std::span<const Value> left = left_.get_next_row(next_right_inputs_.size());
+      co_await ComputationStep(context_, [&] {
+        for (const auto& [variable_index, value] : join_.bindings) {
+          context_.variables[variable_index] = evaluate_expression(*value, left, context_);
+        }
+      });
+      next_right_inputs_.push_back(create_operator(*node_.inputs[1], context_));
+      if (can_prefetch_) co_await next_right_inputs_.back()->prefetch_rows();
+    }
+  }
+
   const PlanNode& node_;
   const LateralJoinNode& join_;
+  const bool can_prefetch_ = can_prefetch_right();
   ExecutionContext& context_;
   RowPairing pairing_;
   BufferedInput left_;
   // For the current left row.
   OperatorPtr right_;
+  // For the left rows that follow it.
+  std::deque<OperatorPtr> next_right_inputs_;
   RowBatch right_rows_;
   bool has_match_ = false;
 };

@@ -76,6 +76,7 @@ class ScanOperator final : public Operator {
               .is_single_key = true}});
         for (const uint32_t index : node_.input_variables) {
           context_.parameters[index] = decode_value(input_keys_);
+          context_.membership_indexes.clear();
         }
         break;
       }

@@ -14,6 +14,12 @@ namespace tessera {
 
 namespace {
 
+Task<> prefetch_subplans(const ExpressionList& expressions, const RowBatch& rows,
+                         ExecutionContext& context) {
+  if (context.subplan_runner == nullptr || rows.get_row_count() < 2) co_return;
+  co_await context.subplan_runner->prefetch_results(expressions, rows);
+}
+
 class FilterOperator final : public Operator {
  public:
   FilterOperator(const FilterNode& node, OperatorPtr input, ExecutionContext& context)
@@ -23,6 +29,8 @@ class FilterOperator final : public Operator {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
     size_t kept_count = 0;
     if (condition_->can_suspend()) {
+      const ExpressionList conditions = {condition_};
+      co_await prefetch_subplans(conditions, batch, context_);
       for (size_t index = 0; index < batch.get_row_count(); ++index) {
         const Value result =
             co_await evaluate_session_expression(*condition_, batch.get_row(index), context_);
@@ -59,6 +67,8 @@ class ProjectOperator final : public Operator {
     if (next_index_ == input_rows_.get_row_count()) {
       next_index_ = 0;
       has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
+      if (can_any_suspend(expressions_))
+        co_await prefetch_subplans(expressions_, input_rows_, context_);
     } else {
       co_await context_.yield_if_needed();
     }
