@@ -54,7 +54,10 @@ class OperatorFactory {
   OperatorPtr operator()(const LimitNode& /*limit*/) {
     return create_limit_operator(node_, create_input(), context_);
   }
-  OperatorPtr operator()(const LockNode& lock) { return create_locked_input(lock.policy); }
+  OperatorPtr operator()(const LockNode& lock) {
+    if (lock.policy.wait_policy == LockWaitPolicy::kNoWait) context_.access->limit_commit_waits();
+    return create_locked_input(lock.policy);
+  }
   OperatorPtr operator()(const UpdateNode& update) {
     if (update.escrow) {
       return add_returning(update.returning,

@@ -169,9 +169,7 @@ class LockOperator final : public Operator {
  public:
   LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
                ExecutionContext& context)
-      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {
-    if (policy.wait_policy == LockWaitPolicy::kNoWait) context.access->limit_commit_waits();
-  }
+      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
