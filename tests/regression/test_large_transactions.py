@@ -61,3 +61,12 @@ def test_crash_keeps_only_the_committed_transaction(cluster):
     session = cluster.open_session()
     assert retry_query(session, SUMMARY_QUERY, 30).rows == [(ROW_COUNT, ID_SUM + ROW_COUNT)]
     assert retry_query(session, "INSERT INTO orders VALUES (-1)", 30).sqlstate is None
+
+
+@pytest.mark.cluster_options(memory_mib=2048)
+def test_key_of_nearly_the_maximum_row_size(cluster):
+    """A merge of its index entry, with the key as both bounds, would not fit in a log entry."""
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE)")
+    session.run_query("INSERT INTO notes VALUES (1, repeat('x', 30000000))")
+    assert session.run_query("DELETE FROM notes RETURNING length(body)") == [(30_000_000,)]

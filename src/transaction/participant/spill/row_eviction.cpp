@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/plan/shard_access.h"
+#include "transaction/participant/spill/spill_scan.h"
 
 namespace tessera {
 namespace {
@@ -76,7 +77,7 @@ bool RowEviction::can_evict(const RowTable::value_type& row) const {
        (entry.escrow && entry.escrow->has_increment(transaction_.id)));
   return row_id.first != kAdvisoryLockRelationId && !has_increment && !entry.lock.has_waiters() &&
          entry.provisional_versions.empty() && !window_locks_.contains(&entry.lock) &&
-         entry.writes.size() <= kMaxWriteCount &&
+         row_id.second.size() <= kMaxSpilledKeySize && entry.writes.size() <= kMaxWriteCount &&
          count_written_bytes(transaction_, row) <= kMaxRowSize;
 }
 

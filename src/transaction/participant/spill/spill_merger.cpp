@@ -70,6 +70,9 @@ Task<> SpillMerger::merge_spill(SpillId id) {
 
 Task<> SpillMerger::merge_range(RelationId relation_id, KeyRange range) {
   const auto self = primary_.shared_from_this();
+  // A query can supply a start of any size. No key or bound of a spill is between it and this
+  // prefix.
+  range.start.resize(std::min(range.start.size(), kMaxSpilledKeySize + 1));
   while (!primary_.is_stopped()) {
     SpillId id = 0;
     std::optional<KeyRange> written_range;

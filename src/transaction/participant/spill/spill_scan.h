@@ -6,6 +6,10 @@
 
 namespace tessera {
 
+// A row with a longer key stays in memory. Keys are repeated in log entries, and bound the ranges
+// in the shard's saved state.
+inline constexpr size_t kMaxSpilledKeySize = size_t{16} << 10;
+
 struct SpillScan {
   // In key order, with their undone changes.
   std::vector<proto::SpilledRow> rows;
