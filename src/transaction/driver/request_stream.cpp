@@ -118,8 +118,9 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
 void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
-  const bool holds_other_locks =
-      !transaction.participants.empty() || shard_count_ > 1 || session_.lock_group;
+  // A lock group outlives its other members.
+  const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1 ||
+                                 (session_.lock_group && session_.lock_group->members.size() > 1);
   std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
   PeerGroups<CallPointer> groups;
