@@ -62,6 +62,11 @@ bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
   return entry ? entry->kind == RelationKind::kTable : key.schema.empty() && key.database_oid != 0;
 }
 
+// Whether `key` is that of a database, a schema or the roles.
+bool is_authorization_key(const CatalogKey& key) {
+  return key.schema.empty() || key.schema == "pg_catalog";
+}
+
 // Returns the kIndex entries of `table`.
 CatalogStore::Changes list_index_entries(const RelationDescriptor& table) {
   CatalogStore::Changes entries;
@@ -138,7 +143,8 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
       const bool is_recent = now - cached->read_time < kUncheckedEntryLifetime;
-      return is_recent || is_checked_by_shards(key, cached->descriptor) || is_unavailable()
+      return is_recent || is_checked_by_shards(key, cached->descriptor) ||
+                     (is_authorization_key(key) && is_unavailable())
                  ? cached
                  : nullptr;
     };

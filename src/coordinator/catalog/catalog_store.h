@@ -42,8 +42,8 @@ class CatalogStore {
   CatalogStore(LoopContext& loop, SessionTransaction& transaction)
       : loop_(loop), transaction_(transaction) {}
 
-  // True while the catalog's shard has no majority. No entry can change then, so cached ones do not
-  // expire.
+  // True while the catalog's shard has no majority. Cached roles, databases and schemas do not
+  // expire then. Other entries do, because the loop can have missed an earlier invalidation.
   [[nodiscard]] bool is_unavailable() const;
   // Both return null if there is no such entry. One that was cached before `min_read_time` is read
   // again.

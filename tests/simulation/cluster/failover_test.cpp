@@ -210,6 +210,22 @@ TEST(Failover, CoordinatorLearnsPlacementsFromWorkers) {
   EXPECT_EQ(cluster.run_with_retries(make_deposit(account)), "");
 }
 
+TEST(Failover, ReplacedViewIsNotUsedWhileTheCatalogIsUnavailable) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE VIEW revision AS SELECT 1"), "");
+  ASSERT_EQ(cluster.run_query(reader, "TABLE public.revision"), "1");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE OR REPLACE VIEW revision AS SELECT 2"), "");
+  for (SimulatedProcess* worker :
+       std::ranges::find(cluster.accounts, 0, &Account::shard_id)->followers)
+    worker->crash_process();
+  cluster.simulator.run_for(7s);
+  EXPECT_EQ(cluster.run_query(reader, "TABLE public.revision"), "error 40001");
+}
+
 TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
   for (const bool is_primary_lost : {false, true}) {
     ScenarioCluster cluster({.worker_count = 5});
