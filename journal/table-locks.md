@@ -57,3 +57,16 @@ announcement is withdrawn at commit, because polling would leave the table on th
 
 Migrations must work while a machine is down, so DDL keeps the revocation for an unreachable
 coordinator, and with it the reader that writes another table. The epoch above would remove that.
+
+## The order of the table lock and the catalog row
+
+`ALTER TABLE` took `ACCESS EXCLUSIVE` and then the table's catalog row, while `CREATE INDEX` took the row and
+then `ACCESS SHARE`. An index build that arrived while an `ALTER TABLE` waited for a reader always ended in 40P01.
+Taking `ACCESS SHARE` before the row only moves the cycle: a transaction that holds the row and goes on to
+`ALTER TABLE` would wait for the one that queues for the row. `lock_entry` therefore locks the row, requests
+`ACCESS SHARE` without waiting, and undoes the row lock if it has to wait. The second attempt keeps
+`ACCESS SHARE`, so that a series of `ALTER TABLE` statements cannot starve it.
+
+A query locks its views before its tables, as in PostgreSQL. The other order would deadlock with the usual
+migration that drops a view, alters its table and creates the view again. `DROP SCHEMA` lists its relations and
+waits for their readers before it locks any catalog row. Other dependents are only known under those row locks.

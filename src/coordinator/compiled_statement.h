@@ -37,6 +37,8 @@ struct CompiledStatement {
   ExpressionList foldable_expressions{};
   // Points into `relations`.
   std::vector<RelationUse> relation_uses{};
+  // The result of list_locked_relations for `plan`.
+  std::vector<std::shared_ptr<const RelationDescriptor>> locked_relations{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

@@ -190,8 +190,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       co_await authorize_statement(session, statement.compiled);
     const StatementPlan* plan = statement.compiled->plan.get();
     if (starts_plan && plan != nullptr &&
-        !session.access_share_locks.try_lock_tables(plan->relations)) {
-      co_await session.access_share_locks.lock_tables(plan->relations);
+        !session.access_share_locks.try_lock_tables(statement.compiled->locked_relations)) {
+      co_await session.access_share_locks.lock_tables(statement.compiled->locked_relations);
       // The lock's holder can have changed the tables.
       continue;
     }

@@ -11,7 +11,7 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
       transaction(loop, settings, *this, client),
-      catalog(loop, settings, transaction, access) {}
+      catalog(loop, settings, transaction, access, access_share_locks) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
   const SettingValues& values = settings.get_values();

@@ -129,6 +129,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     reject_copied_view(*compiled);
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->plan = std::move(planned.plan);
+    compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {

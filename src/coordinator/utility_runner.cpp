@@ -143,7 +143,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
     PreparedStatement& query = *cursor->source->statement;
     if (!compiler_.is_current(query)) co_await compiler_.refresh_statement(query);
     co_await authorize_statement(session_, query.compiled);
-    co_await session_.access_share_locks.lock_tables(query.compiled->plan->relations);
+    co_await session_.access_share_locks.lock_tables(query.compiled->locked_relations);
     // FETCH locks the rows, and skips those that the transaction has changed by then.
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     session_.transaction.begin_statement(/*is_last_statement=*/false);

@@ -72,16 +72,18 @@ def test_prepared_insert_obeys_check_added_after_rolled_back_ddl(server):
     assert admin.run_query("TABLE accounts") == []
 
 
-def test_waiting_insert_follows_replaced_view(cluster):
-    admin, client = cluster.open_session(0), cluster.open_session(1)
+def test_waiting_insert_follows_replaced_view(network_cluster):
+    """Without the partition, the replacement would wait for the INSERT, as in PostgreSQL."""
+    admin, client = network_cluster.open_session(0), network_cluster.open_session(1)
     admin.run_query("""
         CREATE TABLE old_events (id int);
         CREATE TABLE new_events (id int);
         CREATE VIEW events AS TABLE old_events""")
     admin.run_query("BEGIN; LOCK old_events IN EXCLUSIVE MODE")
     insertion = client.start_query("INSERT INTO events VALUES (1)")
-    admin.run_query("CREATE OR REPLACE VIEW events AS TABLE new_events; COMMIT")
-    assert insertion.result().sqlstate is None
+    with network_cluster.partition_node("coordinator-2", peer_role="coordinator"):
+        admin.run_query("CREATE OR REPLACE VIEW events AS TABLE new_events; COMMIT")
+        assert insertion.result().sqlstate is None
     assert admin.run_query("TABLE events") == [(1,)]
 
 

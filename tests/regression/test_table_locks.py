@@ -66,8 +66,7 @@ def test_ddl_revokes_lock_of_paused_coordinator(cluster):
     balance = reader.fetch_value("BEGIN; SELECT balance FROM accounts")
     with cluster.pause_node("coordinator-2"):
         migration.run_query("ALTER TABLE accounts ALTER balance TYPE bigint USING balance + 10")
-    result = reader.try_query(f"UPDATE accounts SET balance = {balance - 30}; COMMIT")
-    assert result.sqlstate == "40001"
+    assert reader.try_query(f"UPDATE accounts SET balance = {balance - 30}").sqlstate == "40001"
     assert reader.fetch_value("ROLLBACK; SELECT balance FROM accounts") == 110
 
 
@@ -186,3 +185,23 @@ def test_cascade_leaves_no_orphan_of_relocated_row(server):
     updater.run_query("COMMIT")
     outcome = deletion.result().sqlstate, updater.fetch_value("SELECT count(*) FROM payments")
     assert outcome in [(None, 0), ("40001", 4)]
+
+
+def test_concurrent_ddl_on_one_table_has_no_deadlock(server):
+    def repeat_statement(session, sql):
+        return {session.try_query(sql).sqlstate for _ in range(25)}
+
+    server.open_session().run_query(f"{CREATE_ACCOUNTS}; CREATE VIEW balances AS TABLE accounts")
+    statements = [
+        "ALTER TABLE accounts ALTER balance SET DEFAULT 1",
+        "TRUNCATE accounts",
+        "CREATE INDEX ON accounts (balance)",
+        "COMMENT ON TABLE accounts IS 'balances'",
+        "CREATE OR REPLACE VIEW balances AS TABLE accounts",
+        "SELECT count(*) FROM balances",
+    ]
+    futures = [
+        start_thread(repeat_statement, server.open_session(index % 2), sql)
+        for index, sql in enumerate(statements)
+    ]
+    assert [future.result() for future in futures] == [{None}] * len(statements)

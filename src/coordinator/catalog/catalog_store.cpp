@@ -1,6 +1,9 @@
 #include "coordinator/catalog/catalog_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/locks/access_share_locks.h"
 #include "sql/plan/stored_text.h"
 #include "types/defined_types.h"
 
@@ -163,9 +166,33 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   co_return descriptor;
 }
 
+// DDL that holds ACCESS EXCLUSIVE needs the row, and the row's holder can request ACCESS EXCLUSIVE.
+// The first attempt therefore waits for neither lock while it holds the other.
 Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
   if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
   if (can_be_initial_entry(key)) co_await initialize_catalog();
+  DistributedTransaction& transaction = transaction_.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.get_savepoint_id();
+  // Without a savepoint, the shard could not undo the row lock.
+  const bool has_savepoint = transaction_.has_savepoint();
+  if (!has_savepoint) transaction_.set_savepoint_id(savepoint_id);
+  const absl::Cleanup restore_savepoint = [&] {
+    if (!has_savepoint) transaction_.set_savepoint_id(0);
+  };
+  DescriptorPtr entry = co_await lock_row(key);
+  if (!is_shared_relation(entry) ||
+      co_await table_locks_.request_lock(*entry, LockWaitPolicy::kNoWait)) {
+    co_return entry;
+  }
+  transaction.start_rollback(savepoint_id);
+  co_await transaction.finish_rollback();
+  co_await table_locks_.lock_table(*entry);
+  entry = co_await lock_row(key);
+  if (is_shared_relation(entry)) co_await table_locks_.lock_table(*entry);
+  co_return entry;
+}
+
+Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key) {
   DescriptorPtr descriptor = decode_catalog_row(
       co_await transaction_.run_plan(loop_.catalog_plans.lock_row, make_key_parameters(key)));
   if (descriptor || !transaction_.is_repeatable_read()) co_return descriptor;

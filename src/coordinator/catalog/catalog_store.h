@@ -11,6 +11,8 @@
 
 namespace tessera {
 
+class AccessShareLocks;
+
 // The database that a cluster starts with. It cannot be dropped or renamed.
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
 
@@ -39,8 +41,8 @@ class CatalogStore {
     std::vector<CatalogKey> old_view_sources;
   };
 
-  CatalogStore(LoopContext& loop, SessionTransaction& transaction)
-      : loop_(loop), transaction_(transaction) {}
+  CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
+      : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
 
   // True while the catalog's shard has no majority. Cached roles, databases and schemas do not
   // expire then. Other entries do, because the loop can have missed an earlier invalidation.
@@ -49,7 +51,8 @@ class CatalogStore {
   // again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
                                  TimePoint min_read_time = TimePoint::min());
-  // Locks the entry until the transaction ends, and returns its newest version.
+  // Locks the entry until the transaction ends, and returns its newest version. Also takes ACCESS
+  // SHARE on a relation.
   Task<DescriptorPtr> lock_entry(CatalogKey key);
   // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
   // there is none.
@@ -118,6 +121,7 @@ class CatalogStore {
  private:
   // Creates the first databases and schema, unless a coordinator has done so.
   Task<> initialize_catalog();
+  Task<DescriptorPtr> lock_row(const CatalogKey& key);
   // Throws 40001 if an enum has changed since `entry` was bound.
   Task<> lock_used_enums(const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
@@ -129,6 +133,7 @@ class CatalogStore {
 
   LoopContext& loop_;
   SessionTransaction& transaction_;
+  AccessShareLocks& table_locks_;
   Changes changes_;
   NameChanges name_changes_;
   // A loop that misses one of the changes would not learn of it from a shard.

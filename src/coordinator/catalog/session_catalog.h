@@ -14,8 +14,9 @@ class SessionAccess;
 class SessionCatalog : public CatalogStore {
  public:
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
-                 SessionTransaction& transaction, SessionAccess& access)
-      : CatalogStore(loop, transaction),
+                 SessionTransaction& transaction, SessionAccess& access,
+                 AccessShareLocks& table_locks)
+      : CatalogStore(loop, transaction, table_locks),
         settings_(settings),
         access_(access),
         database_name_(loop.options.database) {}

@@ -149,7 +149,8 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     session.statement_uses_tables = true;
     const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
     const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
-    co_await session.access_share_locks.lock_tables(source.plan->relations);
+    const std::vector<DescriptorPtr> sources = list_locked_relations(tables, *source.plan);
+    co_await session.access_share_locks.lock_tables(sources);
     row_count = co_await load_new_table(session, *table, plan, parameters);
   }
   const DescriptorPtr stored =

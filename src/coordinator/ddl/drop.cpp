@@ -5,6 +5,7 @@
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
+#include "coordinator/locks/definition_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
@@ -47,6 +48,7 @@ class DropList {
   }
 
   Task<> delete_entries() {
+    for (DescriptorPtr& entry : entries_) entry = co_await exclude_table_readers(session_, entry);
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
     // Sequences and enums are last, because only the tables that remain depend on them.
     std::ranges::partition(entries_, [](const DescriptorPtr& entry) {

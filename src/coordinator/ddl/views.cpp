@@ -3,6 +3,7 @@
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_options.h"
+#include "coordinator/locks/definition_locks.h"
 #include "sql/binder/view_binder.h"
 
 namespace tessera {
@@ -36,10 +37,11 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
   }
 }
 
-Task<> replace_view(SessionContext& session, const RelationDescriptor& old_view,
-                    RelationDescriptor view) {
+Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescriptor view) {
+  const RelationDescriptor& old_view = *entry;
   (co_await session.access.load_rights()).require_ownership(old_view);
   check_replacement(old_view, view);
+  co_await exclude_table_readers(session, entry);
   RelationDescriptor changed = old_view;
   changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),
                          view.columns.end());
@@ -80,7 +82,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   DescriptorPtr old_view;
   if (statement.is_replacing) old_view = co_await session.catalog.lock_entry(get_catalog_key(view));
   if (old_view) {
-    co_await replace_view(session, *old_view, view);
+    co_await replace_view(session, old_view, view);
   } else {
     co_await session.catalog.insert_entry(view);
   }

@@ -9,6 +9,7 @@
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/indexes/concurrent_index_ddl.h"
 #include "coordinator/indexes/index_storage.h"
+#include "coordinator/locks/definition_locks.h"
 #include "sql/binder/index_definition.h"
 
 namespace tessera {
@@ -223,6 +224,7 @@ Task<> drop_indexes(SessionContext& session, const TransactionBlock& block,
   std::vector<ast::TableName> names;
   for (const ast::TableName& name : statement.indexes) {
     if (const LockedIndex locked = co_await lock_index(session, name); locked.table) {
+      if (!statement.is_concurrent) co_await exclude_table_readers(session, locked.table);
       names.push_back(make_table_name({locked.table->schema, name.name}));
     } else if (statement.if_exists) {
       session.send_notice(

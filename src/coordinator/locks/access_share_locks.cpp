@@ -14,6 +14,23 @@ AdvisoryLocks::LockId make_lock_id(uint32_t table_oid, bool is_shared) {
 
 }  // namespace
 
+bool is_shared_relation(const DescriptorPtr& relation) {
+  return relation && relation->persistence != RelationPersistence::kTemporary &&
+         (relation->kind == RelationKind::kTable || relation->kind == RelationKind::kView ||
+          relation->sequence);
+}
+
+std::vector<DescriptorPtr> list_locked_relations(std::span<const DescriptorPtr> resolved_relations,
+                                                 const StatementPlan& plan) {
+  std::vector<DescriptorPtr> relations;
+  std::ranges::copy_if(
+      resolved_relations, std::back_inserter(relations), [](const DescriptorPtr& relation) {
+        return relation->kind == RelationKind::kView && is_shared_relation(relation);
+      });
+  std::ranges::copy(plan.relations, std::back_inserter(relations));
+  return relations;
+}
+
 SqlError make_table_lock_error(const RelationDescriptor& table) {
   return {SqlState::kLockNotAvailable, R"(could not obtain lock on relation "{}")", table.name};
 }
@@ -28,15 +45,21 @@ Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
 }
 
 Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPolicy wait_policy) {
+  if (!co_await request_lock(table, wait_policy)) throw make_table_lock_error(table);
+}
+
+Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
+                                          LockWaitPolicy wait_policy) {
   co_await fetch_lock_announcements(loop_, transaction_);
-  if (try_lock_table(table)) co_return;
+  if (try_lock_table(table)) co_return true;
   // Only a started transaction can be canceled. nextval calls this within a running statement.
   if (!transaction_.has_started()) transaction_.begin_statement();
   transaction_.throw_if_canceled();
   Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
                                                wait_policy == LockWaitPolicy::kWait);
-  if (!holder) throw make_table_lock_error(table);
+  if (!holder) co_return false;
   add_lock(table, std::make_shared<Holder>(std::move(holder)));
+  co_return true;
 }
 
 Task<bool> AccessShareLocks::announce_lock(const RelationDescriptor& table, Duration timeout) {
@@ -47,11 +70,14 @@ Task<bool> AccessShareLocks::announce_lock(const RelationDescriptor& table, Dura
   auto own = std::ranges::find(announcements_, announcement, &OwnAnnouncement::announcement);
   if (own == announcements_.end()) {
     own = announcements_.insert(own, {announcement});
-  } else if (own->is_complete || timeout == Duration::zero()) {
-    co_return own->is_complete;
+  } else if (const std::optional<bool> is_complete = own->is_complete;
+             is_complete && (*is_complete || timeout == Duration::zero())) {
+    co_return *is_complete;
   }
-  own->is_complete = co_await announce_exclusive_lock(loop_, transaction_, announcement, timeout);
-  co_return own->is_complete;
+  const bool is_complete =
+      co_await announce_exclusive_lock(loop_, transaction_, announcement, timeout);
+  own->is_complete = is_complete;
+  co_return is_complete;
 }
 
 void AccessShareLocks::end_transaction(bool is_outcome_known) {

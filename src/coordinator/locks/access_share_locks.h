@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace tessera {
 
-// The ACCESS SHARE locks of a session's transaction, one for each table that it has used. They
+// The ACCESS SHARE locks of a session's transaction, one for each relation that it has used. They
 // conflict only with ACCESS EXCLUSIVE, of LOCK TABLE or DDL (journal/table-locks.md).
 //
 // A lock is normally just an entry here: the fast path. A locker first announces itself to every
@@ -30,6 +31,8 @@ class AccessShareLocks {
   Task<> lock_tables(std::span<const DescriptorPtr> tables);
   Task<> lock_table(const RelationDescriptor& table,
                     LockWaitPolicy wait_policy = LockWaitPolicy::kWait);
+  // The same, but returns false instead of throwing 55P03 for kNoWait.
+  Task<bool> request_lock(const RelationDescriptor& table, LockWaitPolicy wait_policy);
   // Returns false if a coordinator can have other users of `table` that hold no advisory lock.
   // `timeout` is as in announce_exclusive_lock.
   Task<bool> announce_lock(const RelationDescriptor& table, Duration timeout);
@@ -66,7 +69,8 @@ class AccessShareLocks {
 
   struct OwnAnnouncement {
     LockAnnouncement announcement;
-    bool is_complete = false;
+    // Empty until announce_exclusive_lock has returned.
+    std::optional<bool> is_complete = std::nullopt;
   };
 
   bool try_lock_table(const RelationDescriptor& table);
@@ -83,6 +87,12 @@ class AccessShareLocks {
   std::vector<OwnAnnouncement> announcements_;
 };
 
+// Whether `relation` is a table, view or sequence that other sessions can use. It can be null.
+bool is_shared_relation(const DescriptorPtr& relation);
+// Returns the views among `resolved_relations` and then the tables of `plan`. That is PostgreSQL's
+// lock order, in which a migration can drop a view and then alter its table without a deadlock.
+std::vector<DescriptorPtr> list_locked_relations(std::span<const DescriptorPtr> resolved_relations,
+                                                 const StatementPlan& plan);
 SqlError make_table_lock_error(const RelationDescriptor& table);
 
 }  // namespace tessera

@@ -9,6 +9,12 @@ namespace {
 
 using Source = SessionCatalog::Source;
 
+template <typename Node>
+const Node* find_change(const ast::Statement& statement) {
+  const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
+  return change == nullptr ? nullptr : std::get_if<Node>(&change->change->node);
+}
+
 bool needs_access_exclusive(const ast::AlterAction& action) {
   using enum ast::AlterAction::Kind;
   constexpr ast::AlterAction::Kind kWeakerKinds[] = {kSetColumnOptions, kResetColumnOptions,
@@ -21,23 +27,21 @@ bool needs_access_exclusive(const ast::AlterAction& action) {
 std::vector<ast::TableName> list_altered_relations(const ast::Statement& statement) {
   if (const auto* truncate = std::get_if<ast::TruncateStatement>(&statement.node))
     return truncate->tables;
-  const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
-  if (change == nullptr) return {};
   std::span<const ast::ObjectName> objects;
-  if (const auto* drop = std::get_if<ast::DropStatement>(&change->change->node)) {
+  if (const auto* drop = find_change<ast::DropStatement>(statement)) {
     objects = drop->objects;
-  } else if (const auto* sequence =
-                 std::get_if<ast::AlterSequenceStatement>(&change->change->node)) {
+  } else if (const auto* sequence = find_change<ast::AlterSequenceStatement>(statement)) {
     objects = {&sequence->object, 1};
-  } else if (const auto* rename = std::get_if<ast::RenameStatement>(&change->change->node)) {
+  } else if (const auto* rename = find_change<ast::RenameStatement>(statement)) {
     objects = {&rename->object, 1};
-  } else if (const auto* alter = std::get_if<ast::AlterStatement>(&change->change->node);
+  } else if (const auto* alter = find_change<ast::AlterStatement>(statement);
              alter != nullptr && std::ranges::any_of(alter->actions, needs_access_exclusive)) {
     objects = {&alter->object, 1};
   }
   std::vector<ast::TableName> names;
   for (const ast::ObjectName& object : objects) {
-    if (object.kind == ast::ObjectKind::kTable || object.kind == ast::ObjectKind::kSequence)
+    if (object.kind == ast::ObjectKind::kTable || object.kind == ast::ObjectKind::kView ||
+        object.kind == ast::ObjectKind::kSequence)
       names.push_back(object.name);
   }
   return names;
@@ -53,9 +57,49 @@ const ast::TableName* find_concurrent_target(const ast::Statement& statement) {
   return reindex != nullptr && reindex->is_concurrent ? &reindex->relation : nullptr;
 }
 
-bool is_shared_relation(const DescriptorPtr& relation) {
-  return relation && (relation->kind == RelationKind::kTable || relation->sequence) &&
-         relation->persistence != RelationPersistence::kTemporary;
+// Returns the relation `name`, or the table of that index, or null.
+Task<DescriptorPtr> find_lock_target(SessionCatalog& catalog, const ast::TableName& name) {
+  const DescriptorPtr relation = co_await catalog.find_relation(name, Source::kCatalog);
+  if (!relation || relation->kind != RelationKind::kIndex) co_return relation;
+  co_return co_await catalog.find_entry(catalog.make_key({relation->schema, relation->index_table}),
+                                        Source::kCatalog);
+}
+
+// Returns the shared relations on which `statement` needs ACCESS EXCLUSIVE, without the dependents
+// of other relations.
+Task<std::vector<DescriptorPtr>> find_altered_relations(SessionCatalog& catalog,
+                                                        const ast::Statement& statement) {
+  std::vector<DescriptorPtr> relations;
+  for (const ast::TableName& name : list_altered_relations(statement))
+    relations.push_back(co_await catalog.find_relation(name, Source::kCatalog));
+  if (const auto* drop = std::get_if<ast::DropIndexStatement>(&statement.node);
+      drop != nullptr && !drop->is_concurrent) {
+    for (const ast::TableName& name : drop->indexes)
+      relations.push_back(co_await find_lock_target(catalog, name));
+  }
+  if (const auto* view = find_change<ast::CreateViewStatement>(statement);
+      view != nullptr && view->is_replacing) {
+    const DescriptorPtr old_view = co_await catalog.find_relation(view->view, Source::kCatalog);
+    if (old_view && old_view->kind == RelationKind::kView) relations.push_back(old_view);
+  }
+  if (const auto* drop = find_change<ast::DropStatement>(statement);
+      drop != nullptr && drop->is_cascading &&
+      drop->objects.front().kind == ast::ObjectKind::kSchema) {
+    std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+    std::erase_if(entries, [&](const DescriptorPtr& entry) {
+      return std::ranges::none_of(drop->objects, [&](const ast::ObjectName& object) {
+        return object.name.name == entry->schema;
+      });
+    });
+    // A query locks its views, then its tables, then its sequences.
+    std::ranges::sort(entries, {}, [](const DescriptorPtr& entry) {
+      return std::tuple(entry->kind != RelationKind::kView, entry->kind != RelationKind::kTable,
+                        entry->oid);
+    });
+    relations = std::move(entries);
+  }
+  std::erase_if(relations, std::not_fn(is_shared_relation));
+  co_return relations;
 }
 
 // Returns false if an unreachable coordinator can still have readers of `table`.
@@ -71,34 +115,38 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
   if (session.settings.get_transaction_modes().is_read_only) co_return;
   SessionCatalog& catalog = session.catalog;
   if (const ast::TableName* name = find_concurrent_target(statement)) {
-    DescriptorPtr relation = co_await catalog.find_relation(*name, Source::kCatalog);
-    if (relation && relation->kind == RelationKind::kIndex) {
-      const CatalogKey key = catalog.make_key({relation->schema, relation->index_table});
-      relation = co_await catalog.find_entry(key, Source::kCatalog);
-    }
-    if (is_shared_relation(relation)) co_await session.access_share_locks.lock_table(*relation);
+    const DescriptorPtr table = co_await find_lock_target(catalog, *name);
+    if (is_shared_relation(table)) co_await session.access_share_locks.lock_table(*table);
   }
-  for (const ast::TableName& name : list_altered_relations(statement)) {
-    const DescriptorPtr table = co_await catalog.find_relation(name, Source::kCatalog);
-    if (!is_shared_relation(table)) continue;
+  const std::vector<DescriptorPtr> relations = co_await find_altered_relations(catalog, statement);
+  for (const DescriptorPtr& relation : relations) {
     const RoleRights rights = co_await session.access.load_rights();
-    if (rights.has_rights_of(get_owner_oid(*table))) co_await wait_for_readers(session, *table);
+    if (!rights.has_rights_of(get_owner_oid(*relation))) continue;
+    std::optional<SessionProgress::Scope> progress;
+    if (relation->kind == RelationKind::kTable &&
+        find_change<ast::AlterStatement>(statement) != nullptr)
+      progress.emplace(session.progress, "ALTER TABLE", relation.get());
+    session.progress.start_phase("waiting for writers");
+    co_await wait_for_readers(session, *relation);
   }
 }
 
 Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statement) {
   if (session.settings.get_transaction_modes().is_read_only) co_return;
   for (const ast::TableName& name : list_altered_relations(statement)) {
+    const DescriptorPtr relation = co_await session.catalog.find_relation(name, Source::kCatalog);
     // The statement reports a name that is not that of a table.
-    if (is_shared_relation(co_await session.catalog.find_relation(name, Source::kCatalog)))
-      co_await exclude_table_readers(session, co_await session.catalog.lock_relation(name));
+    if (!is_shared_relation(relation)) continue;
+    co_await wait_for_readers(session, *relation);
+    co_await exclude_table_readers(session, co_await session.catalog.lock_relation(name));
   }
 }
 
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
   if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
-  // An unreachable coordinator discards its range of a sequence by itself.
-  if (table->sequence) co_return table;
+  // An unreachable coordinator discards its range of a sequence by itself, and shards reject its
+  // plans for a view.
+  if (table->kind != RelationKind::kTable) co_return table;
   RelationDescriptor changed = *table;
   ++changed.lock_revocation_count;
   const DescriptorPtr stored = co_await store_table_version(session, table, std::move(changed));

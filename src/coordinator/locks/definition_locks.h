@@ -3,7 +3,7 @@
 #include "coordinator/session_context.h"
 
 // The locks with which DDL waits for the readers of a table, where PostgreSQL takes ACCESS
-// EXCLUSIVE (journal/table-locks.md). A sequence counts as a table, and nextval as a reader.
+// EXCLUSIVE (journal/table-locks.md). Views and sequences count as tables, and nextval as a reader.
 namespace tessera {
 
 // Precedes the statement's locks on catalog entries, which the transactions that it waits for can

@@ -61,6 +61,7 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
       throw make_undefined_table_error(name);
     }
     if (relation->kind == RelationKind::kView) {
+      co_await session.access_share_locks.lock_table(*relation, policy.wait_policy);
       const std::vector<DescriptorPtr> sources =
           co_await session.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
       for (const DescriptorPtr& source : sources) {

@@ -183,8 +183,6 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string
 
 Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, bool checks_schema) {
   const ast::TableName name = parse_table_name(text);
-  const Sequence locked = co_await resolve_sequence(session, name, Source::kCache);
-  co_await session.access_share_locks.lock_table(*locked.relation);
   const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
@@ -195,6 +193,11 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, b
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
     check_writable(session, *sequence.relation, "nextval()");
     co_await authorize_nextval(session, sequence.relation);
+    if (!session.access_share_locks.try_lock_tables({&sequence.relation, 1})) {
+      co_await session.access_share_locks.lock_table(*sequence.relation);
+      // The lock's holder can have changed or replaced the sequence.
+      co_return co_await advance_sequence(session, text, checks_schema);
+    }
     const RelationId id = sequence.relation->id;
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
     const bool is_verified = range->verified_generation >= generation &&

@@ -54,6 +54,23 @@ TEST(TableLock, LockerNeedsAMapWithEveryStartedCoordinator) {
   EXPECT_EQ(cluster.run_query(locker, std::string("ROLLBACK; ") + kLock), "");
 }
 
+TEST(TableLock, DdlRepeatsACanceledAnnouncement) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(reader, kRead), "0");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(cluster.run_query(migration, "BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 500"),
+            "");
+  ASSERT_EQ(cluster.run_query(migration, "LOCK accounts"), "error 57014");
+  cluster.simulator.heal_partitions();
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(
+      cluster.run_query(migration, "ROLLBACK TO s; SET lock_timeout = 500; TRUNCATE accounts"),
+      "error 55P03");
+}
+
 TEST(TableLock, CrashedCoordinatorDoesNotBlockTheLock) {
   ScenarioCluster cluster;
   ASSERT_EQ(cluster.run_query(open_client(cluster, 1), kRead), "0");
