@@ -41,6 +41,18 @@ threads and 2,048 shards, with the orders distributed by `id`. The machine had a
 | 10,000 pairs | 1,525 | 444 (491) | 1,994 |
 | Queue, 8 clients (tps) | 42 | 76 (69) | 994 |
 
+A later run, with medians of 5 at a load average of 50 to 60, shows little growth with the size. Each cell has
+Tessera's figure and PostgreSQL's.
+
+| Query | 500,000 orders | 5 million | 500,000, distributed by `user_id` |
+|---|---|---|---|
+| Latest 50, joined | 33, 4.0 | 26, 3.0 | 13, 2.2 |
+| `EXISTS` for 500 rows | 71, 74 | 110, 17 | 36, 71 |
+| `LATERAL` for 200 rows | 51, 9.9 | 45, 11 | 19, 8.7 |
+| `OR` of two keys | 13, 1.2 | 11, 1.5 | 4.3, 1.6 |
+| 10,000 pairs | 439, 2,054 | 513, 1,903 | 360, 1,725 |
+| Queue, 8 clients (tps) | 90, 1,348 | 75, 1,452 | 105, 2,271 |
+
 What remains of the first, the fourth and the queue is the cost of visiting 2,048 shards: a plain
 `ORDER BY id LIMIT 10` took 8 ms in the same cluster. The pairs spend their time on building and
 freeing the expression on each worker event loop.

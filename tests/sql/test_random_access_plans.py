@@ -134,9 +134,10 @@ class PlanQueryGenerator:
 
     def generate_locking_query(self) -> Statement:
         order = self.choose_text("", f"day{self.generate_direction()}, ")
+        join = self.choose_text("", "", "JOIN buyers b ON b.id = p.buyer_id AND b.region < 3")
         return Statement(
-            f"SELECT * FROM purchases p WHERE {self.generate_filter()}"
-            f" ORDER BY {order}id{self.generate_direction()} {self.generate_limit()}"
+            f"SELECT * FROM purchases p {join} WHERE {self.generate_filter()}"
+            f" ORDER BY {order}p.id{self.generate_direction()} {self.generate_limit()}"
             f" FOR UPDATE{self.choose_text('', ' SKIP LOCKED')}",
             is_ordered=True,
         )
@@ -251,14 +252,18 @@ def test_parameter_lists_equal_postgres(cursors: tuple[Cursor, Cursor]) -> None:
         assert compare_statement(*cursors, Statement(f"EXECUTE lists({arguments})")) == "results"
 
 
+@pytest.mark.parametrize("join", ["", "LEFT JOIN goods g ON g.id = p.good_id"])
 def test_skip_locked_reads_further_pages(
-    shared_cluster: LocalCluster, cursors: tuple[Cursor, Cursor]
+    shared_cluster: LocalCluster, cursors: tuple[Cursor, Cursor], join: str
 ) -> None:
     _, cursor = cursors
     other = open_cursor(**shared_cluster.get_connection_parameters())
     with closing(other.connection):
         other.execute("BEGIN; SELECT FROM purchases WHERE id % 100 <> 0 FOR UPDATE")
-        cursor.execute("BEGIN; SELECT id FROM purchases ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED")
+        cursor.execute(
+            f"BEGIN; SELECT p.id FROM purchases p {join} ORDER BY p.id LIMIT 9"
+            " FOR UPDATE OF p SKIP LOCKED"
+        )
         assert cursor.fetchall() == [(number,) for number in range(100, 1000, 100)]
         # No row beyond the limit has been locked.
         other.execute("SELECT id FROM purchases WHERE id % 100 = 0 FOR UPDATE SKIP LOCKED")

@@ -5,6 +5,7 @@
 #include "common/sql_error.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/paging.h"
 
 namespace tessera {
 namespace {
@@ -79,8 +80,12 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   };
   ExpressionList values;
   for (const auto& [index, column] : columns) values.push_back(column);
-  Pipeline pipeline =
-      plan_joins(std::move(select.source), select.where, list_uses(values), context);
+  select.lock_policy.reset();
+  std::vector<SortKey> limited_order = list_limited_order(select);
+  const bool has_limited_order = !limited_order.empty();
+  Pipeline pipeline = plan_joins(std::move(select.source), select.where, list_uses(values), context,
+                                 &limited_order);
+  const bool is_sorted = has_limited_order && limited_order.empty();
   pipeline.project_rows(std::move(values));
   pipeline.gather_rows();
   for (ExpressionPtr& output : select.outputs) output = map_columns(output);
@@ -88,7 +93,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   for (const BoundSortKey& key : select.order_by) {
     sort.keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
   }
-  if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
+  if (!sort.keys.empty() && !is_sorted) pipeline.add_operator(std::move(sort));
 
   for (const auto& [relation, first_column] : join.tables) {
     KeyedScanBuilder scan(relation, first_column, where, context);

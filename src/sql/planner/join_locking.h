@@ -7,7 +7,7 @@ namespace tessera {
 
 // Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join or whose
 // condition has correlated subqueries. `select.outputs` are changed to be over the result's
-// columns. Throws SqlError.
+// columns, and `select.lock_policy` is reset. Throws SqlError.
 Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
                           bool locks_on_demand);
 

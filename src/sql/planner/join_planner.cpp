@@ -342,10 +342,11 @@ class JoinPlanner {
 }  // namespace
 
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context) {
+                    PlanningContext& context, std::vector<SortKey>* limited_order) {
   std::vector<SortKey> no_order;
   return JoinPlanner(context, /*allows_broadcasts=*/false)
-      .plan_source(std::move(source), condition, uses, no_order);
+      .plan_source(std::move(source), condition, uses,
+                   limited_order != nullptr ? *limited_order : no_order);
 }
 
 Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context) {

@@ -8,8 +8,10 @@ namespace tessera {
 // Returns the rows of `source` that satisfy `condition`, which can be null. Subqueries that the
 // condition tests become joins where possible. `uses`, which are over the source's columns, are
 // changed to be over the result's.
+// `limited_order` can have the keys of an ORDER BY with a small LIMIT. It is cleared if the result
+// has that order.
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context);
+                    PlanningContext& context, std::vector<SortKey>* limited_order = nullptr);
 
 // The same for the FROM and WHERE clauses of `select`, which it removes. It also removes ORDER BY
 // if the rows have that order.

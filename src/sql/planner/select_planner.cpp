@@ -139,7 +139,6 @@ class SelectPlanner {
       Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context, locks_on_demand);
       select.where = nullptr;
       select.order_by.clear();
-      select.lock_policy.reset();
       return pipeline;
     }
     if (is_join || has_subquery_test(select.where, context))
