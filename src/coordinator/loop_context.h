@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "coordinator/access_control/role_cache.h"
@@ -37,6 +38,8 @@ struct CatalogState {
   NameScopeRegistry name_scopes;
   // The OIDs of the databases that are known to have no entry with `has_unbound_names`.
   std::set<uint32_t> upgraded_databases;
+  // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
+  std::optional<TimePoint> outage_start_time;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

@@ -1,6 +1,7 @@
 #include "coordinator/access_control/session_access.h"
 
 #include "coordinator/access_control/role_directory.h"
+#include "coordinator/catalog/invalidation.h"
 #include "coordinator/session_context.h"
 #include "sql/parser/ast_access_control.h"
 
@@ -38,8 +39,9 @@ Task<> SessionAccess::verify_revision() {
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
-  if (session_.get_time() >= session_.loop.role_cache.refresh_time &&
-      !session_.catalog.is_unavailable())
+  const RoleCache& cache = session_.loop.role_cache;
+  if (session_.get_time() >= cache.refresh_time &&
+      !is_extended_by_outage(session_.loop, cache.expiry_time))
     co_await verify_revision();
   co_return decode_roles(
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));

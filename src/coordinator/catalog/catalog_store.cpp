@@ -131,11 +131,6 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
   }
 }
 
-bool CatalogStore::is_unavailable() const {
-  constexpr ShardId kCatalogShardId = 0;
-  return !has_live_majority(loop_.cluster_view.get_map(), kCatalogShardId);
-}
-
 Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                              TimePoint min_read_time) {
   if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
@@ -145,11 +140,10 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
-      const bool is_recent = now - cached->read_time < kUncheckedEntryLifetime;
-      return is_recent || is_checked_by_shards(key, cached->descriptor) ||
-                     (is_authorization_key(key) && is_unavailable())
-                 ? cached
-                 : nullptr;
+      const TimePoint expiry_time = cached->read_time + kUncheckedEntryLifetime;
+      const bool is_valid = now < expiry_time || (is_authorization_key(key) &&
+                                                  is_extended_by_outage(loop_, expiry_time));
+      return is_valid || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
     };
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
     cache.import_entry(key);

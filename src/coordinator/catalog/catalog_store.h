@@ -44,9 +44,6 @@ class CatalogStore {
   CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
       : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
 
-  // True while the catalog's shard has no majority. Cached roles, databases and schemas do not
-  // expire then. Other entries do, because the loop can have missed an earlier invalidation.
-  [[nodiscard]] bool is_unavailable() const;
   // Both return null if there is no such entry. One that was cached before `min_read_time` is read
   // again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,

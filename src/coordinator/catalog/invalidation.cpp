@@ -8,6 +8,19 @@
 namespace tessera {
 namespace {
 
+constexpr ShardId kCatalogShardId = 0;
+// The time in which the failure of the catalog's workers reaches the map.
+constexpr Duration kMaxOutageDetectionDelay = 5s;
+
+void update_outage_start_time(LoopContext& loop) {
+  std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
+  if (has_live_majority(loop.cluster_view.get_map(), kCatalogShardId)) {
+    start_time.reset();
+  } else if (!start_time) {
+    start_time = loop.event_loop.get_time();
+  }
+}
+
 Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
                          const proto::InvalidateTablesRequest& request, bool waits_for_expiry) {
   if (!recipient.is_alive && !waits_for_expiry) co_return recipient.peer->send_message(request);
@@ -36,7 +49,13 @@ Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
   co_await calls.wait_for_tasks();
 }
 
+bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time) {
+  const std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
+  return start_time && expiry_time >= *start_time - kMaxOutageDetectionDelay;
+}
+
 void register_catalog_handlers(LoopContext& loop) {
+  loop.cluster_view.add_listener([&loop] { update_outage_start_time(loop); });
   RpcNode& rpc_node = loop.rpc_node;
   DescriptorCache& cache = loop.descriptor_cache;
   rpc_node.register_handler<proto::CountSessionsRequest>(

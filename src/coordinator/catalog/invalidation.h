@@ -14,6 +14,11 @@ namespace tessera {
 // name. DDL on such entries is acknowledged this much later if a coordinator does not answer.
 inline constexpr Duration kUncheckedEntryLifetime = 1s;
 
+// True if a cached value with `expiry_time` stays valid because the catalog's shard has no
+// majority. One that expired long before the outage does not, because the loop can have missed a
+// change.
+bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time);
+
 void register_catalog_handlers(LoopContext& loop);
 
 // Runs `call` for every loop of every live coordinator, concurrently.

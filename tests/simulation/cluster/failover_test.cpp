@@ -256,5 +256,26 @@ TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
   }
 }
 
+TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
+  ScenarioCluster cluster({.worker_count = 5});
+  const Account& lost = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
+  const Account& healthy = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+    return std::ranges::any_of(lost.followers, [&](SimulatedProcess* worker) {
+      return account.primary != worker && std::ranges::count(account.followers, worker) == 0;
+    });
+  });
+  SqlClient& owner = open_client(cluster, 0);
+  SqlClient& clerk = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(owner, "CREATE ROLE clerk; GRANT SELECT ON accounts TO clerk"), "");
+  ASSERT_EQ(cluster.run_query(clerk, "SET ROLE clerk;" + make_balance_query(healthy)), "0");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(cluster.run_query(owner, "REVOKE SELECT ON accounts FROM clerk"), "");
+  cluster.simulator.run_for(60s);
+  for (SimulatedProcess* worker : lost.followers) worker->crash_process({.is_silent = true});
+  cluster.simulator.run_for(7s);
+  EXPECT_EQ(cluster.run_query(clerk, make_balance_query(healthy)), "error 40001");
+}
+
 }  // namespace
 }  // namespace tessera
