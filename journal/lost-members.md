@@ -17,7 +17,9 @@ The options below were compared by reasoning; only the chosen ones were built.
 The worker as a whole is not enough: a replica that had not caught up must not become current by
 stopping. So each replica's last record says whether it was. The appointed primary, not the voter, looks
 up whether the voter's log is verified, because its map is at least as recent as its epoch. A controller
-that finds etcd outdated withdraws all verifications and raises all epochs in one write.
+that finds etcd outdated withdraws all verifications and raises all epochs in one write. If etcd and a
+majority's disks all return to one clean stop, nothing distinguishes that from the stop itself until another
+node reports.
 
 ## The override
 
