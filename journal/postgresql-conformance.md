@@ -69,8 +69,9 @@ from a query that compares its `transactionid` with an `xid`.
 
 We read every result of the first row that differs without involving a catalog. Most depend on the order
 of window peers or on the clock. For `AND CHAIN` after an error, Debian's server differs from the expected
-output of the test itself, which Tessera matches. `txid_status` of the ids 1 and 2, an ISO interval with
-a fraction of 13 digits, and `trim_array` at the lowest subscript differ too, and are unchanged.
+output of the test itself, which Tessera matches. Two more differences are kept because Tessera's result is
+the exact one: PostgreSQL rounds an ISO interval field of more than 15 digits to a `double`, and its
+`trim_array` overflows at the lowest subscript and trims nothing.
 
 ## Collations
 
@@ -79,6 +80,9 @@ that use them only for ordering. A field in each expression node would have had 
 subqueries, `WITH` queries, variables and views. `DataType` already takes those paths, so it has the
 collation, and equality ignores it. The binder chooses an ASCII variant of a function, so plans and workers
 know nothing of collations. Mixing `"C"` and `"POSIX"` is an error in PostgreSQL, and is accepted here.
+
+A `name` column gets `"C"` when it is created, and a cast to `name` adds no collation. Deriving it from the
+type in every expression would have changed the keys of 0.1's indexes on `lower` of such a column.
 
 ## PostgreSQL's isolation specs
 

@@ -33,7 +33,7 @@ by name across relations. Like PostgreSQL's range table, each source keeps its O
 and its columns had at creation, and the binder uses those. Only `pg_get_viewdef` computes aliases.
 
 `ALTER COLUMN TYPE` still prints checks and indexes with explicit casts and binds them again, as
-PostgreSQL does. Constants of `regnamespace`, `regrole` and `regtype[]` are still resolved in each query.
+PostgreSQL does. A `regnamespace` or `regrole` constant keeps its OID, but does not prevent a `DROP`.
 
 The writer learns a literal's type from the binder. The binder skipped a window that repeated an earlier
 one, so the labels in the repetition stayed text. It now binds both for a new view.

@@ -164,6 +164,8 @@ Task<Value> resolve_transaction_status(Call call) {
                              ? parse_text_value(call.get_text(0), TypeId::kXid8, {})
                              : call.arguments[0];
   const auto id = static_cast<TransactionId>(argument.get_integer());
+  // PostgreSQL's bootstrap and frozen transactions.
+  if (id == 1 || id == 2) co_return Value::from_string("committed");
   if (get_id_block(id) == 0) co_return Value();
   if (argument.get_integer() < 0 ||
       get_home_shard(id) >= call.session.loop.cluster_view.get_shard_count()) {

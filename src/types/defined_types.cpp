@@ -89,6 +89,9 @@ TypeTable& get_table() {
   return table;
 }
 
+// One integer encodes the typmod and the collation of a record's field.
+constexpr int64_t kCollationFactor = int64_t{1} << 32;
+
 void encode_integer(int64_t number, std::string& output) {
   encode_value(Value::from_integer(number), output);
 }
@@ -119,7 +122,10 @@ TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
     std::vector<RecordField> fields;
     while (!input.empty()) {
       RecordField& field = fields.emplace_back(RecordField{read_string(), {}});
-      field.type.typmod = static_cast<int32_t>(read_integer());
+      const int64_t modifiers = read_integer();
+      field.type.typmod = static_cast<int32_t>(modifiers);
+      field.type.collation =
+          static_cast<Collation>((modifiers - field.type.typmod) / kCollationFactor);
       const auto field_oid = static_cast<uint32_t>(read_integer());
       field.type.id = decode_definition(field_oid, read_string(), depth + 1);
     }
@@ -133,8 +139,8 @@ TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
 }  // namespace
 
 TypeId intern_record_type(std::vector<RecordField> fields) {
-  // Records that differ only in collations are one type.
-  for (RecordField& field : fields) field.type.collation = Collation::kDefault;
+  for (auto& [name, type] : fields)
+    type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
   std::string encoding;
   encode_integer(0, encoding);
   int depth = 1;
@@ -142,7 +148,7 @@ TypeId intern_record_type(std::vector<RecordField> fields) {
     if (is_defined_type(type.id)) depth = std::max(depth, get_table().get_type(type.id).depth + 1);
     if (encoding.size() > kMaxDefinitionByteCount) break;
     encode_string(name, encoding);
-    encode_integer(type.typmod, encoding);
+    encode_integer(type.typmod + static_cast<int64_t>(type.collation) * kCollationFactor, encoding);
     encode_integer(get_type_oid(type.id), encoding);
     encode_string(encode_type_definition(type.id), encoding);
   }

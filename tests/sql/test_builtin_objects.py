@@ -58,3 +58,36 @@ def test_builtin_object_is_known(shared_cluster, postgres, query):
     failures = [f"{result} {statement}" for statement, result in results.items()
                 if isinstance(result, str) and result.startswith("42")]
     assert not failures, "\n".join(failures)
+
+
+def test_predefined_role_is_known(shared_cluster, postgres):
+    with postgres.open_connection() as oracle, shared_cluster.open_connection() as connection:
+        roles = oracle.execute("SELECT rolname FROM pg_roles WHERE rolname ~ '^pg_'").fetchall()
+        assert ("pg_monitor",) in roles
+        for (role,) in roles:
+            result = connection.pgconn.exec_(f"SELECT '{role}'::regrole".encode())
+            assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) in (None, b"0A000"), role
+
+
+@pytest.mark.parametrize("key", ["label bpchar_ops", "label bpchar_pattern_ops", "id oid_ops"])
+def test_operator_class_of_another_type_is_refused(shared_cluster, key):
+    with shared_cluster.open_connection() as connection:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="operator class"):
+            connection.execute(
+                f"CREATE TABLE labels (id int, label text); CREATE INDEX ON labels ({key})")
+
+
+def test_reserved_transaction_ids_are_committed(shared_cluster, postgres):
+    query = "SELECT txid_status(0), txid_status(1), pg_xact_status('2')"
+    with postgres.open_connection() as oracle, shared_cluster.open_connection() as connection:
+        assert connection.execute(query).fetchall() == oracle.execute(query).fetchall()
+
+
+def test_default_collation_is_kept_beside_c(shared_cluster):
+    """The reference server's default collation is "C", so it cannot check these results."""
+    with shared_cluster.open_connection() as connection:
+        assert connection.execute("""
+            SELECT upper((pair).f1), upper((pair).f2), upper('é'::text::name),
+                   coalesce(pair, ROW('a'::text, 'b'::text))::text
+            FROM (SELECT ROW('é' COLLATE "C", 'é'::text) AS pair OFFSET 0) AS source
+        """).fetchall() == [("é", "É", "É", "(é,é)")]

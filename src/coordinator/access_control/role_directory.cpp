@@ -95,6 +95,12 @@ bool RoleDirectory::has_admin_option(uint32_t member_oid, uint32_t role_oid) con
 }
 
 SqlError make_undefined_role_error(std::string_view name) {
+  constexpr std::string_view kUnsupportedRoles[] = {
+      "pg_checkpoint",        "pg_execute_server_program", "pg_monitor",
+      "pg_read_all_settings", "pg_read_server_files",      "pg_stat_scan_tables",
+      "pg_write_server_files"};
+  if (std::ranges::count(kUnsupportedRoles, name) > 0)
+    return {SqlState::kFeatureNotSupported, R"(predefined role "{}" is not supported)", name};
   return {SqlState::kUndefinedObject, R"(role "{}" does not exist)", name};
 }
 

@@ -43,7 +43,7 @@ const RelationDescriptor* find_named_relation(std::span<const DescriptorPtr> ent
 // A literal that names no relation stays a name, which each query resolves.
 void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor& owner) {
   const auto resolve_placeholder = [&](const Placeholder& placeholder) {
-    if (placeholder.kind == Placeholder::Kind::kRegtype)
+    if (placeholder.has_oid() && placeholder.id == 0 && !placeholder.is_relation())
       return expand_stored_text(owner, format_placeholder(placeholder));
     if (!placeholder.is_relation()) return format_placeholder(placeholder);
     const RelationDescriptor* relation = find_named_relation(entries, owner, placeholder.argument);

@@ -53,13 +53,16 @@ Task<std::optional<ObjectReference>> resolve_relation_literal(SessionContext& se
   throw make_undefined_table_error(name);
 }
 
+uint32_t resolve_alias_name(const CatalogReader& reader, TypeId type, const std::string& text) {
+  return get_alias_oid(resolve_oid_alias(reader, type, parse_text_value(text, type, {})));
+}
+
 // Returns the replacement for the unresolved regtype constant `text` of `entry`, whose enum it
 // locks.
 Task<std::string> resolve_type_literal(SessionContext& session, RelationDescriptor& entry,
                                        std::string text) {
   const auto reader = co_await session.system_catalog.load_reader();
-  const uint32_t oid = get_alias_oid(
-      resolve_oid_alias(*reader, TypeId::kRegtype, parse_text_value(text, TypeId::kRegtype, {})));
+  const uint32_t oid = resolve_alias_name(*reader, TypeId::kRegtype, text);
   for (const DescriptorPtr& listed : reader->get_objects().get_enum_entries()) {
     const bool is_array = oid == get_type_oid(get_array_type(listed->enum_type));
     if (oid != listed->oid && !is_array) continue;
@@ -75,8 +78,16 @@ Task<std::string> resolve_type_literal(SessionContext& session, RelationDescript
 // Returns the replacement for an unresolved `placeholder` of `entry`.
 Task<std::string> resolve_placeholder(SessionContext& session, RelationDescriptor& entry,
                                       Placeholder placeholder) {
-  if (!placeholder.is_relation())
+  if (placeholder.kind == Placeholder::Kind::kRegtype)
     co_return co_await resolve_type_literal(session, entry, placeholder.argument);
+  if (!placeholder.is_relation()) {
+    const TypeId type =
+        placeholder.kind == Placeholder::Kind::kRegrole ? TypeId::kRegrole : TypeId::kRegnamespace;
+    const auto reader = co_await session.system_catalog.load_reader();
+    const uint32_t oid = resolve_alias_name(*reader, type, placeholder.argument);
+    co_return oid == 0 ? expand_stored_text(entry, format_placeholder(placeholder))
+                       : format_placeholder({placeholder.kind, oid});
+  }
   const std::optional<ObjectReference> reference =
       co_await resolve_relation_literal(session, entry, placeholder.argument);
   if (!reference) co_return expand_stored_text(entry, format_placeholder(placeholder));

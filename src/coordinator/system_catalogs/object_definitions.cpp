@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include "coordinator/catalog/session_catalog.h"
+#include "coordinator/system_catalogs/oid_aliases.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/quoting.h"
@@ -258,8 +259,11 @@ std::string_view format_referential_action(ReferentialAction action) {
 std::string expand_definition(const CatalogReader& catalog, const RelationDescriptor& owner,
                               std::string_view text) {
   return expand_stored_text(owner, text, [&](uint32_t oid) {
-    const RelationObject* relation = find_object(catalog.get_objects().relations, oid);
-    return relation == nullptr ? "" : catalog.format_relation(*relation);
+    // Objects of different kinds have different OIDs.
+    for (const TypeId type : {TypeId::kRegclass, TypeId::kRegnamespace, TypeId::kRegrole}) {
+      if (std::string name = format_object_name(catalog, type, oid); !name.empty()) return name;
+    }
+    return std::string();
   });
 }
 

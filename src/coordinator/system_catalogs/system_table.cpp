@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/check.h"
+#include "sql/binder/collation.h"
 #include "sql/plan/evaluator.h"
 
 namespace tessera {
@@ -28,7 +29,7 @@ SystemTable& SystemTableList::add_table(RelationDescriptor descriptor, std::stri
   SystemTable table{.is_view = is_view};
   for (const auto column : absl::StrSplit(std::string(columns), ", ")) {
     const std::vector<std::string> words = absl::StrSplit(column, absl::ByAnyChar(" ="));
-    const DataType type = resolve_type_name(words[1]);
+    const DataType type = apply_type_collation(resolve_type_name(words[1]));
     std::optional<std::string_view> text = is_view ? std::nullopt : find_zero_text(type.id);
     if (words.size() > 2) text = words[2];
     const bool is_not_null = !is_view && (text || type.id == TypeId::kName);

@@ -25,6 +25,12 @@ Collation bind_collation(std::string_view name, DataType type) {
                            : Collation::kC;
 }
 
+DataType apply_type_collation(DataType type) {
+  if (type.id == TypeId::kName || type.id == get_array_type(TypeId::kName))
+    type.collation = Collation::kC;
+  return type;
+}
+
 std::string_view get_collation_name(Collation collation) {
   return collation == Collation::kPosix ? "POSIX" : has_ascii_letters(collation) ? "C" : "";
 }
@@ -52,14 +58,11 @@ const ScalarFunction& select_collated_function(ExpressionBuilder& builder,
                                                const ScalarFunction& function,
                                                ExpressionList& arguments) {
   if (!has_ascii_letters(derive_collation(TypeId::kText, arguments).collation)) return function;
-  if (takes_regular_expression(function)) {
-    if (is_array_type(arguments[1]->type.id)) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"({} ANY or ALL with the collation "C" is not supported)", function.name);
-    }
+  if (takes_regular_expression(function) && !is_array_type(arguments[1]->type.id)) {
     arguments[1] = builder.build_operator(
         "||",
         {make_constant(Value::from_string(kAsciiPatternPrefix), TypeId::kText), arguments[1]});
+    return function;
   }
   const ScalarFunction* variant =
       find_function_by_signature(std::string(kAsciiFunctionPrefix) + function.signature);

@@ -79,13 +79,13 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
-  if (is_enum_type(scalar_type) || scalar_type == TypeId::kRegclass || type.id == TypeId::kRegtype)
+  if (is_enum_type(scalar_type) || is_oid_alias_type(scalar_type))
     catalog_literals_[position] = type.id;
   if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
     // The text is stored, so it must not depend on DateStyle.
     datetime_literals_[position] = format_value(value, type.id, {function_context_.time_zone});
   }
-  return make_constant(std::move(value), type);
+  return make_constant(std::move(value), apply_type_collation(type));
 }
 
 ExpressionPtr ExpressionBuilder::resolve_oid_alias(ExpressionPtr value) const {

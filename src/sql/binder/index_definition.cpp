@@ -46,7 +46,10 @@ void validate_key_type(DataType type, const IndexKey& key) {
   if (!is_column_type(type.id))
     throw SqlError(SqlState::kInvalidTableDefinition, "an index key cannot have pseudo-type {}",
                    format_type_name(type.id));
-  if (operator_class.empty()) return;
+  if (operator_class.empty() || (operator_class == "array_ops" && is_array_type(type.id)) ||
+      (operator_class == "enum_ops" && is_enum_type(type.id))) {
+    return;
+  }
   std::string_view type_name = operator_class;
   const bool is_pattern_class = type_name.ends_with("_pattern_ops");
   type_name = type_name.substr(0, type_name.find('_'));
@@ -58,6 +61,13 @@ void validate_key_type(DataType type, const IndexKey& key) {
       operator_class != fmt::format("{}{}_ops", type_name, is_pattern_class ? "_pattern" : "")) {
     throw SqlError(SqlState::kUndefinedObject, R"(operator class "{}" does not exist)",
                    operator_class);
+  }
+  // PostgreSQL then compares the values as those of the other type.
+  if (*class_type != type.id && ((class_type == TypeId::kBpchar && is_string(type.id)) ||
+                                 (class_type == TypeId::kOid && type.id == TypeId::kInt4))) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(operator class "{}" for data type {} is not supported)", operator_class,
+                   format_type_name(type.id));
   }
   const auto cast = find_cast(type.id, *class_type, CastContext::kImplicit);
   if (*class_type != type.id && !(is_string(type.id) && cast && cast->is_identity())) {

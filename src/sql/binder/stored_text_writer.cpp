@@ -13,18 +13,36 @@ namespace {
 using Syntax = ast::ExpressionKind;
 using Kind = Placeholder::Kind;
 
-// Returns an empty string unless `text` is an array that a constructor can give.
-std::string write_regclass_array(const std::string& text) {
+std::optional<Kind> find_alias_kind(TypeId type) {
+  switch (type) {
+    case TypeId::kRegtype:
+      return Kind::kRegtype;
+    case TypeId::kRegnamespace:
+      return Kind::kRegnamespace;
+    case TypeId::kRegrole:
+      return Kind::kRegrole;
+    case TypeId::kRegclass:
+      return Kind::kRegclass;
+    default:
+      return std::nullopt;
+  }
+}
+
+// Returns an empty string unless `text` is an array that a constructor can give, and its
+// `element_type` has placeholders.
+std::string write_alias_array(const std::string& text, TypeId element_type) {
+  const std::optional<Kind> kind = find_alias_kind(element_type);
+  if (!kind) return {};
   const Value names = parse_text_value(text, TypeId::kTextArray, {});
   const ArrayView view(names);
   if (view.get_shape().size() != 1 || view.get_shape()[0].lower_bound != 1) return {};
   std::vector<std::string> elements;
   for (const Value& name : view) {
     elements.push_back(
-        name.is_null() ? "NULL"
-                       : format_placeholder({Kind::kRegclass, 0, std::string(name.get_string())}));
+        name.is_null() ? "NULL" : format_placeholder({*kind, 0, std::string(name.get_string())}));
   }
-  return fmt::format("CAST(ARRAY[{}] AS regclass[])", fmt::join(elements, ", "));
+  return fmt::format("CAST(ARRAY[{}] AS {}[])", fmt::join(elements, ", "),
+                     get_type_info(element_type).name);
 }
 
 }  // namespace
@@ -55,8 +73,10 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
   const auto recorded = catalog_literals_.find(literal.position);
   const TypeId type = recorded == catalog_literals_.end() ? TypeId::kNone : recorded->second;
   if (find_base_enum(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
-  if (type == TypeId::kRegtype) return format_placeholder({Kind::kRegtype, 0, literal.text});
-  if (type == get_array_type(TypeId::kRegclass)) return write_regclass_array(literal.text);
+  if (const std::optional<Kind> kind = find_alias_kind(type); kind && kind != Kind::kRegclass)
+    return format_placeholder({*kind, 0, literal.text});
+  if (type != TypeId::kNone && is_array_type(type))
+    return write_alias_array(literal.text, get_element_type(type));
   // nextval('name'::text) resolves the name in each call.
   const bool is_sequence = sequence_arguments_.erase(&node) > 0;
   if (is_cast ? node.type->name == "regclass" && !node.type->is_array

@@ -151,7 +151,7 @@ uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
 }
 
 DataType bind_column_type(const ast::ColumnDefinition& definition, const BindingContext& context) {
-  DataType type = bind_type(definition.type, context);
+  DataType type = apply_type_collation(bind_type(definition.type, context));
   check_column_type(definition.name.name, type);
   if (!definition.collation.empty()) type.collation = bind_collation(definition.collation, type);
   return type;

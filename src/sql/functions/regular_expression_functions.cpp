@@ -1,4 +1,5 @@
 #include "common/sql_error.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/pattern_alternatives.h"
 #include "sql/functions/registry_builder.h"
 #include "sql/functions/regular_expression.h"
@@ -19,6 +20,20 @@ bool test_match(string_view text, const Value& pattern, FunctionContext& context
   return RE2::PartialMatch({text.data(), text.size()},
                            *compile_pattern(pattern, kFlags, text, context).expression) ==
          kExpected;
+}
+
+// For ANY and ALL with the collation "C". The binder adds the prefix to any other pattern.
+template <uint32_t kFlags, bool kExpected>
+bool test_ascii_match(string_view text, string_view pattern, FunctionContext& context) {
+  return test_match<kFlags, kExpected>(
+      text, Value::from_string(std::string(kAsciiPatternPrefix).append(pattern)), context);
+}
+
+template <uint32_t kFlags, bool kExpected>
+void add_match_operator(RegistryBuilder& builder, string_view symbol, TypeId type) {
+  builder.add_function(symbol, {type, kText}, kBool, kFunction<test_match<kFlags, kExpected>>);
+  builder.add_function(std::string(kAsciiFunctionPrefix).append(symbol), {type, kText}, kBool,
+                       kFunction<test_ascii_match<kFlags, kExpected>>);
 }
 
 struct Options {
@@ -276,10 +291,10 @@ void add_overloads(RegistryBuilder& builder, string_view name, std::vector<TypeI
 void register_regular_expression_functions(RegistryBuilder& builder) {
   // Patterns see the trailing spaces of char(n), so it has its own operators.
   for (const TypeId type : {kText, kBpchar}) {
-    builder.add_function("~", {type, kText}, kBool, kFunction<test_match<0, true>>);
-    builder.add_function("!~", {type, kText}, kBool, kFunction<test_match<0, false>>);
-    builder.add_function("~*", {type, kText}, kBool, kFunction<test_match<kIgnoresCase, true>>);
-    builder.add_function("!~*", {type, kText}, kBool, kFunction<test_match<kIgnoresCase, false>>);
+    add_match_operator<0, true>(builder, "~", type);
+    add_match_operator<0, false>(builder, "!~", type);
+    add_match_operator<kIgnoresCase, true>(builder, "~*", type);
+    add_match_operator<kIgnoresCase, false>(builder, "!~*", type);
   }
   add_overloads(builder, "similar_to_escape", {kText, kText}, 1, kText,
                 kFunction<translate_similar_pattern>);

@@ -17,8 +17,9 @@ namespace {
 using Kind = Placeholder::Kind;
 
 // By Placeholder::Kind. They are stored.
-constexpr std::string_view kKindNames[] = {"column", "table",   "enum",     "label",
-                                           "labels", "regtype", "sequence", "regclass"};
+constexpr std::string_view kKindNames[] = {"column",   "table",   "enum",         "label",
+                                           "labels",   "regtype", "regnamespace", "regrole",
+                                           "sequence", "regclass"};
 
 SqlError make_placeholder_error(std::string_view text) {
   return {SqlState::kDataCorrupted, "stored expression has the invalid placeholder {}", text};
@@ -67,7 +68,7 @@ std::string expand_labels(const RelationDescriptor& owner, const Placeholder& pl
 }
 
 std::string expand_placeholder(const RelationDescriptor& owner, const Placeholder& placeholder,
-                               absl::FunctionRef<std::string(uint32_t)> format_relation) {
+                               absl::FunctionRef<std::string(uint32_t)> format_object) {
   switch (placeholder.kind) {
     case Kind::kColumn:
       if (placeholder.id >= owner.columns.size()) break;
@@ -92,12 +93,15 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       if (match == owner.references.end()) break;
       return quote_string(quote_qualified_name(match->entry.schema, match->entry.name));
     }
+    case Kind::kRegnamespace:
+    case Kind::kRegrole:
     case Kind::kRegclass: {
       const std::string name =
-          placeholder.id == 0 ? placeholder.argument : format_relation(placeholder.id);
+          placeholder.id == 0 ? placeholder.argument : format_object(placeholder.id);
       return fmt::format(
-          "CAST({} AS regclass)",
-          name.empty() ? fmt::format("CAST({} AS oid)", placeholder.id) : quote_string(name));
+          "CAST({} AS {})",
+          name.empty() ? fmt::format("CAST({} AS oid)", placeholder.id) : quote_string(name),
+          kKindNames[static_cast<size_t>(placeholder.kind)]);
     }
   }
   throw make_placeholder_error(format_placeholder(placeholder));
@@ -140,9 +144,9 @@ std::string expand_stored_text(const RelationDescriptor& owner, std::string_view
 }
 
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,
-                               absl::FunctionRef<std::string(uint32_t oid)> format_relation) {
+                               absl::FunctionRef<std::string(uint32_t oid)> format_object) {
   return replace_placeholders(text, [&](const Placeholder& placeholder) {
-    return expand_placeholder(owner, placeholder, format_relation);
+    return expand_placeholder(owner, placeholder, format_object);
   });
 }
 

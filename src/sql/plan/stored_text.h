@@ -23,9 +23,13 @@ struct Placeholder {
     kLabel,
     kLabelArray,
     // `id` is the OID of an enum, and `argument` is "[]" or empty. Until DDL has resolved it, `id`
-    // is
-    // 0 and `argument` is the name of any type.
+    // is 0 and `argument` is the name of any type.
     kRegtype,
+    // `id` is the OID of a schema or a role, which can have been dropped. Until DDL has resolved
+    // it,
+    // it is 0 and `argument` is the name.
+    kRegnamespace,
+    kRegrole,
     // `id` is the OID of a relation. Until DDL has resolved it, it is 0 and `argument` is its name.
     kSequence,
     kRegclass,
@@ -44,12 +48,12 @@ std::string replace_placeholders(std::string_view text,
                                  absl::FunctionRef<std::string(const Placeholder&)> replace);
 std::vector<Placeholder> list_placeholders(std::string_view text);
 
-// Returns `text`, which is stored in `owner`, as SQL with the current names. A regclass constant
-// keeps its OID.
+// Returns `text`, which is stored in `owner`, as SQL with the current names. A regclass,
+// regnamespace or regrole constant keeps its OID.
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text);
-// The same, but a regclass constant gets the result of `format_relation`, unless that is empty.
+// The same, but such a constant gets the result of `format_object`, unless that is empty.
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,
-                               absl::FunctionRef<std::string(uint32_t oid)> format_relation);
+                               absl::FunctionRef<std::string(uint32_t oid)> format_object);
 
 bool mentions_column(std::string_view text, uint32_t column_index);
 bool mentions_object(std::string_view text, uint32_t oid);

@@ -89,3 +89,8 @@ SELECT id FROM members WHERE email = 'User1' OR email = 'User2';
 DROP TABLE members;
 CREATE TABLE members_like (id int);
 DROP TABLE members_like;
+CREATE TYPE member_level AS ENUM ('basic');
+CREATE TABLE member_levels (id int PRIMARY KEY, level member_level, scores int[]);
+CREATE INDEX ON member_levels (level enum_ops, scores array_ops);
+DROP TABLE member_levels;
+DROP TYPE member_level;

@@ -115,5 +115,15 @@ SELECT pg_get_viewdef('aliased') AS definition \gset
 CREATE VIEW aliased_printed AS :definition
 \set ECHO queries
 SELECT * FROM aliased_printed;
+CREATE SCHEMA stored_before;
+CREATE TYPE shade AS ENUM ('dark');
+CREATE VIEW alias_constants AS SELECT 'stored_before'::regnamespace::text AS namespace, '{stored_before,public}'::regnamespace[]::text AS namespaces, '{shade,int4,NULL}'::regtype[]::text AS types, '-'::regnamespace::text AS none;
+CREATE TABLE alias_defaults (id int PRIMARY KEY, namespace oid DEFAULT 'stored_before'::regnamespace);
+CREATE VIEW missing_namespace AS SELECT 'stored_missing'::regnamespace::text;
+ALTER SCHEMA stored_before RENAME TO stored_after;
+ALTER TYPE shade RENAME TO tint;
+INSERT INTO alias_defaults VALUES (1) RETURNING namespace::regnamespace;
+SELECT * FROM alias_constants;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'alias_defaults'::regclass;
 RESET search_path;
-DROP SCHEMA stored, stored_other CASCADE;
+DROP SCHEMA stored, stored_other, stored_after CASCADE;
