@@ -43,6 +43,13 @@ const RelationDescriptor* find_named_relation(std::span<const DescriptorPtr> ent
 // A literal that names no relation stays a name, which each query resolves.
 void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor& owner) {
   const auto resolve_placeholder = [&](const Placeholder& placeholder) {
+    if (placeholder.kind == Placeholder::Kind::kRegnamespace) {
+      const auto parts = split_identifiers(placeholder.argument, '.');
+      for (const DescriptorPtr& entry : entries) {
+        if (entry->kind == RelationKind::kSchema && parts == std::vector{entry->name})
+          return format_placeholder({placeholder.kind, entry->oid});
+      }
+    }
     if (placeholder.has_oid() && placeholder.id == 0 && !placeholder.is_relation())
       return expand_stored_text(owner, format_placeholder(placeholder));
     if (!placeholder.is_relation()) return format_placeholder(placeholder);

@@ -94,14 +94,20 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       return quote_string(quote_qualified_name(match->entry.schema, match->entry.name));
     }
     case Kind::kRegnamespace:
-    case Kind::kRegrole:
+    case Kind::kRegrole: {
+      // Unlike a cast from oid, a numeric string becomes a placeholder when it is stored again.
+      const std::string name =
+          placeholder.id == 0 ? placeholder.argument : format_object(placeholder.id);
+      return fmt::format("CAST({} AS {})",
+                         quote_string(name.empty() ? std::to_string(placeholder.id) : name),
+                         kKindNames[static_cast<size_t>(placeholder.kind)]);
+    }
     case Kind::kRegclass: {
       const std::string name =
           placeholder.id == 0 ? placeholder.argument : format_object(placeholder.id);
       return fmt::format(
-          "CAST({} AS {})",
-          name.empty() ? fmt::format("CAST({} AS oid)", placeholder.id) : quote_string(name),
-          kKindNames[static_cast<size_t>(placeholder.kind)]);
+          "CAST({} AS regclass)",
+          name.empty() ? fmt::format("CAST({} AS oid)", placeholder.id) : quote_string(name));
     }
   }
   throw make_placeholder_error(format_placeholder(placeholder));
