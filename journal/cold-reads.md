@@ -60,9 +60,53 @@ That alone changed little, which was a wrong guess: most bytes were in the step 
 
 | | `CREATE TABLE AS`, 1 and 10 million rows | Distribute, 1 and 10 million rows |
 |---|---|---|
+| Before | 3.7 (1,370), 54.9 (1,821) | 3.7 (1,478), 108.5 (2,689) |
 | Aligned files | 3.2 (1,383), 50.5 (1,713) | 2.7 (1,443), 95.6 (2,401) |
 | And the smaller base level | 3.3 (1,104), 29.7 (1,110) | 2.9 (1,213), 34.8 (1,282) |
+| The same again | 2.7 (1,111), 36.3 (1,370) | 2.7 (1,246), 71.7 (1,695) |
 | And 2 subcompactions, 8 files in level 0 | 2.9 (1,050), 29.0 (992) | 2.2 (1,054), 34.1 (1,274) |
 
+The second run shows that it is not reliably linear: distributing took 12 times as long once, and 27 times once.
+With 2,048 shards, `cold_storage_benchmark` writes 483 bytes per row with both changes, and 517 with neither.
 With shards below about 10 MB per worker, the runs are too short, and the cost per row still grows by a level for each
 factor of ten.
+
+## The mix on one machine
+
+`large_data.py --buyers 4000000 --total-memory-mib 2048 --memory-mib 256 --seconds 45`: 20 million orders, or 15 GB
+on three replicas before compression. The servers have 6 cores, and 2 GiB with the page cache and the load
+generator. The build still had the base level of 64 MiB. Transactions/s, and p99 in ms:
+
+| Machine | Threads | Polling | After killing a worker | In memory, 20 s | PostgreSQL 15, one copy |
+|---|---|---|---|---|---|
+| A | | 16,256 (29) | 6,773 (71) | 13,709 (40) | 13,047 (16) |
+| B | | 12,246 (39) | 5,717 (72) | 21,097 (29) | 17,922 (12) |
+| C | 11,684 (40) | 14,447 (32) | | | |
+| D | 10,274 (48) | 7,045 (69) | | | |
+
+Tessera had 128 clients and PostgreSQL 64. The machines' speed drifts by more than the change gains, so these
+runs do not confirm the gain of the microbenchmark. Cold data keeps more than half of the throughput in memory, but
+those short runs were themselves slowed by checkpoints. The p99 of 20 ms and twice PostgreSQL are **missed**. A
+transaction reads 0.4 blocks, or 2 to 4 KB, and writes 2.6 to 4.5 KB.
+
+After a worker's death, the rate held for 15 s and then fell, while the bytes written per transaction tripled. With a
+quarter of the data and no memory limit, they rose from 3.1 to between 6.3 and 7.8 KB, and the rate fell by a tenth. The flushes
+and the log both grew, so cold caches are not the main cause. What a dead replica adds to them has not been found.
+
+## On separate machines
+
+One run with 23 workers (4 cores, 2 event loops, `--memory-mib 384`), 10 coordinators, TLS and a round trip of 3 ms.
+`memory_balloon.py` left each worker's machine 700 MiB, page cache included.
+
+| Step | Result |
+|---|---|
+| `large_orders.py`, stopped after 691 s | About 370 million orders: 92 GB, or 35.5 GB of table files per replica and 4.6 GB per worker |
+| Its rate | 1.35 million rows/s in the first 20 s, and about 450,000 later. All workers were killed once, to try a base level of 24 MiB and 3 subcompactions, which they kept |
+| The uniform mix on the first 60 million buyers, 270 s | 51,000 transactions/s as offered, from three generators; median 12 to 24 ms, p99 100 to 130 ms in a typical interval |
+| A worker is destroyed, and removed at once | All its 267 replicas were replaced after 56 s, half of them within 16 s |
+| Meanwhile | No generator fell below 90% of its rate for 5 s. The slowest transaction took 1.2 s; none failed, and one had an unknown outcome |
+| Checks | The audit and the acknowledged orders were exact |
+| Peak resident set of three workers | 306 to 349 MiB |
+
+Every statement of the load writes to all workers, so the slowest machine set its pace. Its level 0 had 30 files, and
+only one compaction ran, because the one from level 0 holds the whole base level.
