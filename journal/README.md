@@ -31,7 +31,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [failure-detection](failure-detection.md) | Peers report failures, and the lease is short. |
 | [system-assumptions](system-assumptions.md) | A shard's log allocates ids, and EIO counts as corruption. |
 | [shard-moves](shard-moves.md) | A move copies, catches up and drains before its cutover. |
-| [cold-primaries](cold-primaries.md) | Cache fills, not the protocol, made failovers slow under load. |
+| [cold-primaries](cold-primaries.md) | Cache fills made failovers slow under load; handovers still are. |
 | [lost-members](lost-members.md) | A clean stop is recorded in etcd, and an operator can abandon a worker. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |

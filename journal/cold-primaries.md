@@ -40,7 +40,9 @@ together.
 The generator assigned clients to its 6 threads and to the 2 coordinators by the same index. Three threads
 therefore lost all their clients, and their arrivals waited 1.3 s for logins. 256 concurrent SCRAM logins
 took 28 ms of client CPU time each on a busy machine, against 6.5 ms for one. Each thread now uses both
-coordinators. The server did not change.
+coordinators. The server did not change. That gained little: the p99 went from 840 to 782 ms, and the rate
+still halves for 1.3 s. The next suspects are the logins and the 1.5 s until the controller declares the
+coordinator dead, which ends at the same time.
 
 ## Forty heavy statements
 
@@ -64,3 +66,30 @@ built: one foreground allowance for all of them, and admission control for long 
 The standby waited 2 s for the lease, and then 1.5 s for the dead worker's first heartbeat. It now takes over
 after most workers have come to it for 400 ms, and accepts the probes' verdict on a worker that has not
 reported. In the simulation, the slowest transaction takes 0.6 s after a kill and 1.2 s after a power loss.
+
+## Result
+
+One run of 8 s per event, with `OPTIMIZE=OFF`, at 60% of a peak that had risen by a fifth in between. The earlier
+column shared a cluster between two events, so the two are not a controlled comparison.
+
+| Event | Slowest before, ms, at 75,000/s | p99 and slowest after, ms, at 90,000/s | Target |
+|---|---|---|---|
+| None | 20 | 6.0, 23 | Met, but not run for 10 minutes |
+| Kill | 366 | 253, 282 | Met |
+| Kill, with the leading controller | | 991, 1,020 | |
+| Pause | 247, with warm caches | 332, 406 | Met |
+| Isolation, at about 35,000/s | 280 | 243, 347 | Met |
+| Cut off from the coordinators, at about 35,000/s | 592 | 479, 579 | Met |
+| Hung disk | 356 | 249, 282 | Met: suspected after 2.0 s |
+| Throttled process | | 1,163, 1,202 | Suspected after 1.1 s; the backlog outlasted the run |
+| SIGTERM | 416 | 369, 447 | **Missed** |
+| Rejoin | 359 | 426, 473 | **Missed** |
+| Coordinator killed | 1,395 | 782, 1,392 | **Missed** |
+| Five moves per second | 30 | 11.9, 57 | Met |
+| A fifth worker, at 40,000/s | | 14.7, 115 | Met: 10 s |
+| One heavy statement | | 995, 1,039 | **Missed**, during the sort |
+| Forty heavy statements | 3,929 | 4,424, 4,596 | **Missed** |
+
+After a kill, the cluster now serves the offered rate 0.3 s after its first commit. During a handover it
+still falls to two thirds of that for a second, so cache fills were not the whole cause there. A rejoin
+falls to a third for 0.3 s, before its primaries return.

@@ -13,8 +13,8 @@ set xlabel "Seconds since the event began"
 set ylabel "Thousand transactions/s" textcolor "#0072b2"
 set y2label "p99 of each 100 ms, ms" textcolor "#d55e00"
 set xrange [-2:6]
-set yrange [0:150]
-set y2range [1:1000]
+set yrange [0:175]
+set y2range [1:2000]
 set logscale y2
 set ytics 50 nomirror
 set y2tics
