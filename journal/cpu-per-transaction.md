@@ -158,6 +158,8 @@ its call in one burst overlaps those misses. On two machines with 256 clients, t
 | Not kept | With it | Without it | Why not |
 |---|---|---|---|
 | Entries go to one follower at once, and to the other with the tick; 7,000 transactions/s, µs | 476, 503, 485 | 487, 490, 591 | Every worker syncs continuously anyway, and a commit would depend on one follower |
+| 2 x 4 coordinator loops with polling, so 16 loops on 16 cores; runs of 9 s, transactions/s | 117,900, 120,000, 116,200 | 129,100, 137,200, 132,000 | Log threads preempt the loops, and each coordinator loop has smaller batches |
+| The same with skewed keys and 256 clients | 96,900, 98,400, 98,800 | 128,900, 127,400, 128,700 | |
 | Loops pinned to cores, on machines shared with the generator, transactions/s | 38,900 | 42,900 | A loop then waits for its core |
 | `SCHED_BATCH` for those loops | 42,000 | 42,900 | No gain |
 
