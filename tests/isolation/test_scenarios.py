@@ -55,6 +55,8 @@ def run_scenario(
     results = []
     with ExitStack() as cleanup:
         monitor = cleanup.enter_context(open_connection(0))
+        # Other modules use the same PostgreSQL database, and the same table names.
+        cleanup.callback(monitor.execute, "DROP TABLE IF EXISTS items, parts CASCADE")
         for statement in setup_statements:
             monitor.execute(statement)
 
