@@ -10,7 +10,7 @@ RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
 TEST_PACKAGES := chromium chromium-driver python3-selenium \
   default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
   python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \
-  python3-pytest-xdist sqlsmith python3-sqlalchemy sysbench
+  python3-pytest-xdist sqlsmith python3-sqlalchemy ruby-activerecord ruby-pg sysbench
 # Debian has only some of these packages, and its npm conflicts with other builds of Node.js.
 NODE_MODULES := tests/clients/node/node_modules
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19

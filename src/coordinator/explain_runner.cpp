@@ -20,7 +20,7 @@ Flags parse_options(std::span<const ast::Option> options) {
                  {"buffers", {}}, {"wal", {}},     {"timing", {}}, {"summary", {}}};
   for (const ast::Option& option : options) {
     if (option.name == "format") {
-      if (option.value == "text") continue;
+      if (option.value == "text" || option.value == "json") continue;
       throw SqlError(SqlState::kFeatureNotSupported, "EXPLAIN option FORMAT {} is not supported",
                      absl::AsciiStrToUpper(option.value.value_or("")));
     }
@@ -43,6 +43,14 @@ Flags parse_options(std::span<const ast::Option> options) {
 
 }  // namespace
 
+bool is_json_format(const ast::ExplainStatement& statement) {
+  bool is_json = false;
+  for (const ast::Option& option : statement.options) {
+    if (option.name == "format") is_json = option.value == "json";
+  }
+  return is_json;
+}
+
 Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& compiler,
                                    const ast::ExplainStatement& statement, Portal& target) {
   Flags flags = parse_options(statement.options);
@@ -58,13 +66,15 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
     target.statistics = &statistics;
     co_await run_query(session, compiler, target, kNoRowLimit, /*is_last_statement=*/false);
   }
-  const std::chrono::duration<double, std::milli> duration = session.get_time() - start_time;
-  std::vector<std::string> lines = explain_plan(
-      statistics.plan ? *statistics.plan : *target.statement->compiled->plan,
-      session.loop.cluster_view.get_shard_count(), {target.statistics, flags["timing"] != false});
-  if (target.statistics != nullptr && flags["summary"] != false) {
-    lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
-  }
+  ExplainOptions options{target.statistics, flags["timing"] != false};
+  if (target.statistics != nullptr && flags["summary"] != false)
+    options.execution_time = session.get_time() - start_time;
+  const StatementPlan& plan =
+      statistics.plan ? *statistics.plan : *target.statement->compiled->plan;
+  const uint32_t shard_count = session.loop.cluster_view.get_shard_count();
+  const std::vector<std::string> lines =
+      is_json_format(statement) ? std::vector{explain_plan_as_json(plan, shard_count, options)}
+                                : explain_plan(plan, shard_count, options);
   std::vector<Row> rows;
   rows.reserve(lines.size());
   for (const std::string& line : lines) rows.push_back({Value::from_string(line)});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/ddl/enums.h"
+#include "coordinator/explain_runner.h"
 #include "runtime/computation.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
@@ -192,9 +193,10 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
     compiled.returns_rows = !fetch->is_move;
     if (!fetch->is_move)
       compiled.result_columns = session_.cursors.get_cursor(fetch->name).get_columns();
-  } else if (compiled.find_node<ast::ExplainStatement>() != nullptr) {
+  } else if (const auto* explain = compiled.find_node<ast::ExplainStatement>()) {
     compiled.returns_rows = true;
-    compiled.result_columns = make_text_columns({"QUERY PLAN"});
+    compiled.result_columns = {
+        {.name = "QUERY PLAN", .type = is_json_format(*explain) ? TypeId::kJson : TypeId::kText}};
   } else if (const auto* show = compiled.find_node<ast::ShowStatement>()) {
     const SettingDefinition* definition = find_setting_definition(show->name);
     compiled.returns_rows = true;

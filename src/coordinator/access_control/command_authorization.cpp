@@ -89,6 +89,10 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateSchemaStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kSchema);
   }
+  // As for PostgreSQL's trusted extensions, this needs CREATE on the database.
+  Task<> operator()(const ast::ExtensionStatement& /*statement*/) {
+    return check_creation(ast::ObjectKind::kSchema);
+  }
   Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kDatabase);
   }

@@ -376,6 +376,8 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   for (uint32_t* oid : oids) {
     if (*oid == 0) *oid = co_await allocate_oid();
   }
+  // A schema also has the comments of its extensions.
+  if (entry.kind == RelationKind::kSchema) co_return;
   std::erase_if(entry.comments, [&](const auto& comment) {
     return std::ranges::none_of(
         oids, [&](const uint32_t* oid) { return comment.first - *oid < kOidStride; });

@@ -35,8 +35,11 @@ class DropList {
       std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
       if (entry->kind == RelationKind::kEnum)
         dependents = co_await lock_enum_views(session_, *entry);
-      if (entry->kind == RelationKind::kSchema)
+      if (entry->kind == RelationKind::kSchema) {
         dependents = co_await lock_schema_contents(session_, *entry);
+        for (const auto& [extension_name, oid] : entry->options)
+          cascade_.add_dependent("extension " + extension_name, describe_entry(*entry));
+      }
       for (const DescriptorPtr& dependent : dependents) {
         if (!co_await add_entry(get_catalog_key(*dependent))) continue;
         cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));

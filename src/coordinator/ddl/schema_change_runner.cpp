@@ -10,6 +10,7 @@
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/drop.h"
 #include "coordinator/ddl/enums.h"
+#include "coordinator/ddl/extensions.h"
 #include "coordinator/ddl/namespaces.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/rename.h"
@@ -90,6 +91,11 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));
+  }
+  Task<std::string> operator()(const ast::ExtensionStatement& statement) {
+    constexpr const char* kTags[] = {"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"};
+    return run_command(kTags[static_cast<size_t>(statement.action)],
+                       change_extension(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateDatabaseStatement& statement) {
     block_.reject_inside_block("CREATE DATABASE");

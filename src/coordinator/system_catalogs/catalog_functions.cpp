@@ -190,6 +190,13 @@ void add_definition_functions(CatalogFunctionList& list) {
                         return format_argument_types(function, ", ");
                       }>);
   }
+  // Schema tools call it in queries over the functions of users, of which there are none.
+  list.add_function("pg_get_functiondef", {kOid}, kText,
+                    describe_function<[](const FunctionObject& function) -> SystemValue {
+                      throw SqlError(SqlState::kFeatureNotSupported,
+                                     "the definition of built-in function {} is not supported",
+                                     function.signature.name);
+                    }>);
   list.add_function("pg_get_function_result", {kOid}, kText,
                     describe_function<[](const FunctionObject& function) {
                       return format_type_name(function.signature.result_type);

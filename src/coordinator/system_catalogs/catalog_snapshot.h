@@ -24,6 +24,7 @@ inline constexpr uint32_t kDefaultCatalogOid = 2604;
 inline constexpr uint32_t kConstraintCatalogOid = 2606;
 inline constexpr uint32_t kSchemaCatalogOid = 2615;
 inline constexpr uint32_t kRuleCatalogOid = 2618;
+inline constexpr uint32_t kExtensionCatalogOid = 3079;
 
 struct SchemaObject {
   uint32_t oid = 0;

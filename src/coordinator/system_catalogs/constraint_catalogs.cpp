@@ -1,6 +1,7 @@
 // The catalogs of indexes and constraints.
 
 #include "coordinator/system_catalogs/object_definitions.h"
+#include "coordinator/system_catalogs/operator_classes.h"
 #include "coordinator/system_catalogs/type_properties.h"
 #include "types/array.h"
 
@@ -23,12 +24,14 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
   const std::vector<ColumnDescriptor> attributes = list_attributes(catalog, relation);
   Row column_numbers;
   Row collations;
+  Row operator_classes;
   Row options;
   ExpressionTree expressions;
   for (const IndexKey& key : index.keys) {
     const DataType type = attributes[options.size()].type;
     column_numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
     collations.push_back(Value::from_integer(get_collation_oid(type)));
+    operator_classes.push_back(Value::from_integer(get_operator_class_oid(key, type.id)));
     options.push_back(Value::from_integer((key.is_descending ? kDescendingOption : 0) |
                                           (key.has_nulls_first ? kNullsFirstOption : 0)));
     if (!key.column) expressions.expressions.push_back(key.expression);
@@ -48,7 +51,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indisready", !index.is_delete_only()},
                 {"indkey", make_array(column_numbers, 0)},
                 {"indcollation", make_array(collations, 0)},
-                {"indclass", make_array(Row(index.keys.size(), Value::from_integer(0)), 0)},
+                {"indclass", make_array(operator_classes, 0)},
                 {"indoption", make_array(options, 0)},
                 {"indexprs", encode_expression_tree(expressions)}});
   if (!index.predicate.empty()) {
@@ -107,6 +110,11 @@ void add_constraint_catalogs(SystemTableList& list) {
       "indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree",
       write_indexes);
   list.set_relation_column("indrelid");
+  list.add_catalog(
+      2616, "pg_opclass",
+      "oid oid, opcmethod oid=403, opcname name, opcnamespace oid=11, opcowner oid=10, "
+      "opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid",
+      write_operator_classes);
   list.add_catalog(
       2606, "pg_constraint",
       "oid oid, conname name, connamespace oid, contype char, condeferrable bool, "

@@ -139,13 +139,14 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
   for (const DescriptorPtr& entry : objects.get_entries()) {
     const bool is_schema = entry->kind == RelationKind::kSchema;
     for (const auto& [oid, comment] : entry->comments) {
-      const uint32_t catalog_oid = is_schema                           ? kSchemaCatalogOid
+      const uint32_t catalog_oid = is_schema && oid == entry->oid      ? kSchemaCatalogOid
+                                   : is_schema                         ? kExtensionCatalogOid
                                    : objects.types.contains(oid)       ? kTypeCatalogOid
                                    : objects.constraints.contains(oid) ? kConstraintCatalogOid
                                                                        : kRelationCatalogOid;
       rows.add_values({oid, catalog_oid, 0, comment});
     }
-    if (is_schema && entry->name == "public" && entry->comments.empty()) {
+    if (is_schema && entry->name == "public" && !entry->comments.contains(entry->oid)) {
       rows.add_values({entry->oid, kSchemaCatalogOid, 0, "standard public schema"});
     }
     for (size_t index = 0; index < entry->columns.size(); ++index) {

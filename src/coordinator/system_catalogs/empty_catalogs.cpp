@@ -34,9 +34,6 @@ void add_empty_catalogs(SystemTableList& list) {
       3466, "pg_event_trigger",
       "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, "
       "evttags _text");
-  list.add_catalog(3079, "pg_extension",
-                   "oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, "
-                   "extversion text, extconfig _oid, extcondition _text");
   list.add_catalog(
       2328, "pg_foreign_data_wrapper",
       "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _aclitem, "
@@ -52,10 +49,6 @@ void add_empty_catalogs(SystemTableList& list) {
                    "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem");
   list.add_catalog(2613, "pg_largeobject", "loid oid, pageno int4, data bytea");
   list.add_catalog(2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem");
-  list.add_catalog(
-      2616, "pg_opclass",
-      "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, "
-      "opcintype oid, opcdefault bool, opckeytype oid");
   list.add_catalog(2753, "pg_opfamily",
                    "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid");
   list.add_catalog(
@@ -115,8 +108,6 @@ void add_empty_catalogs(SystemTableList& list) {
       3764, "pg_ts_template",
       "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc");
   list.add_catalog(1418, "pg_user_mapping", "oid oid, umuser oid, umserver oid, umoptions _text");
-  list.add_view(kSystemSchemaName, "pg_available_extensions",
-                "name name, default_version text, installed_version text, comment text");
   list.add_view(
       kSystemSchemaName, "pg_matviews",
       "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "

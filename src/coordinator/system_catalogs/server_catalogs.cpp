@@ -1,9 +1,10 @@
-// The catalogs and views of databases and settings.
+// The catalogs and views of databases, extensions and settings.
 
 #include <absl/strings/numbers.h>
 
 #include "coordinator/session_context.h"
 #include "coordinator/system_catalogs/catalog_reader.h"
+#include "sql/parser/extension_list.h"
 
 namespace tessera {
 namespace {
@@ -19,6 +20,27 @@ Task<> write_databases(SessionContext& session, SystemRows& rows) {
   for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
     rows.add_values({database->oid, database->name, get_owner_oid(*database)});
     rows.set_fields({{"datacl", format_acl(*database, *roles)}});
+  }
+}
+
+void write_extensions(const CatalogReader& catalog, SystemRows& rows) {
+  for (const auto& [schema_oid, schema] : catalog.get_objects().schemas) {
+    if (schema.descriptor == nullptr) continue;
+    for (const auto& [name, oid] : schema.descriptor->options) {
+      rows.add_values({static_cast<uint32_t>(std::stoul(oid)), name, kBootstrapRoleOid, schema_oid,
+                       true, find_extension(name)->version});
+    }
+  }
+}
+
+void write_available_extensions(const CatalogReader& catalog, SystemRows& rows) {
+  for (const Extension& extension : get_extensions()) {
+    rows.add_values({extension.name, extension.version});
+    for (const auto& [oid, schema] : catalog.get_objects().schemas) {
+      if (schema.descriptor != nullptr &&
+          schema.descriptor->options.contains(std::string(extension.name)))
+        rows.set_fields({{"installed_version", extension.version}});
+    }
   }
 }
 
@@ -65,6 +87,13 @@ void add_server_catalogs(SystemTableList& list) {
       "datminmxid xid, dattablespace oid=1663, datcollate text=C, datctype text=C, "
       "daticulocale text, datcollversion text, datacl _aclitem");
   list.tables.back().write_session_rows = write_databases;
+  list.add_catalog(kExtensionCatalogOid, "pg_extension",
+                   "oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, "
+                   "extversion text, extconfig _oid, extcondition _text",
+                   write_extensions);
+  list.add_view(kSystemSchemaName, "pg_available_extensions",
+                "name name, default_version text, installed_version text, comment text",
+                write_available_extensions);
   list.add_session_view(
       "pg_settings",
       "name text, setting text, unit text, category text, short_desc text, extra_desc text, "

@@ -36,6 +36,14 @@ void write_table_statistics(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
+void write_index_statistics(const CatalogReader& catalog, SystemRows& rows) {
+  for (const auto& [oid, index] : catalog.get_objects().relations) {
+    if (index.kind != Kind::kIndex || index.is_system()) continue;
+    rows.add_values(
+        {index.descriptor->oid, oid, index.schema->name, index.descriptor->name, index.name});
+  }
+}
+
 void write_indexes(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, index] : catalog.get_objects().relations) {
     if (index.kind != Kind::kIndex) continue;
@@ -156,6 +164,10 @@ void add_system_views(SystemTableList& list) {
       "last_analyze timestamptz, last_autoanalyze timestamptz, vacuum_count int8, "
       "autovacuum_count int8, analyze_count int8, autoanalyze_count int8",
       write_table_statistics<false>);
+  list.add_view(kSystemSchemaName, "pg_stat_user_indexes",
+                "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name, "
+                "idx_scan int8, idx_tup_read int8, idx_tup_fetch int8",
+                write_index_statistics);
   list.add_view(kSystemSchemaName, "tessera_tables",
                 "table_name regclass, table_type text, distribution_column name, "
                 "shard_id int8, command text",

@@ -142,10 +142,8 @@ Texts list_numbered_columns(size_t column_count) {
   return names;
 }
 
-// The text of a subtree.
 struct Description {
-  // The node's title, its properties, and the lines of its inputs.
-  Texts lines;
+  NodeDescription node;
   // Describes each output column.
   Texts columns;
 };
@@ -161,10 +159,8 @@ class NodeDescriber {
         shard_count_(shard_count) {}
 
   Description describe_node() {
-    lines_.emplace_back();
     std::string title = std::visit(*this, node_.operation);
-    lines_[0] = std::move(title);
-    return {std::move(lines_), std::move(columns_)};
+    return {{std::move(title), std::move(properties_)}, std::move(columns_)};
   }
 
   // Each overload adds the properties, updates `columns_` and returns the title.
@@ -398,7 +394,7 @@ class NodeDescriber {
 
  private:
   void add_property(std::string_view name, const Texts& values) {
-    if (!values.empty()) lines_.push_back(fmt::format("  {}: {}", name, join_texts(values)));
+    if (!values.empty()) properties_.emplace_back(name, join_texts(values));
   }
   void add_expressions(std::string_view name, const ExpressionList& expressions) {
     add_property(name, format_expressions(expressions, columns_));
@@ -435,54 +431,33 @@ class NodeDescriber {
   Texts columns_;
   Texts right_columns_;
   uint32_t shard_count_;
-  Texts lines_;
+  std::vector<std::pair<std::string, std::string>> properties_;
 };
 
-void append_input_lines(const Texts& input_lines, Texts& lines) {
-  for (size_t index = 0; index < input_lines.size(); ++index) {
-    lines.push_back((index == 0 ? "  ->  " : "      ") + input_lines[index]);
-  }
-}
-
-std::string format_statistics(const PlanNode& node, const ExplainOptions& options) {
-  const auto entry = options.statistics->nodes.find(&node);
-  if (entry == options.statistics->nodes.end()) return "";
-  const NodeStatistics& statistics = entry->second;
-  if (statistics.run_count == 0) return " (never executed)";
-  std::string text = " (actual";
-  if (options.shows_timing) {
-    text += fmt::format(" time={:.3f}",
-                        std::chrono::duration<double, std::milli>(statistics.duration).count());
-  }
-  text += fmt::format(" rows={} loops={}", statistics.row_count, statistics.run_count);
-  if (statistics.request_count > 0) {
-    text += fmt::format(" requests={} shards={}", statistics.request_count, statistics.shard_count);
-  }
-  return text + ")";
-}
-
 Description describe_tree(const PlanNode& node, uint32_t shard_count,
-                          const ExplainOptions& options) {
+                          const PlanStatistics* statistics) {
   std::vector<Description> inputs(std::max<size_t>(node.inputs.size(), 2));
   for (size_t index = 0; index < node.inputs.size(); ++index) {
-    inputs[index] = describe_tree(*node.inputs[index], shard_count, options);
+    inputs[index] = describe_tree(*node.inputs[index], shard_count, statistics);
   }
   Description result =
       NodeDescriber(node, inputs[0].columns, inputs[1].columns, shard_count).describe_node();
-  if (options.statistics != nullptr) result.lines[0] += format_statistics(node, options);
-  for (const Description& input : inputs) append_input_lines(input.lines, result.lines);
+  if (statistics != nullptr && statistics->nodes.contains(&node))
+    result.node.statistics = &statistics->nodes.at(&node);
+  for (size_t index = 0; index < node.inputs.size(); ++index)
+    result.node.inputs.push_back(std::move(inputs[index].node));
   return result;
 }
 
 }  // namespace
 
-std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_count,
-                                      const ExplainOptions& options) {
-  Texts lines = describe_tree(*plan.root, shard_count, options).lines;
+PlanDescription describe_plan(const StatementPlan& plan, uint32_t shard_count,
+                              const PlanStatistics* statistics) {
+  PlanDescription description{describe_tree(*plan.root, shard_count, statistics).node};
   const auto append_tree = [&](std::string_view title, size_t index, const PlanNodePtr& root) {
     if (!root) return;
-    lines.push_back(fmt::format("{} {}", title, index + 1));
-    append_input_lines(describe_tree(*root, shard_count, options).lines, lines);
+    description.subplans.emplace_back(fmt::format("{} {}", title, index + 1),
+                                      describe_tree(*root, shard_count, statistics).node);
   };
   for (size_t index = 0; index < plan.subqueries.size(); ++index) {
     const Subquery& subquery = plan.subqueries[index];
@@ -495,7 +470,7 @@ std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_
   for (size_t index = 0; index < plan.ctes.size(); ++index) {
     append_tree("CTE", index, plan.ctes[index].root);
   }
-  return lines;
+  return description;
 }
 
 }  // namespace tessera

@@ -1,5 +1,4 @@
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
 
 #include <bit>
 
@@ -10,7 +9,7 @@
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 
-// Hashes, encodings, and the bytes and bits of bytea.
+// Encodings, and the bytes and bits of bytea.
 namespace tessera {
 namespace {
 
@@ -18,16 +17,6 @@ using enum TypeId;
 using std::string_view;
 
 constexpr size_t kBytesPerBase64Line = 57;
-
-std::string compute_digest(string_view bytes, const EVP_MD* algorithm) {
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned int size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest, &size, algorithm, nullptr) != 1) {
-    throw SqlError(SqlState::kInternalError, "could not compute {} hash",
-                   EVP_MD_get0_name(algorithm));
-  }
-  return {reinterpret_cast<const char*>(digest), size};
-}
 
 std::string encode_hex(string_view bytes) {
   check_value_size(2 * bytes.size());
@@ -132,26 +121,9 @@ std::string set_bit(string_view bytes, int64_t index, int64_t bit) {
   return set_byte(bytes, index / 8, (byte & ~(1 << index % 8)) | bit << index % 8);
 }
 
-template <const EVP_MD* (*kGetAlgorithm)()>
-std::string compute_hash(string_view bytes) {
-  // With the result of `kGetAlgorithm`, OpenSSL would look the algorithm up on every call.
-  static const EVP_MD* const kAlgorithm =
-      EVP_MD_fetch(nullptr, EVP_MD_get0_name(kGetAlgorithm()), nullptr);
-  return compute_digest(bytes, kAlgorithm);
-}
-
 }  // namespace
 
 void register_binary_functions(RegistryBuilder& builder) {
-  for (const TypeId type : {kText, kBytea}) {
-    builder.add_function("md5", {type}, kText, [](string_view bytes) {
-      return encode_hex(compute_hash<EVP_md5>(bytes));
-    });
-  }
-  builder.add_function("sha224", {kBytea}, kBytea, kFunction<compute_hash<EVP_sha224>>);
-  builder.add_function("sha256", {kBytea}, kBytea, kFunction<compute_hash<EVP_sha256>>);
-  builder.add_function("sha384", {kBytea}, kBytea, kFunction<compute_hash<EVP_sha384>>);
-  builder.add_function("sha512", {kBytea}, kBytea, kFunction<compute_hash<EVP_sha512>>);
   builder.add_function("encode", {kBytea, kText}, kText, kFunction<encode_bytes>);
   builder.add_function("decode", {kText, kText}, kBytea, kFunction<decode_bytes>);
   builder.add_function("convert_from", {kBytea, kName}, kText, kFunction<convert_from_encoding>);

@@ -46,6 +46,7 @@ const RegistryBuilder& get_registry() {
     register_datetime_functions(builder);
     register_datetime_field_functions(builder);
     register_binary_functions(builder);
+    register_cryptographic_functions(builder);
     register_bucket_functions(builder);
     register_calendar_functions(builder);
     register_datetime_formatting(builder);

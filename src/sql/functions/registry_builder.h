@@ -157,6 +157,7 @@ void register_datetime_functions(RegistryBuilder& builder);
 void register_datetime_field_functions(RegistryBuilder& builder);
 void register_introspection_functions(RegistryBuilder& builder);
 void register_binary_functions(RegistryBuilder& builder);
+void register_cryptographic_functions(RegistryBuilder& builder);
 void register_bucket_functions(RegistryBuilder& builder);
 void register_calendar_functions(RegistryBuilder& builder);
 void register_datetime_formatting(RegistryBuilder& builder);

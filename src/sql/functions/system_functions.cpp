@@ -1,8 +1,5 @@
 #include "sql/functions/registry_builder.h"
 
-#include <openssl/rand.h>
-#include <array>
-#include "common/sql_error.h"
 #include "types/oid_alias.h"
 
 namespace tessera {
@@ -21,17 +18,6 @@ double generate_random_fraction(FunctionContext& context) {
   return static_cast<double>(context.generate_random_bits() >> 11) * 0x1p-53;
 }
 
-// Returns a UUID of version 4 and variant 1. Applications use these as secrets, so the bits do not
-// come from the statement's seed, which random() reveals.
-std::string generate_random_uuid() {
-  std::array<unsigned char, 16> bytes{};
-  if (RAND_bytes(bytes.data(), bytes.size()) != 1)
-    throw SqlError(SqlState::kInternalError, "could not generate random values");
-  bytes[6] = (bytes[6] & 0x0F) | 0x40;
-  bytes[8] = (bytes[8] & 0x3F) | 0x80;
-  return {bytes.begin(), bytes.end()};
-}
-
 }  // namespace
 
 uint64_t FunctionContext::generate_random_bits() {
@@ -42,8 +28,6 @@ uint64_t FunctionContext::generate_random_bits() {
 
 void register_system_functions(RegistryBuilder& builder) {
   builder.add_function("random", {}, kFloat8, kFunction<generate_random_fraction>).volatility =
-      Volatility::kVolatile;
-  builder.add_function("gen_random_uuid", {}, kUuid, kFunction<generate_random_uuid>).volatility =
       Volatility::kVolatile;
   for (const TypeId type : {kAny, kUnknown}) {
     builder

@@ -6,6 +6,9 @@
 #include <map>
 #include <string>
 
+#include "sql/functions/registry.h"
+#include "sql/parser/extension_list.h"
+
 // tests/sql/test_builtin_objects.py prints what these lists lack.
 namespace tessera {
 namespace {
@@ -166,7 +169,7 @@ constexpr const char* kFunctionNames =
     "pg_event_trigger_table_rewrite_oid pg_event_trigger_table_rewrite_reason "
     "pg_extension_config_dump pg_extension_update_paths pg_filenode_relation "
     "pg_get_backend_memory_contexts pg_get_catalog_foreign_keys pg_get_function_arg_default "
-    "pg_get_functiondef pg_get_multixact_members pg_get_object_address pg_get_publication_tables "
+    "pg_get_multixact_members pg_get_object_address pg_get_publication_tables "
     "pg_get_replica_identity_index pg_get_replication_slots pg_get_shmem_allocations "
     "pg_get_statisticsobjdef_expressions pg_get_wal_replay_pause_state "
     "pg_get_wal_resource_managers pg_hba_file_rules pg_ident_file_mappings pg_identify_object "
@@ -334,7 +337,8 @@ std::vector<std::string> split_words(const char* text, const char* separators) {
 
 bool is_unsupported_function(std::string_view name) {
   static const std::vector<std::string> sorted_names = split_words(kFunctionNames, " ");
-  return std::ranges::binary_search(sorted_names, name);
+  return std::ranges::binary_search(sorted_names, name) ||
+         (is_extension_function(name) && get_function_overloads(name).empty());
 }
 
 std::span<const std::vector<TypeId>> get_unsupported_overloads(std::string_view name) {

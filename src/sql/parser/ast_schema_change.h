@@ -158,11 +158,25 @@ struct AlterEnumStatement {
   bool if_not_exists = false;
 };
 
+// CREATE EXTENSION, DROP EXTENSION or COMMENT ON EXTENSION.
+struct ExtensionStatement {
+  enum class Action : uint8_t { kCreate, kDrop, kComment };
+  Action action = Action::kCreate;
+  std::vector<std::string> names;
+  // IF EXISTS or IF NOT EXISTS.
+  bool is_optional = false;
+  bool is_cascading = false;
+  // Empty for the current schema.
+  std::string schema;
+  // Empty to remove the comment.
+  std::string comment;
+};
+
 struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
-               AlterEnumStatement, CreateTableAsStatement>
+               AlterEnumStatement, CreateTableAsStatement, ExtensionStatement>
       node;
 };
 

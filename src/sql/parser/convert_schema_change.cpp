@@ -15,8 +15,23 @@ ast::TableName convert_object_name(const void* object) {
   return convert_qualified_name(get_cells(type != nullptr ? type->names : object));
 }
 
+Change convert_create_extension(const CreateExtensionStmt& node) {
+  ast::ExtensionStatement statement{.names = {node.extname}, .is_optional = node.if_not_exists};
+  for (const ast::Option& option : convert_options(node.options)) {
+    if (option.name == "new_version") throw_unsupported("CREATE EXTENSION with VERSION");
+    if (option.name == "schema") statement.schema = option.value.value_or("");
+  }
+  return {{std::move(statement)}};
+}
+
 // DROP INDEX has a statement of its own.
 Change convert_drop(const DropStmt& node) {
+  if (node.removeType == OBJECT_EXTENSION) {
+    return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kDrop,
+                                     .names = convert_names(node.objects),
+                                     .is_optional = node.missing_ok,
+                                     .is_cascading = node.behavior == DROP_CASCADE}}};
+  }
   const std::optional<ObjectKind> kind = convert_object_kind(node.removeType);
   if (!kind || kind == ObjectKind::kIndex) return std::nullopt;
   ast::DropStatement statement{.is_cascading = node.behavior == DROP_CASCADE};
@@ -73,6 +88,11 @@ Change convert_set_owner(const AlterOwnerStmt& node) {
 
 Change convert_comment(const CommentStmt& node) {
   ast::CommentStatement statement{.text = copy_optional_string(node.comment)};
+  if (node.objtype == OBJECT_EXTENSION) {
+    return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kComment,
+                                     .names = {convert_object_name(node.object).name},
+                                     .comment = statement.text}}};
+  }
   if (node.objtype == OBJECT_COLUMN || node.objtype == OBJECT_TABCONSTRAINT) {
     const auto parts = get_cells(node.object);
     if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
@@ -167,6 +187,8 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return convert_comment(cast_node<CommentStmt>(node));
     case T_CreateSchemaStmt:
       return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
+    case T_CreateExtensionStmt:
+      return convert_create_extension(cast_node<CreateExtensionStmt>(node));
     case T_CreatedbStmt:
       return {
           {ast::CreateDatabaseStatement{cast_node<CreatedbStmt>(node).dbname,

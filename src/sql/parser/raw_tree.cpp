@@ -2,6 +2,8 @@
 // Last, because of PostgreSQL's macros.
 #include "sql/parser/raw_tree.h"
 
+#include "sql/parser/extension_list.h"
+
 namespace tessera::raw_tree {
 
 void throw_at(SqlError error, int location) {
@@ -17,7 +19,8 @@ std::string get_builtin_name(const List* qualified_name, int location) {
   const auto parts = get_cells(qualified_name);
   if (parts.size() > 2) throw_unsupported("a database-qualified name", location);
   if (parts.size() == 2 && get_string(parts[0]) != "pg_catalog" &&
-      get_string(parts[0]) != "information_schema") {
+      get_string(parts[0]) != "information_schema" &&
+      !is_extension_function(get_string(parts[1]))) {
     throw_unsupported(
         fmt::format("\"{}\" in schema \"{}\"", get_string(parts[1]), get_string(parts[0])),
         location);

@@ -1,4 +1,4 @@
-"""Compares the output of programs that use JDBC and Node.js drivers with that for PostgreSQL."""
+"""Compares the output of Java, Node.js and Ruby programs with that for PostgreSQL."""
 
 import pytest
 
@@ -13,6 +13,9 @@ COMMANDS = {
     "node_pg": ["node", CLIENTS_DIRECTORY / "node/pg_workload.js"],
     "node_postgres": ["node", CLIENTS_DIRECTORY / "node/postgres_workload.js"],
     "sequelize": ["node", CLIENTS_DIRECTORY / "node/sequelize_workload.js"],
+    "typeorm": ["node", CLIENTS_DIRECTORY / "node/typeorm_workload.js"],
+    "drizzle": ["node", CLIENTS_DIRECTORY / "node/drizzle_workload.js"],
+    "active_record": ["ruby", CLIENTS_DIRECTORY / "ruby/active_record_workload.rb"],
 }
 
 

@@ -1,0 +1,36 @@
+#include "sql/parser/extension_list.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr Extension kExtensions[] = {
+    {"pgcrypto", "1.3",
+     "armor crypt dearmor decrypt decrypt_iv digest encrypt encrypt_iv gen_random_bytes "
+     "gen_random_uuid gen_salt hmac pgp_armor_headers pgp_key_id pgp_pub_decrypt "
+     "pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt "
+     "pgp_sym_decrypt_bytea pgp_sym_encrypt pgp_sym_encrypt_bytea"},
+    {"uuid-ossp", "1.1",
+     "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 uuid_generate_v5 "
+     "uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500"}};
+
+}  // namespace
+
+std::span<const Extension> get_extensions() { return kExtensions; }
+
+const Extension* find_extension(std::string_view name) {
+  const auto* extension = std::ranges::find(kExtensions, name, &Extension::name);
+  return extension == std::end(kExtensions) ? nullptr : extension;
+}
+
+bool is_extension_function(std::string_view name) {
+  const std::string word = fmt::format(" {} ", name);
+  return std::ranges::any_of(kExtensions, [&](const Extension& extension) {
+    return fmt::format(" {} ", extension.function_names).find(word) != std::string::npos;
+  });
+}
+
+}  // namespace tessera

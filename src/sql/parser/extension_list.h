@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+namespace tessera {
+
+// One of PostgreSQL's extensions that CREATE EXTENSION accepts. Its functions are built in.
+struct Extension {
+  std::string_view name;
+  std::string_view version;
+  // Separated by spaces. It also lists those that are not implemented.
+  std::string_view function_names;
+};
+
+std::span<const Extension> get_extensions();
+// Returns null if there is none.
+const Extension* find_extension(std::string_view name);
+bool is_extension_function(std::string_view name);
+
+}  // namespace tessera

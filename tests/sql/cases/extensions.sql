@@ -1,0 +1,30 @@
+-- CREATE EXTENSION, and the functions of pgcrypto and uuid-ossp.
+SET client_min_messages = warning;
+DROP TABLE IF EXISTS ticket_codes;
+CREATE SCHEMA addons;
+CREATE EXTENSION "uuid-ossp";
+CREATE EXTENSION "uuid-ossp";
+CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA addons;
+BEGIN;
+CREATE EXTENSION pgcrypto;
+ROLLBACK;
+CREATE EXTENSION pgcrypto SCHEMA missing;
+CREATE EXTENSION pgcrypto SCHEMA addons;
+COMMENT ON EXTENSION pgcrypto IS 'hashes';
+SELECT extname, extversion, extnamespace::regnamespace FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY 1;
+SELECT obj_description(oid, 'pg_extension') FROM pg_extension WHERE extname = 'pgcrypto';
+SELECT name, installed_version FROM pg_available_extensions WHERE name IN ('pgcrypto', 'uuid-ossp') ORDER BY 1;
+CREATE TABLE ticket_codes (id int PRIMARY KEY, code uuid DEFAULT public.uuid_generate_v4(), secret bytea DEFAULT addons.gen_random_bytes(9));
+SELECT create_distributed_table('ticket_codes', 'id') \g /dev/null
+INSERT INTO ticket_codes SELECT generate_series(1, 50);
+SELECT count(DISTINCT code), count(DISTINCT secret), min(length(secret)), min(substr(code::text, 15, 1)), max(substr(code::text, 15, 1)) FROM ticket_codes;
+SELECT name, addons.digest('ticket', name), addons.hmac('ticket'::bytea, '', name) FROM unnest(ARRAY['md5', 'sha1', 'SHA256', 'sha512']) name;
+SELECT addons.digest('ticket', 'missing');
+SELECT uuid_nil(), uuid_ns_oid(), uuid_ns_x500(), uuid_generate_v3(uuid_ns_url(), 'a'), uuid_generate_v5(uuid_ns_dns(), 'example.com');
+DROP EXTENSION "uuid-ossp";
+DROP TABLE ticket_codes;
+DROP SCHEMA addons;
+DROP SCHEMA addons CASCADE;
+DROP EXTENSION pgcrypto;
+DROP EXTENSION IF EXISTS pgcrypto, "uuid-ossp";
+SELECT count(*) FROM pg_extension WHERE extname <> 'plpgsql';
