@@ -171,8 +171,12 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
     case kJson:
       validate_json_text(text);
       return Value::from_string(text);
-    case kJsonPath:
-      return Value::from_string(format_json_path(parse_json_path(text)));
+    case kJsonPath: {
+      // The stored text has more parentheses than the input, and must be within the limits too.
+      const std::string stored_text = format_json_path(parse_json_path(text));
+      parse_json_path(stored_text);
+      return Value::from_string(stored_text);
+    }
     case kJsonb:
       return parse_jsonb_text(text);
     case kName:

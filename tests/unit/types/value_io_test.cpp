@@ -31,6 +31,22 @@ TEST(Value, AppendingLeavesCopiesUnchanged) {
   for (const auto& [copy, text] : copies) EXPECT_EQ(copy.get_string(), text);
 }
 
+TEST(ValueIo, AcceptsOnlyJsonPathsThatItCanReadAgain) {
+  int accepted_count = 0;
+  for (std::string text = "1"; text.size() < 1000; text += "+1") {
+    Value value;
+    try {
+      value = parse_text_value(text, kJsonPath, {});
+    } catch (const SqlError& error) {
+      EXPECT_EQ(error.sqlstate, SqlState::kStatementTooComplex);
+      continue;
+    }
+    ++accepted_count;
+    EXPECT_EQ(parse_text_value(value.get_string(), kJsonPath, {}), value);
+  }
+  EXPECT_GT(accepted_count, 30);
+}
+
 TEST(ValueIo, RoundTripsTextAndBinary) {
   const FormatContext context{parse_time_zone_setting("America/St_Johns").time_zone};
   EXPECT_TRUE(check_property([&] {
