@@ -310,3 +310,19 @@ meanwhile (61%), and 23,108 afterwards, when twice as many workers shared the co
 
 The simulation's `Cutover.*` tests cover what clients see, and `replication_simulation_test`'s `Move.*` tests
 the copy and the catch-up.
+
+## Replication alone
+
+`replication_benchmark NEW_DIRECTORY 4 RATE PAYLOAD_BYTES SECONDS` runs 3 workers with 4 loops each
+in one process, with 2,048 shards on 3 replicas and a state machine that stores nothing. The ranges
+are of 3 runs on an AMD EPYC virtual machine with one virtio disk. CPU time covers all replicas.
+
+| Offered load | Cores | CPU per entry | Commit p50 | Commit p99 |
+|---|---|---|---|---|
+| 150,000/s of 200 bytes | 16 | 47 to 48 µs | 0.8 to 1.0 ms | 7.4 to 9.2 ms |
+| 150,000/s of 200 bytes | 4 | 22 µs | 1.4 to 1.8 ms | 14 to 17 ms |
+| 1,000,000/s of 200 bytes | 16 | 8.3 to 8.5 µs | 4.6 to 5.7 ms | 20 to 24 ms |
+
+A burst of 1 GB in 256 KiB entries commits in 2.6 to 3.7 s without loss of a lease. A new cluster
+serves all shards 16 to 26 ms after its first map. The 683 shards of a stopped worker are served 3
+to 6 ms after the map that reassigns them.
