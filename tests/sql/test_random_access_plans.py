@@ -272,6 +272,32 @@ def test_skip_locked_reads_further_pages(
             server.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize("clauses", ["", "ORDER BY id", "WHERE id IN (1, 2, 3, 4, 5)"])
+@pytest.mark.parametrize("is_distributed", [False, True])
+def test_outer_limit_stops_locking_subquery(
+    shared_cluster: LocalCluster, cursors: tuple[Cursor, Cursor], clauses: str, is_distributed: bool
+) -> None:
+    _, cursor = cursors
+    cursor.execute("CREATE TABLE queued_jobs (id int PRIMARY KEY)")
+    if is_distributed:
+        cursor.execute("SELECT create_distributed_table('queued_jobs', 'id')")
+    cursor.execute("INSERT INTO queued_jobs SELECT generate_series(1, 100)")
+    query = f"SELECT id FROM (SELECT id FROM queued_jobs {clauses} FOR UPDATE) jobs LIMIT 3"
+    other = open_cursor(**shared_cluster.get_connection_parameters())
+    with closing(other.connection):
+        cursor.execute(f"BEGIN; {query}")
+        locked_rows = cursor.fetchall()
+        other.execute("BEGIN; SELECT id FROM queued_jobs FOR UPDATE SKIP LOCKED")
+        unlocked_rows = other.fetchall()
+        for server in (cursor, other):
+            server.execute("ROLLBACK")
+    cursor.execute(f"DELETE FROM queued_jobs WHERE id IN ({query})")
+    deleted_row_count = cursor.rowcount
+    cursor.execute("DROP TABLE queued_jobs")
+    assert len(locked_rows) == deleted_row_count == 3
+    assert sorted(locked_rows + unlocked_rows) == [(number,) for number in range(1, 101)]
+
+
 def test_ordered_join_reads_few_rows(cursors: tuple[Cursor, Cursor]) -> None:
     _, cursor = cursors
     cursor.execute(

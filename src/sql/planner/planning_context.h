@@ -20,7 +20,7 @@ struct PlanningContext {
   // The key sets of joins are numbered after `subqueries`.
   uint32_t key_set_count = 0;
   bool allows_broadcasts = false;
-  // For a cursor: the next query to be planned, its outermost one, locks rows as they are fetched.
+  // The next query to be planned locks rows as a cursor or an enclosing LIMIT requests them.
   bool locks_on_demand = false;
   // Each takes the number of a key set.
   std::vector<std::pair<uint32_t, PlanNodePtr>> broadcasts;

@@ -153,6 +153,8 @@ class SelectPlanner {
     if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("this subquery in FROM");
       restrict_source(select);
+      // A shard would otherwise lock all its rows before this query's LIMIT applies.
+      context.locks_on_demand = select.limit && (*subquery)->lock_policy && !(*subquery)->limit;
       return plan_query(std::move(**subquery), context);
     }
     if (auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source)) {
