@@ -21,6 +21,10 @@ that finds etcd outdated withdraws all verifications and raises all epochs in on
 majority's disks all return to one clean stop, nothing distinguishes that from the stop itself until another
 node reports.
 
+A checkpoint that started after the log had closed covered the stop records, so recovery skipped them and the
+worker counted as unclean. The scenario test found this only once other changes had shifted its log's size.
+Checkpoints now end when the log closes.
+
 ## The override
 
 An override per shard would take hundreds of commands, and would have to expire before an excluded

@@ -28,6 +28,7 @@ class LogWriter {
   void submit_batch();
   // Submits the last batch. Later records never become durable, so nothing acknowledges them.
   void close_log();
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
   void handle_durable_batches(size_t batch_count);
 
  private:
