@@ -67,6 +67,9 @@ Task<> change_extension(SessionContext& session, const ast::ExtensionStatement& 
                        /*requires_kind=*/true);
   const bool is_creation = statement.action == Action::kCreate;
   for (const std::string& name : statement.names) {
+    // Every PostgreSQL database has it, so this statement of Rails' schema files never has an
+    // effect.
+    if (name == "plpgsql" && is_creation && statement.is_optional) continue;
     const DescriptorPtr schema = co_await lock_extension_schema(session.catalog, name);
     if ((schema != nullptr) == is_creation) {
       SqlError error =
