@@ -103,3 +103,69 @@ for the first fault, while the mix ran 704 transactions/s.
 
 On machines whose range of ephemeral ports is 16384 to 32767, `cluster start` with 300 workers failed twice
 with "Address already in use", because its block of ports assumes Linux's default range.
+
+## The fleet after larger batches
+
+These runs follow the changes in transport.md and cpu-per-transaction.md.
+
+**Method.** 40 workers have 4 cores, and 12 coordinators have 6. Three workers also run etcd, and two a controller. All
+settings are the defaults, so nodes use TLS. Each coordinator's machine runs one `tessera bench run --generators N`
+with 200,000 buyers and no escrow columns. It connects through loopback without TLS unless stated, and has 2 threads at the peak
+and 1 at a fixed rate. The rate is the sum of the generators', whose starts differ by their logins, so peak runs
+have a warm-up of 8 s. Packets are those that all machines send to each other. The links measured a round trip of
+2.7 ms at 50,000 transactions/s on an earlier set of these machines. Every generator's audit and order check was exact in every run below.
+
+Set C ran a9903bc without ThinLTO and PGO, with a warm-up of 4 s at the peak. Set D ran f6b6e68 with both. Equal coordinators of D
+differed by a factor of up to 2.4, so the two sets say nothing about those optimizations.
+
+| Set | Load | Clients per generator | Seconds | Transactions/s | p99 of the generators, ms | Packets per transaction |
+|---|---|---|---|---|---|---|
+| C | Uniform | 2,400 | 14 | 471,000 | 172 to 236 | 0.74 |
+| D | Uniform | 2,400 | 20 | 437,000 | 182 to 481 | 0.79 |
+| D | Uniform | 2,400 | 60 | 450,000 | 198 to 301 | 0.78 |
+| D | Uniform | 3,600 | 20 | 506,000 | 238 to 399 | 0.57 |
+| D | Uniform, clients with TLS | 2,400 | 20 | 338,000 | 215 to 414 | 1.0 |
+| D | Skewed | 1,200 | 20 | 323,000 | 152 to 229 | 1.4 |
+| C | Uniform, 50,000 offered | 300 | 10 | 50,000 | 29 to 54; median 34 | 11 |
+| D | Uniform, 50,000 offered | 300 | 15 | 50,000 | 29 to 236; median 33 | 11 |
+| D | The same, after the peak runs | 300 | 15 | 50,000 | 33 to 68; median 40 | 11 |
+| D | Skewed, 50,000 offered | 300 | 15 | 49,900 | 33 to 243; median 40 | 11 |
+
+Only the run with 43,200 clients reached 500,000. Its coordinators' machines spent, in µs per transaction, 71 in the server, 29
+in the generator and 15 in the tunnel and the kernel's threads, and were idle for 14. Workers were idle for 28% of the time. TLS
+for clients adds about 20 µs to the server and 20 to the generator. The 60 s run retried 1,695 transactions, and
+its slowest took 1.3 s; I did not find out why.
+
+At 50,000 transactions/s, the target is 20 ms plus five round trips, or 33.5 ms. A generator's p99 follows the CPU time
+that the host withholds from its machine: 29 to 37 ms with at most 0.1 cores, 50 to 54 with 0.5 to 0.7, and about 240 with 2.8. The target
+is missed for at least half of the generators in three of the four runs.
+
+The first profile of the code before these changes, with 1,200 clients, ran 311,000 transactions/s with 2.8 packets each. In further runs
+of that code, coordinators with 3 or 4 loops were about a tenth faster than with 6, because the generator and the tunnel need cores too. The
+default stays, since it suits a machine that runs nothing else. One run with 4 loops failed its checks and is not counted, because my script wiped the workers
+for the next run too early.
+
+**Scaling,** on set D with 2,400 clients per generator. The three smaller clusters ran at the same time on different machines.
+
+| Workers | Coordinators | Transactions/s, two runs | Share of linear | Coordinator, µs | Worker loops, µs | Tunnels and kernel threads, µs |
+|---|---|---|---|---|---|---|
+| 5 | 2 | 107,800, 110,100 | 100% | 59 | 72 | 33 |
+| 10 | 4 | 176,300, 179,600 | 82% | 69 | 76 | 46 |
+| 20 | 8 | 307,200, 293,700 | 69% | 76 | 88 | 62 |
+| 40 | 16 | 563,000, 553,600 | 64% | 81 | 95 | 74 |
+
+The target of 85% is missed, by as much as before. From 20 to 40 workers, the share is 93%. Packets per transaction triple
+from 5 to 40 workers. The two coordinators of the smallest cluster also had the quietest hosts, which these runs cannot separate from that.
+
+**Ten minutes with faults,** on set C with skewed keys and 50,400 offered transactions/s. A client moved random shards
+throughout: 1,104 moves finished, the slowest call took 3.1 s, and 17 to the destroyed worker were refused. One coordinator was killed
+after 96 s and restarted 60 s later; its generator also had connections to a second one. A worker's machine was destroyed after 197 s.
+
+The run committed 50,385 transactions/s, and its worst second 46,600. No transaction failed, 366 tries were repeated, and 79 outcomes were
+unknown. The p99 was 40 to 90 ms, and 158 for the generator of the killed coordinator. The slowest transaction took 2.9 s after the
+kill and 0.7 s after the loss of the worker. At the end, no shard listed that worker, and no transaction was prepared.
+
+During the warm-up, on a new cluster, some transactions took up to 4.4 s. I did not find the cause; the
+first suspect is the queue that forms on the hottest rows before they start to speculate.
+
+`bench/results/fleet` has the scaling figures and the timeline.
