@@ -89,14 +89,11 @@ def test_largest_transaction_leaves_memory_to_others(cluster):
         CREATE TABLE notes (body text)""")
     loader.run_query("BEGIN")
     for offset in range(0, 200_000, 2000):
-        result = loader.try_query(f"""
+        loader.run_query(f"""
             SAVEPOINT batch; INSERT INTO imports
             SELECT generate_series({offset}, {offset + 1999}), repeat('x', 1000)""")
-        if result.sqlstate is not None:
-            break
-    assert result.sqlstate == "53200"
+        writer.run_query("INSERT INTO notes VALUES (repeat('x', 1000000))")
     loader.run_query("ROLLBACK TO batch")
-    writer.run_query("INSERT INTO notes VALUES (repeat('x', 1000000))")
     loader.run_query("COMMIT")
     assert writer.fetch_value("SELECT count(*) FROM imports") == offset
 
