@@ -57,6 +57,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [memory-budget](memory-budget.md) | One budget is divided among caches, logs and transactions. |
 | [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |
 | [bulk-operations](bulk-operations.md) | What limited COPY and reports. |
+| [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
 
 ## SQL
