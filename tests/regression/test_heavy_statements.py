@@ -98,6 +98,28 @@ def test_largest_transaction_leaves_memory_to_others(cluster):
     assert writer.fetch_value("SELECT count(*) FROM imports") == offset
 
 
+@pytest.mark.cluster_options(memory_mib=256)
+def test_transaction_that_cannot_spill_leaves_memory_to_others(cluster):
+    """Rows whose keys have more than 16 KiB stay in memory."""
+    loader, writer = cluster.open_sessions(2)
+    loader.run_query("""
+        CREATE TABLE imports (id bigint, name text, PRIMARY KEY (id, name));
+        SELECT create_distributed_table('imports', 'id');
+        CREATE TABLE notes (body text)""")
+    loader.run_query("BEGIN")
+    for offset in range(0, 20_000, 100):
+        result = loader.try_query(f"""
+            SAVEPOINT batch; INSERT INTO imports
+            SELECT generate_series({offset}, {offset + 99}), repeat('x', 17000)""")
+        if result.sqlstate is not None:
+            break
+    assert result.sqlstate == "53200" and offset > 0, result
+    loader.run_query("ROLLBACK TO batch")
+    writer.run_query("INSERT INTO notes VALUES (repeat('x', 1000000))")
+    loader.run_query("COMMIT")
+    assert writer.fetch_value("SELECT count(*) FROM imports") == offset
+
+
 def test_index_scans_pass_many_invisible_entries(server):
     reader, writer = server.open_sessions(2)
     writer.run_query("""
