@@ -48,3 +48,21 @@ the drain, the takeover or the appointment, and the machine then lost power or w
 
 With debug logging to a saturated disk, workers missed heartbeats; at the default level they did not. The
 logger writes on the event loop, which is the likely cause.
+
+## Power loss with spills and loads
+
+One run of 150 s with 2501f7f on 4 workers (2 cores, 256 MiB, 64 shards, no TLS) and 2 coordinators. Three workers also ran
+etcd, and two a controller. The mix ran beside a repeated `UPDATE` of 200,000 rows of 260 bytes, a reader of that table, and
+a loop of `DROP INDEX` and `CREATE INDEX` on the orders. Five power losses dropped unsynced writes: two of one worker, one
+of a coordinator, and two of all four workers with etcd.
+
+| Check | Result |
+|---|---|
+| Money | 13 audits during the run and the final one were exact |
+| Orders | All 33,063 acknowledged ones were stored, and 8 of the 43 with an unknown outcome |
+| The large update | 26 were acknowledged and 6 gave 40001. Every row had the value 26 |
+| Its reader | All 139 results had every row, with equal values |
+| `tessera check` | Replicas, indexes and placement were equal |
+
+The mix's 64 clients ran only 570 of the offered 1,500 transactions/s. The outages and the index builds, which block writers,
+are the likely causes; the run did not separate them.
