@@ -58,6 +58,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |
 | [bulk-operations](bulk-operations.md) | What limited COPY and reports. |
 | [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
+| [release-measurements](release-measurements.md) | The release build on one machine: events, overload, CPU, bulk operations and backups. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
 
 ## SQL
