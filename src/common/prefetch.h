@@ -9,6 +9,7 @@ namespace tessera {
 // valid.
 inline void prefetch_bytes(const void* address, size_t size) {
   constexpr size_t kCacheLineSize = 64;
+  if (address == nullptr) return;
   for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(static_cast<const char*>(address) + offset);
   }

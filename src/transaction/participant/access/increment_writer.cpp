@@ -69,8 +69,9 @@ Task<> IncrementWriter::load_escrow_row(const RequestTarget& target, RowTable::i
     co_await provisional_.wait_for_provisional_versions(target, entry);
   if (entry.escrow) co_return;
   // Without an EscrowRow no increment is pending, so the store has every committed one.
-  const RowVersion newest =
-      co_await context_.read_newest_version(target, row_id.first, row_id.second);
+  // An abort during the read erases `row`. The read then throws, but has used the key until then.
+  const std::string key = row_id.second;
+  const RowVersion newest = co_await context_.read_newest_version(target, row_id.first, key);
   if (!entry.escrow && newest.value) {
     entry.escrow = std::make_unique<EscrowRow>(decode_row(*newest.value));
   }
