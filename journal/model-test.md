@@ -47,3 +47,9 @@ was glibc's allocator, so the program links jemalloc.
 and the client ran `ROLLBACK TO`. The driver had marked the shards as undone when it sent the first
 undo, so it sent no second one, and `COMMIT` succeeded. A shard whose undo has failed now receives the
 next one.
+
+## A use-after-free under AddressSanitizer
+
+One of the ten seeds that CI runs under the sanitizer read a freed key:
+the first increment of a row read the store with a view of its lock table entry, and an abort erased the entry during a
+cache fill. The read's result was discarded, so no history check could see it. The read now owns its key.
