@@ -240,3 +240,73 @@ the two that were added later. The other 76 were not run again.
   in that scenario.
 - `index_scan_ignores_prepared_rows` had been deleted because no seed detected it. It has a directed
   scenario now.
+
+## An independent check, after spilled transactions, clean stops and backups
+
+A separate model run that had written none of the system, at load averages of up to 106. No run showed a lost or partial
+commit, a wrong audit or verdict, or a crash. Five runs failed, for the three reasons under "Findings".
+
+### Additions
+
+A temporary second recorder ("side" below) ran beside the suite's, with `--memory-mib 256`:
+
+| Load | Check |
+|---|---|
+| Updates of 32 MB on all shards and of 8 MB on one, with savepoints, beside transfers between the same rows | Every audit and final row equals a log table, within the commits acknowledged before the read and sent before its end |
+| `create_distributed_table_concurrently`, `undistribute_table`, index builds and rewrites of two of those tables | The same, and `tessera_check_indexes` |
+| Readers that stay open beside `ALTER TABLE` and `TRUNCATE` | Two reads are equal, and the DDL commits after the reader |
+| A `SKIP LOCKED` queue with three consumers | Each job is consumed at most once, none is lost, and no lock remains |
+| Full and incremental backups during the faults | A restored cluster has one snapshot from within the backup, also if a worker dies during the restore |
+| The status of every transaction id at the end, for deferred outcome entries | It matches the log table |
+
+Those updates spill: the workers wrote 106 and 26 MB before the commit, and nothing with 4 GiB. The new checker
+detected each of seven falsified records. The added faults are SIGINT, SIGTERM of several or all nodes, and a clean
+stop of all workers after which one stays down. Runs without `--partitions` use shared memory. `tessera check` passed
+after every run that finished, and after every restore.
+
+### Runs
+
+A star marks a list of faults that mostly stop workers or lose their disks.
+
+| Commit | Seed | Flags | Episodes | Committed | Result |
+|---|---|---|---|---|---|
+| 2501f7f | 92101 | side, `--partitions` | 53 | 33,403 | Finding 3 |
+| 2501f7f | 92102 | side, `--overlap 3` | 36 | 95,847 | Passed |
+| 2501f7f | 92103 | side, `--partitions --overlap 2 --schema 6`, skew of 1 h | 43 | 31,645 | Passed |
+| 2501f7f | 92104 | `--extended 8 --moves --workers 5` | 35 | 229,367 | Passed |
+| 2501f7f | 92105 | side, `--partitions` * | 34 | 25,879 | Finding 3 |
+| 2501f7f | 92106 | `--partitions --extended 8` | 104 | 186,000 | Passed |
+| 2501f7f | 92107 | side, `--partitions --moves --overlap 3` | 12 | 83,570 | Finding 1 |
+| 2501f7f | 92108 | `--schema 10 --overlap 2 --shards 64` | 35 | | Finding 2; no final state |
+| 2501f7f | 92109 | side, `--overlap 2 --shards 8` * | 6 | | Finding 2; no final state |
+| 2501f7f | 92110 | As 92108, without hung disks * | 17 | 113,093 | Passed |
+| 2501f7f | 92111 | As 92109, without hung disks * | 22 | 62,698 | Passed |
+| 5628c71 | 92112 | `--extended 8 --partitions --overlap 2` | 19 | 31,263 | Passed |
+| 5628c71 | 92113 | `--extended 8 --partitions --moves` | 10 | 32,397 | Passed |
+| 5628c71 | 92114 | `--schema 10 --partitions --overlap 2` | 18 | 24,577 | Passed |
+| 5628c71 | 92115 | side, `--extended 8 --overlap 2` * | 12 | 44,746 | Passed |
+
+The runs on 5628c71, which fixes a use-after-free in escrow reads, had only 110 to 130 s of faults. The others had 200 or 540 s.
+
+On 2501f7f, the side recorder completed 1,066 bulk updates (some on a table too small to spill), 347 concurrent
+distributions, 362 index builds, 189 rewrites and 64 backups, of which 13 incremental ones were restored. Another 100
+backups failed. Those whose messages were read met concurrent DDL, an unreachable coordinator or an unavailable shard.
+
+### Findings
+
+The first three are not fixed. The manual now describes all four.
+
+1. **A reader can lose `ACCESS SHARE` in a failover, without an error.** One session runs `BEGIN` and a `SELECT`, and
+   `ALTER TABLE` waits for it, which transfers its lock to a shard. That shard's primary is killed. The DDL gets 40001
+   and succeeds when repeated. The reader's next `SELECT` sees the new table, and its `COMMIT` succeeds. A reader that had written
+   got 40001, with a message about advisory locks. `AccessShareLocks::try_lock_table` does not validate a transferred lock.
+2. **A worker with a hung disk does not exit after SIGINT or SIGTERM,** nor after a second signal. The injector's
+   timeout of 60 s ended both runs. `--overlap` without `--partitions` can draw SIGTERM after a hung disk too.
+3. **A failback exceeded the suite's 32.5 s twice.** Bulk updates were open during 98 and 100% of those waits. A cutover
+   waits for them for 30 s, and then aborts them. In a directed test, a failback took 3.4 s without an open transaction and
+   34.1 s with one. The limit, which assumes short transactions, is unchanged.
+4. **`DROP INDEX CONCURRENTLY` gave an undocumented 55000** in a rehearsal, because a step's outcome was unknown. That is
+   deliberate. The checker now accepts it, but only while a probe of all shards fails too.
+
+Not covered: power loss, full disks and I/O errors, the duration of P4's pauses, `tessera admin abandon`, reference
+tables and advisory locks, and a backup's availability during a failover. Seed 92103 completed no backup beside its DDL.
