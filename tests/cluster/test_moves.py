@@ -181,7 +181,10 @@ def test_refusals_change_nothing(cluster: LocalCluster) -> None:
 
 def test_drain_survives_the_loss_of_its_controller_and_coordinator(cluster: LocalCluster) -> None:
     connection = create_table(cluster)
-    # A drain takes several heartbeat intervals, and continues after the statement.
+    # These locks keep the drain unfinished until coordinator-1 is killed.
+    lock_holder = cluster.open_connection()
+    lock_holder.execute("BEGIN; SELECT FROM counters FOR UPDATE")
+    # The drain continues after the statement.
     connection.execute("SET statement_timeout = '200ms'")
     with pytest.raises(psycopg.errors.QueryCanceled):
         connection.execute("SELECT tessera_drain_worker('worker-1')")
