@@ -7,8 +7,10 @@ CREATE_JOBS = "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (
 def test_cursor_returns_no_row_whose_lock_was_rolled_back(cluster):
     session = cluster.open_session()
     session.run_query(CREATE_JOBS)
-    # A locking subquery locks all of its rows at once.
-    declare = "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM (TABLE jobs FOR UPDATE) locked"
+    # A locking subquery below a sort locks all of its rows at once.
+    declare = (
+        "BEGIN; DECLARE all_jobs CURSOR FOR SELECT * FROM (TABLE jobs FOR UPDATE) locked ORDER BY 1"
+    )
     session.run_query(f"{declare}; SAVEPOINT first; FETCH all_jobs; RELEASE first")
     assert session.run_query("SAVEPOINT second; ROLLBACK TO second; FETCH all_jobs") == [(2,)]
     session.run_query(f"COMMIT; {declare}; SAVEPOINT first; FETCH all_jobs; ROLLBACK TO first")

@@ -25,6 +25,7 @@ inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alia
 
 class StoredExpressionCache;
 struct RelationUse;
+class StatisticsSource;
 
 inline std::span<const std::string> get_default_search_path() {
   static const std::string kSchemas[] = {"public"};
@@ -51,6 +52,8 @@ struct BindingContext {
   // Binds each subquery that would get BoundSubquery::is_joinable as a correlated one, which the
   // planner turns into a semi-join.
   bool joins_in_subqueries = false;
+  // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
+  StatisticsSource* statistics = nullptr;
 };
 
 }  // namespace tessera

@@ -153,8 +153,7 @@ bool has_locking_gather(const PlanNodePtr& node) {
 // since. Only an operator with one input is certain to read it before it returns a row.
 bool can_suspend_plan(const StatementPlan& plan) {
   if (plan.takes_locks) {
-    return plan.command == CommandKind::kSelect && !plan.has_session_calls &&
-           !has_locking_gather(plan.root) &&
+    return plan.command == CommandKind::kSelect && !has_locking_gather(plan.root) &&
            std::ranges::none_of(plan.ctes, &CtePlan::is_modifying) &&
            std::ranges::none_of(plan.ctes, has_locking_gather, &CtePlan::root) &&
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);

@@ -40,6 +40,9 @@ struct JoinDefinition {
   ExpressionPtr condition;
   // Indexes in a pair.
   std::vector<uint32_t> output_columns;
+  // Reading a left row has side effects, so the join reads one only when its parent requests a row
+  // and the earlier ones have no further pairs. Coordinator only.
+  bool reads_left_on_demand = false;
 };
 
 // A hash join of two inputs. Without `keys`, it tests every pair.

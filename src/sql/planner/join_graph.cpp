@@ -6,6 +6,7 @@
 
 #include "sql/planner/broadcasts.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -287,6 +288,16 @@ std::optional<JoinGraph::Member> JoinGraph::take_ordering_member(std::span<const
   }
   if (!ordering_index) return std::nullopt;
   return take_member(*ordering_index);
+}
+
+std::optional<JoinGraph::Member> JoinGraph::take_effectful_member(const PlanningContext& context) {
+  const auto member = absl::c_find_if(members_, [&](const Member& candidate) {
+    return candidate.kind == JoinKind::kInner && candidate.bindings.empty() &&
+           find_nested_join(*candidate.item) == nullptr &&
+           has_side_effects(candidate.item->source, context);
+  });
+  if (member == members_.end()) return std::nullopt;
+  return take_member(member - members_.begin());
 }
 
 JoinGraph::Member JoinGraph::take_member(size_t index) {

@@ -42,6 +42,8 @@ class JoinGraph {
   // Removes the table that has all columns of `keys`, as the first member, if joining its rows
   // chunk by chunk is possible, and no member is expected to have only a few rows.
   std::optional<Member> take_ordering_member(std::span<const SortKey> keys);
+  // Removes the first member that has side effects and needs no other, if there is one.
+  std::optional<Member> take_effectful_member(const PlanningContext& context);
   // Removes the movable conditions whose columns are all in `item`.
   ExpressionList take_item_conditions(const BoundFromItem& item);
   // Removes the movable conditions over the members taken so far.

@@ -6,6 +6,7 @@
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/paging.h"
+#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -52,7 +53,7 @@ struct LockedJoin {
 }  // namespace
 
 Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
-                          bool locks_on_demand) {
+                          RowDemand demand) {
   LockedJoin join{.locked_tables = select.locked_tables};
   if (std::holds_alternative<BoundTable>(select.source)) join.locked_tables = {0};
   join.add_source(select.source, 0, /*is_nullable=*/false);
@@ -84,7 +85,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   std::vector<SortKey> limited_order = list_limited_order(select);
   const bool has_limited_order = !limited_order.empty();
   Pipeline pipeline = plan_joins(std::move(select.source), select.where, list_uses(values), context,
-                                 &limited_order);
+                                 &limited_order, derive_source_demand(select, demand));
   const bool is_sorted = has_limited_order && limited_order.empty();
   pipeline.project_rows(std::move(values));
   pipeline.gather_rows();
@@ -106,7 +107,8 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
     for (const ExpressionPtr& input : scan.get_inputs()) inputs.push_back(map_columns(input));
     pipeline.project_rows(std::move(inputs));
     pipeline.add_keyed_gather(
-        {.is_ordered = locks_on_demand || !select.order_by.empty() || select.limit != nullptr},
+        {.is_ordered =
+             demand != RowDemand::kAllRows || !select.order_by.empty() || select.limit != nullptr},
         make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, scan.take_scan())));
   }
   return pipeline;

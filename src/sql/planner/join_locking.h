@@ -9,6 +9,6 @@ namespace tessera {
 // condition has correlated subqueries. `select.outputs` are changed to be over the result's
 // columns, and `select.lock_policy` is reset. Throws SqlError.
 Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
-                          bool locks_on_demand);
+                          RowDemand demand);
 
 }  // namespace tessera

@@ -9,6 +9,7 @@
 #include "sql/planner/join_graph.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
 
 namespace tessera {
@@ -20,6 +21,7 @@ constexpr uint32_t kMinPageRowCount = 32;
 struct JoinedRows {
   Pipeline pipeline;
   std::vector<uint32_t> columns;
+  bool is_read_on_demand = false;
 };
 
 ExpressionPtr map_columns(const ExpressionPtr& expression, const std::vector<uint32_t>& columns) {
@@ -86,6 +88,7 @@ std::vector<JoinKey> take_join_keys(ExpressionList& conditions, const JoinedRows
 std::vector<uint32_t> define_pairs(JoinDefinition& join, const JoinedRows& left,
                                    const JoinedRows& right, ExpressionList conditions,
                                    const ColumnSet& used_columns) {
+  join.reads_left_on_demand = left.is_read_on_demand;
   std::vector<uint32_t> pair_columns = left.columns;
   absl::c_copy(right.columns, std::back_inserter(pair_columns));
   if (!conditions.empty()) {
@@ -135,8 +138,8 @@ bool has_one_row(const PlanNode& node) {
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  JoinPlanner(PlanningContext& context, bool allows_broadcasts)
-      : context_(context), allows_broadcasts_(allows_broadcasts) {}
+  JoinPlanner(PlanningContext& context, bool allows_broadcasts, RowDemand demand)
+      : context_(context), allows_broadcasts_(allows_broadcasts), demand_(demand) {}
 
   // Clears `limited_order`, the keys of an ORDER BY with a small LIMIT, if the result has that
   // order.
@@ -154,10 +157,13 @@ class JoinPlanner {
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
     const auto ordering_member =
         limited_order.empty() ? std::nullopt : graph.take_ordering_member(limited_order);
-    JoinedRows rows = ordering_member
-                          ? plan_in_order(graph, *ordering_member->item,
-                                          std::exchange(limited_order, {}), used_columns)
-                          : plan_graph(graph, used_columns);
+    const auto effectful_member =
+        demand_ == RowDemand::kAllRows ? std::nullopt : graph.take_effectful_member(context_);
+    JoinedRows rows =
+        ordering_member    ? plan_in_order(graph, *ordering_member->item,
+                                           std::exchange(limited_order, {}), used_columns)
+        : effectful_member ? plan_on_demand(graph, *effectful_member->item, used_columns)
+                           : plan_graph(graph, used_columns);
     for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
     return std::move(rows.pipeline);
   }
@@ -174,6 +180,17 @@ class JoinPlanner {
     ExpressionList filters = graph.take_item_conditions(first_item);
     JoinedRows rows =
         plan_inner_member(first_item, std::move(filters), list_later_columns(graph, used_columns));
+    return join_remaining_members(graph, std::move(rows), used_columns);
+  }
+
+  // Reads no row of `first_item` before the result's reader needs it.
+  JoinedRows plan_on_demand(JoinGraph& graph, BoundFromItem& first_item,
+                            const ColumnSet& used_columns) {
+    ExpressionList filters = graph.take_item_conditions(first_item);
+    JoinedRows rows = plan_inner_member(first_item, std::move(filters),
+                                        list_later_columns(graph, used_columns), demand_);
+    rows.is_read_on_demand = true;
+    rows.pipeline.gather_rows();
     return join_remaining_members(graph, std::move(rows), used_columns);
   }
 
@@ -221,7 +238,8 @@ class JoinPlanner {
   }
 
   JoinedRows plan_inner_member(BoundFromItem& item, ExpressionList filters,
-                               const ColumnSet& used_columns) {
+                               const ColumnSet& used_columns,
+                               RowDemand demand = RowDemand::kAllRows) {
     if (BoundJoin* join = find_nested_join(item)) {
       JoinedRows rows = plan_full_join(*join, add_columns(used_columns, filters));
       filter_rows(std::move(filters), rows);
@@ -229,7 +247,7 @@ class JoinPlanner {
     }
     std::vector<uint32_t> columns;
     BoundSelect select = project_item(item, std::move(filters), used_columns, columns);
-    return {plan_query(std::move(select), context_), std::move(columns)};
+    return {plan_query(std::move(select), context_, demand), std::move(columns)};
   }
 
   JoinedRows plan_full_join(BoundJoin& join, const ColumnSet& used_columns) {
@@ -302,8 +320,12 @@ class JoinPlanner {
       filters.push_back(
           make_expression(ExpressionKind::kInSubquery, TypeId::kBool, {key.right}, index));
     }
-    JoinedRows right = member.kind == JoinKind::kInner
-                           ? plan_inner_member(item, std::move(filters), right_columns)
+    const bool is_on_demand = demand_ != RowDemand::kAllRows && !member.bindings.empty() &&
+                              find_nested_join(item) == nullptr &&
+                              has_side_effects(item.source, context_);
+    JoinedRows right = member.kind == JoinKind::kInner || is_on_demand
+                           ? plan_inner_member(item, std::move(filters), right_columns,
+                                               is_on_demand ? demand_ : RowDemand::kAllRows)
                            : plan_tree(item, std::move(filters), right_columns);
     if (member.bindings.empty()) {
       node.is_lookup = is_lookup(right.pipeline.get_root(), node);
@@ -319,7 +341,8 @@ class JoinPlanner {
     std::vector<Pipeline> inputs;
     inputs.push_back(std::move(left.pipeline));
     inputs.push_back(std::move(right.pipeline));
-    return {Pipeline(std::move(lateral), std::move(inputs)), std::move(columns)};
+    return {Pipeline(std::move(lateral), std::move(inputs)), std::move(columns),
+            left.is_read_on_demand || is_on_demand};
   }
 
   static JoinedRows finish_join(JoinNode node, JoinedRows left, JoinedRows right,
@@ -331,32 +354,34 @@ class JoinPlanner {
     auto columns = define_pairs(node, left, right, std::move(conditions), used_columns);
     return {
         Pipeline::join_rows(std::move(node), std::move(left.pipeline), std::move(right.pipeline)),
-        std::move(columns)};
+        std::move(columns), left.is_read_on_demand};
   }
 
   uint32_t next_column_ = 0;
   PlanningContext& context_;
   bool allows_broadcasts_;
+  RowDemand demand_;
 };
 
 }  // namespace
 
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context, std::vector<SortKey>* limited_order) {
+                    PlanningContext& context, std::vector<SortKey>* limited_order,
+                    RowDemand demand) {
   std::vector<SortKey> no_order;
-  return JoinPlanner(context, /*allows_broadcasts=*/false)
+  return JoinPlanner(context, /*allows_broadcasts=*/false, demand)
       .plan_source(std::move(source), condition, uses,
                    limited_order != nullptr ? *limited_order : no_order);
 }
 
-Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context) {
+Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context, RowDemand source_demand) {
   // Workers would send on only aggregates or the top rows, so broadcasts pay off.
   const bool is_reduced =
       select.grouping || select.is_distinct || (select.limit && !select.order_by.empty());
   std::vector<SortKey> order = list_limited_order(select);
   const bool has_limited_order = !order.empty();
   Pipeline pipeline =
-      JoinPlanner(context, is_reduced && context.allows_broadcasts)
+      JoinPlanner(context, is_reduced && context.allows_broadcasts, source_demand)
           .plan_source(std::move(select.source), std::exchange(select.where, nullptr),
                        list_source_uses(select), order);
   if (has_limited_order && order.empty()) select.order_by.clear();

@@ -5,6 +5,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
+#include "sql/plan/plan_traversal.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
@@ -12,6 +13,7 @@
 #include "sql/planner/relocation.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
 
 namespace tessera {
@@ -65,10 +67,6 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   return pipeline.take_root();
 }
 
-StatementDefinition plan_node(BoundSelect&& select, PlanningContext& context) {
-  return {.command = CommandKind::kSelect, .root = plan_select(std::move(select), context)};
-}
-
 StatementDefinition plan_node(BoundInsert&& insert, PlanningContext& context) {
   RoutedInsertNode node{.relation = std::move(insert.relation),
                         .check_constraints = std::move(insert.check_constraints),
@@ -97,24 +95,30 @@ StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) 
 // without keys completes the modification before the first of them is used.
 template <typename Command>
 StatementDefinition plan_with_returning(Command& command, PlanningContext& context) {
-  if constexpr (requires { command.returning; }) {
-    if (absl::c_any_of(command.returning, [](const ExpressionPtr& output) {
-          return needs_coordinator(*output) && !output->is_row_independent();
-        })) {
-      ExpressionList outputs = std::move(command.returning);
-      command.returning = Pipeline::renumber_columns(list_uses(outputs));
-      if (command.returning.empty()) command.returning = {make_constant({}, TypeId::kBool)};
-      StatementDefinition definition = plan_node(std::move(command), context);
-      definition.root = make_plan_node(ProjectNode{std::move(outputs)},
-                                       make_plan_node(SortNode{}, std::move(definition.root)));
-      return definition;
-    }
+  if (absl::c_any_of(command.returning, [](const ExpressionPtr& output) {
+        return needs_coordinator(*output) && !output->is_row_independent();
+      })) {
+    ExpressionList outputs = std::move(command.returning);
+    command.returning = Pipeline::renumber_columns(list_uses(outputs));
+    if (command.returning.empty()) command.returning = {make_constant({}, TypeId::kBool)};
+    StatementDefinition definition = plan_node(std::move(command), context);
+    definition.root = make_plan_node(ProjectNode{std::move(outputs)},
+                                     make_plan_node(SortNode{}, std::move(definition.root)));
+    return definition;
   }
   return plan_node(std::move(command), context);
 }
 
-StatementDefinition plan_command(BoundCommand& command, PlanningContext& context) {
-  return std::visit([&](auto& node) { return plan_with_returning(node, context); }, command);
+StatementDefinition plan_command(BoundCommand& command, PlanningContext& context,
+                                 RowDemand demand) {
+  return std::visit(
+      Overloaded{
+          [&](BoundSelect& select) {
+            return StatementDefinition{.root = plan_select(std::move(select), context, demand)};
+          },
+          [&](auto& modification) { return plan_with_returning(modification, context); },
+      },
+      command);
 }
 
 Subquery plan_subquery(uint32_t index, PlanningContext& context) {
@@ -131,10 +135,11 @@ Subquery plan_subquery(uint32_t index, PlanningContext& context) {
               (!subquery.is_volatile && !context.has_correlated_cte)};
 }
 
-CtePlan plan_cte(BoundCte& cte, PlanningContext& context) {
+CtePlan plan_cte(size_t index, PlanningContext& context) {
+  BoundCte& cte = context.ctes[index];
   const bool is_modifying = !std::holds_alternative<BoundSelect>(cte.command);
   if (!is_modifying && cte.reference_count <= (cte.is_materialized ? 0 : 1)) return {};
-  return {plan_command(cte.command, context).root, is_modifying};
+  return {plan_command(cte.command, context, context.cte_uses[index].demand).root, is_modifying};
 }
 
 // A query can absorb the subqueries and WITH queries that it uses, which were bound before it. So
@@ -146,7 +151,7 @@ void plan_nested_queries(StatementDefinition& definition, PlanningContext& conte
   for (size_t subquery_count = context.subqueries.size(); subquery_count + cte_count > 0;) {
     if (cte_count > 0 && context.ctes[cte_count - 1].earlier_subquery_count >= subquery_count) {
       --cte_count;
-      definition.ctes[cte_count] = plan_cte(context.ctes[cte_count], context);
+      definition.ctes[cte_count] = plan_cte(cte_count, context);
     } else {
       --subquery_count;
       definition.subqueries[subquery_count] = plan_subquery(subquery_count, context);
@@ -164,14 +169,15 @@ using StatementBinder = std::function<BoundStatement(const BindingContext&)>;
 
 std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind_again,
                                                      BindingContext binding_context,
-                                                     const std::vector<DataType>& parameter_types);
+                                                     const std::vector<DataType>& parameter_types,
+                                                     RowDemand demand);
 
 // `bind_again` repeats the binding of `statement`. Without it, the plan has no fallback. The first
 // fallback has no broadcasts, and the last has semi-joins instead of the value sets of IN.
 std::shared_ptr<const StatementPlan> plan_bound_statement(
     BoundStatement statement, const BindingContext& binding_context,
     const StatementBinder& bind_again = nullptr, bool allows_broadcasts = false,
-    bool is_cursor = false) {
+    RowDemand demand = RowDemand::kAllRows) {
   // Within a correlated query, a semi-join would read its subquery for each outer row.
   const bool can_use_semi_joins =
       bind_again && statement.variable_count == 0 &&
@@ -181,16 +187,22 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
                           .variable_count = statement.variable_count,
                           .work_table_count = statement.work_table_count};
   context.allows_broadcasts = allows_broadcasts;
-  context.locks_on_demand = is_cursor;
+  context.cte_uses.resize(context.ctes.size());
+  for (size_t index = 0; index < context.ctes.size(); ++index) {
+    const auto* select = std::get_if<BoundSelect>(&context.ctes[index].command);
+    context.cte_uses[index].has_side_effects =
+        select != nullptr && has_side_effects(*select, context);
+  }
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
-  StatementDefinition definition = plan_command(statement.node, context);
+  StatementDefinition definition = plan_command(statement.node, context, demand);
   plan_nested_queries(definition, context);
   if (!context.broadcasts.empty()) {
-    definition.fallback =
-        plan_bound_statement(bind_again(binding_context), binding_context, bind_again);
+    definition.fallback = plan_bound_statement(bind_again(binding_context), binding_context,
+                                               bind_again, /*allows_broadcasts=*/false, demand);
   } else if (can_use_semi_joins) {
-    definition.fallback = plan_semi_joins(bind_again, binding_context, statement.parameter_types);
+    definition.fallback =
+        plan_semi_joins(bind_again, binding_context, statement.parameter_types, demand);
   }
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
@@ -202,11 +214,13 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
 // Returns null if the statement has no such plan, as with some locking clauses.
 std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind_again,
                                                      BindingContext binding_context,
-                                                     const std::vector<DataType>& parameter_types) {
+                                                     const std::vector<DataType>& parameter_types,
+                                                     RowDemand demand) {
   binding_context.joins_in_subqueries = true;
   binding_context.relation_uses = nullptr;
   try {
-    auto plan = plan_bound_statement(bind_again(binding_context), binding_context);
+    auto plan = plan_bound_statement(bind_again(binding_context), binding_context,
+                                     /*bind_again=*/nullptr, /*allows_broadcasts=*/false, demand);
     const bool has_subplan = std::ranges::any_of(plan->subqueries, &Subquery::is_correlated);
     return has_subplan || plan->parameter_types != parameter_types ? nullptr : plan;
   } catch (const SqlError&) {
@@ -228,7 +242,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   BoundStatement bound = bind_syntax(context);
   const bool is_cacheable = !bound.depends_on_session;
   return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true,
-                               cursor != nullptr),
+                               cursor != nullptr ? RowDemand::kSomeRows : RowDemand::kAllRows),
           is_cacheable};
 }
 

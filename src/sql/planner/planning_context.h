@@ -6,6 +6,21 @@
 
 namespace tessera {
 
+// How many rows of a query are read. A later enumerator requires more of the plan.
+enum class RowDemand : uint8_t {
+  kAllRows,
+  // The reader can stop at any row, like a cursor.
+  kSomeRows,
+  // It probably stops after a few.
+  kFewRows,
+};
+
+// What the readers of a WITH query, which are planned before it, need to know and to tell.
+struct CteUse {
+  bool has_side_effects = false;
+  RowDemand demand = RowDemand::kAllRows;
+};
+
 // What the planners of all queries of one statement share.
 struct PlanningContext {
   // A planner that makes one of these part of its own tree moves it out.
@@ -20,8 +35,8 @@ struct PlanningContext {
   // The key sets of joins are numbered after `subqueries`.
   uint32_t key_set_count = 0;
   bool allows_broadcasts = false;
-  // The next query to be planned locks rows as a cursor or an enclosing LIMIT requests them.
-  bool locks_on_demand = false;
+  // Parallel to `ctes`.
+  std::vector<CteUse> cte_uses;
   // Each takes the number of a key set.
   std::vector<std::pair<uint32_t, PlanNodePtr>> broadcasts;
 

@@ -50,10 +50,13 @@ bool is_partitioned_by(const WindowNode& window, const ColumnSet& columns) {
 
 // Returns false if `condition`, which uses the outputs of `select`, cannot be evaluated within it.
 bool push_condition(const ExpressionPtr& condition, BoundSelect& select) {
-  if (has_row_limit(select) || select.lock_policy || !select.set_returning_calls.empty() ||
-      !select.distinct_on.empty() || absl::c_any_of(select.outputs, [](const auto& output) {
+  // The conditions that PostgreSQL moves determine the side effects. It does not move a value set.
+  const bool has_effects =
+      select.lock_policy || absl::c_any_of(select.outputs, [](const auto& output) {
         return output->volatility == Volatility::kVolatile;
-      })) {
+      });
+  if (has_row_limit(select) || !select.set_returning_calls.empty() || !select.distinct_on.empty() ||
+      (has_effects && condition->contains_kind(ExpressionKind::kInSubquery))) {
     return false;
   }
   const ExpressionPtr inner = substitute_columns(condition, select.outputs);

@@ -10,6 +10,7 @@
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -59,7 +60,11 @@ void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
   }
 }
 
-Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& context) {
+Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& context,
+                            RowDemand demand) {
+  const bool is_union_all =
+      operation.operation.kind == SetOperationKind::kUnion && operation.operation.is_all;
+  if (!is_union_all && !operation.work_table_index) demand = RowDemand::kAllRows;
   const uint32_t column_count = operation.operands[0].columns.size();
   std::vector<Pipeline> inputs;
   inputs.reserve(operation.operands.size());
@@ -70,7 +75,7 @@ Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& contex
     distinct.keys.push_back(make_column(index, operation.operands[0].columns[index].type));
   }
   for (BoundSelect& operand : operation.operands) {
-    Pipeline& input = inputs.emplace_back(plan_query(std::move(operand), context));
+    Pipeline& input = inputs.emplace_back(plan_query(std::move(operand), context, demand));
     if (!operation.operation.is_all && input.get_location() != Location::kCoordinator) {
       input.add_operator(distinct);
     }
@@ -93,11 +98,12 @@ Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& contex
 // Adds the operators of one query level, in the order of evaluation.
 class SelectPlanner {
  public:
-  SelectPlanner(BoundSelect& select, PlanningContext& context)
+  SelectPlanner(BoundSelect& select, PlanningContext& context, RowDemand demand)
       : select_(select),
         context_(context),
-        locks_on_demand_(std::exchange(context.locks_on_demand, false)),
-        pipeline_(plan_source(select, context, locks_on_demand_)) {}
+        demand_(demand),
+        has_side_effects_(has_side_effects(select, context)),
+        pipeline_(plan_source(select, context, demand)) {}
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses() {
@@ -127,7 +133,8 @@ class SelectPlanner {
 
  private:
   // Leaves in `select.where` the conditions that the source does not evaluate.
-  static Pipeline plan_source(BoundSelect& select, PlanningContext& context, bool locks_on_demand) {
+  static Pipeline plan_source(BoundSelect& select, PlanningContext& context, RowDemand demand) {
+    const RowDemand source_demand = derive_source_demand(select, demand);
     const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
     if (select.lock_policy && (is_join || has_subplan)) {
@@ -136,13 +143,13 @@ class SelectPlanner {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
         }
       }
-      Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context, locks_on_demand);
+      Pipeline pipeline = plan_locked_join(select, *select.lock_policy, context, demand);
       select.where = nullptr;
       select.order_by.clear();
       return pipeline;
     }
     if (is_join || has_subquery_test(select.where, context))
-      return plan_query_joins(select, context);
+      return plan_query_joins(select, context, source_demand);
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = std::move(select.where);
       select.where = split_coordinator_conjuncts(filter);
@@ -153,14 +160,12 @@ class SelectPlanner {
     if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("this subquery in FROM");
       restrict_source(select);
-      // A shard would otherwise lock all its rows before this query's LIMIT applies.
-      context.locks_on_demand = select.limit && (*subquery)->lock_policy && !(*subquery)->limit;
-      return plan_query(std::move(**subquery), context);
+      return plan_query(std::move(**subquery), context, source_demand);
     }
     if (auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a set operation in FROM");
       restrict_source(select);
-      return plan_set_operation(std::move(**operation), context);
+      return plan_set_operation(std::move(**operation), context, source_demand);
     }
     if (auto* table = std::get_if<VirtualTableNode>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a system view");
@@ -177,7 +182,11 @@ class SelectPlanner {
                     [](uint32_t index) { return index; });
       return Pipeline(std::exchange(select.set_returning_calls, {})[0]);
     }
-    if (auto* scan = std::get_if<CteScanNode>(&select.source)) return Pipeline(*scan);
+    if (auto* scan = std::get_if<CteScanNode>(&select.source)) {
+      RowDemand& cte_demand = context.cte_uses[scan->cte_index].demand;
+      cte_demand = std::max(cte_demand, source_demand);
+      return Pipeline(*scan);
+    }
     if (auto* table = std::get_if<WorkTableNode>(&select.source)) return Pipeline(*table);
     if (auto* copy = std::get_if<CopySourceNode>(&select.source)) return Pipeline(*copy);
     return Pipeline(std::get<FunctionScanNode>(std::move(select.source)));
@@ -316,6 +325,8 @@ class SelectPlanner {
 
   void plan_distinct() {
     pipeline_.compute_uses(list_uses(select_.outputs));
+    // PostgreSQL reads all input rows before the first distinct one.
+    if (has_side_effects_) pipeline_.add_operator(SortNode{});
     pipeline_.add_operator(DistinctNode{select_.outputs});
     if (is_on_several_shards()) {
       pipeline_.gather_rows();
@@ -396,7 +407,7 @@ class SelectPlanner {
     }
     std::vector<SortKey> keys = list_sort_keys();
     const bool is_routed = (is_on_several_shards() && (!keys.empty() || has_limit())) ||
-                           (locks_on_demand_ && pipeline_.find_top_scan() != nullptr);
+                           (demand_ != RowDemand::kAllRows && pipeline_.find_top_scan() != nullptr);
     if (!is_routed) {
       add_sort(std::move(keys));
       pipeline_.add_operator(LockNode{policy});
@@ -410,7 +421,8 @@ class SelectPlanner {
     for (SortKey& key : keys) uses.push_back(&key.expression);
     // Rows can be skipped or stop matching, so the workers cannot apply LIMIT itself.
     const bool is_paged =
-        has_small_limit(select_) && (!scan.filter || is_movable(*scan.filter)) &&
+        derive_limit_demand(select_, demand_) == RowDemand::kFewRows &&
+        (!scan.filter || is_movable(*scan.filter)) &&
         absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
     const uint32_t limit_variable = is_paged ? context_.variable_count++ : 0;
     const ExpressionPtr page_limit = make_page_limit(limit_variable);
@@ -434,17 +446,18 @@ class SelectPlanner {
 
   BoundSelect& select_;
   PlanningContext& context_;
-  bool locks_on_demand_;
+  RowDemand demand_;
+  bool has_side_effects_;
   Pipeline pipeline_;
 };
 
 }  // namespace
 
-Pipeline plan_query(BoundSelect select, PlanningContext& context) {
+Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
   join_lookup_subqueries(select, context);
   split_disjunction(select);
-  return SelectPlanner(select, context).plan_clauses();
+  return SelectPlanner(select, context, demand).plan_clauses();
 }
 
 }  // namespace tessera

@@ -7,11 +7,13 @@ namespace tessera {
 
 // Returns a pipeline that outputs the columns of `select`. Each operator runs on the workers if
 // they can compute it. Throws SqlError.
-Pipeline plan_query(BoundSelect select, PlanningContext& context);
+Pipeline plan_query(BoundSelect select, PlanningContext& context,
+                    RowDemand demand = RowDemand::kAllRows);
 
 // The same, as a tree whose root is on the coordinator.
-inline PlanNodePtr plan_select(BoundSelect select, PlanningContext& context) {
-  return plan_query(std::move(select), context).take_root();
+inline PlanNodePtr plan_select(BoundSelect select, PlanningContext& context,
+                               RowDemand demand = RowDemand::kAllRows) {
+  return plan_query(std::move(select), context, demand).take_root();
 }
 
 }  // namespace tessera

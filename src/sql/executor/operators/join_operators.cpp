@@ -164,8 +164,10 @@ class JoinOperator final : public Operator {
   [[nodiscard]] bool is_right_buffered() const { return whole_right_ && whole_right_->has_ended(); }
 
   Task<> buffer_lookup_chunk(size_t max_row_count) {
-    const size_t chunk_row_count =
-        std::clamp(std::max(max_row_count, left_row_count_), kMinChunkRowCount, kMaxChunkRowCount);
+    const size_t chunk_row_count = join_.reads_left_on_demand
+                                       ? 1
+                                       : std::clamp(std::max(max_row_count, left_row_count_),
+                                                    kMinChunkRowCount, kMaxChunkRowCount);
     co_await left_.buffer_rows(chunk_row_count, /*obeys_budget=*/true);
     left_row_count_ += left_.get_row_count();
     if (left_.has_ended() || left_row_count_ <= kBatchRowCount || !can_buffer_right_) co_return;
@@ -196,6 +198,10 @@ class JoinOperator final : public Operator {
 
   // Returns false if neither input fits in memory.
   Task<bool> buffer_smaller_input() {
+    if (join_.reads_left_on_demand && !right_partition_) {
+      co_await left_.buffer_rows(1);
+      if (!left_.has_ended()) co_await buffer_whole_right(std::numeric_limits<size_t>::max());
+    }
     for (size_t row_count = kMaxChunkRowCount; !is_right_buffered(); row_count += kBatchRowCount) {
       co_await left_.buffer_rows(row_count, can_spill_);
       if (left_.has_ended()) break;
@@ -284,7 +290,8 @@ class JoinOperator final : public Operator {
     const bool is_existence_test = pairing_.is_existence_test();
     if (!probe_->has_next_row()) {
       enable_key_sets(probe_ == restricted_right_.get());
-      co_await probe_->replace_rows(kBatchRowCount);
+      co_await probe_->replace_rows(is_left_probed && join_.reads_left_on_demand ? 1
+                                                                                 : kBatchRowCount);
     }
     for (size_t step_count = 0; step_count < kMaxStepCount && probe_->has_next_row() &&
                                 !pairing_.is_batch_full(batch, max_row_count);
@@ -396,7 +403,8 @@ class LateralJoinOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     co_await context_.yield_if_needed();
     batch.reset_rows(join_.output_columns.size());
-    if (!left_.has_next_row()) co_await left_.replace_rows(max_row_count);
+    if (!left_.has_next_row())
+      co_await left_.replace_rows(join_.reads_left_on_demand ? 1 : max_row_count);
     if (!left_.has_next_row()) co_return !left_.has_ended();
     const std::span<const Value> left = left_.get_next_row();
     if (!right_) {

@@ -1,0 +1,55 @@
+#include "sql/planner/row_demand.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/plan/plan_traversal.h"
+#include "sql/planner/paging.h"
+
+namespace tessera {
+namespace {
+
+bool has_effectful_call(const ExpressionPtr& expression) {
+  return expression && expression->volatility == Volatility::kVolatile && expression->can_suspend();
+}
+
+}  // namespace
+
+bool has_side_effects(const BoundSelect& select, const PlanningContext& context) {
+  return select.lock_policy || has_effectful_call(select.where) ||
+         absl::c_any_of(select.outputs, has_effectful_call) ||
+         has_side_effects(select.source, context);
+}
+
+RowDemand derive_limit_demand(const BoundSelect& select, RowDemand demand) {
+  if (has_small_limit(select)) return RowDemand::kFewRows;
+  return select.limit ? std::max(demand, RowDemand::kSomeRows) : demand;
+}
+
+RowDemand derive_source_demand(const BoundSelect& select, RowDemand demand) {
+  const bool reads_all_rows = select.grouping || select.is_distinct || !select.order_by.empty();
+  return reads_all_rows ? RowDemand::kAllRows : derive_limit_demand(select, demand);
+}
+
+bool has_side_effects(const BoundSource& source, const PlanningContext& context) {
+  const auto test_select = [&](const BoundSelect& select) {
+    return has_side_effects(select, context);
+  };
+  return std::visit(
+      Overloaded{
+          [&](const std::unique_ptr<BoundSelect>& select) { return test_select(*select); },
+          [&](const std::unique_ptr<BoundJoin>& join) {
+            return has_side_effects(join->left.source, context) ||
+                   has_side_effects(join->right.source, context);
+          },
+          [&](const std::unique_ptr<BoundSetOperation>& operation) {
+            return absl::c_any_of(operation->operands, test_select);
+          },
+          [&](const CteScanNode& scan) {
+            return context.cte_uses[scan.cte_index].has_side_effects;
+          },
+          [](const auto& /*other*/) { return false; },
+      },
+      source);
+}
+
+}  // namespace tessera
