@@ -16,6 +16,7 @@
 #include "common/check.h"
 #include "runtime/disk_space_wait.h"
 #include "runtime/epoll_loop.h"
+#include "runtime/exit_watchdog.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tls_network.h"
 
@@ -52,6 +53,7 @@ class EpollRuntime : public ProcessRuntime {
     if (options.should_handle_signals) {
       signals_.add(SIGTERM);
       signals_.add(SIGINT);
+      exit_watchdog_.emplace();
     }
   }
   // A callback that is queued on one loop can own a stream of another.
@@ -124,6 +126,8 @@ class EpollRuntime : public ProcessRuntime {
     for (auto& loop : loops_) loop->drop_queued_work();
   }
 
+  // Outlives the members whose destructors can block.
+  std::optional<ExitWatchdog> exit_watchdog_;
   const std::string thread_name_;
   const std::function<void(std::string_view)> corruption_handler_;
   std::unique_ptr<FileSystem> file_system_;

@@ -1,15 +1,17 @@
 """The short, seeded version of the fault suite. faults.runner is the long one."""
 
 import shutil
+import signal
 from collections.abc import Iterable
+from contextlib import ExitStack
 from pathlib import Path
 
 from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
 from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
-from faults.slow_nodes import enable_hung_disks
-from local_cluster import LocalCluster
+from faults.slow_nodes import enable_hung_disks, hang_disk
+from local_cluster import LocalCluster, wait_until
 from seeds import list_seeds
 
 SEED = list_seeds().start
@@ -85,6 +87,21 @@ def test_slow_workers(tmp_path: Path) -> None:
             "throttle:worker",
             "suspect:worker:brief",
         ])
+    shutil.rmtree(tmp_path)
+
+
+def test_workers_with_hung_disks_exit(tmp_path: Path) -> None:
+    cluster = LocalCluster(tmp_path)
+    with enable_hung_disks(), run_cluster(cluster), ExitStack() as hung_disks:
+        names = ["worker-1", "worker-2"]
+        for name in names:
+            hung_disks.enter_context(hang_disk(cluster.get_pids()[name]))
+        cluster.signal_nodes(signal.SIGINT, *names)
+        wait_until(lambda: "stopping after signal" in cluster.read_log(names[1]))
+        cluster.signal_nodes(signal.SIGTERM, names[1])
+        wait_until(lambda: cluster.get_pids().keys().isdisjoint(names))
+        for name, seconds in zip(names, [10, 1]):
+            assert f"still running {seconds} s after" in cluster.read_log(name)
     shutil.rmtree(tmp_path)
 
 
