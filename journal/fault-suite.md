@@ -294,7 +294,7 @@ backups failed. Those whose messages were read met concurrent DDL, an unreachabl
 
 ### Findings
 
-The first three are not fixed. The manual now describes all four.
+The first is not fixed. "Fixes of findings 2 and 3" follows the list.
 
 1. **A reader can lose `ACCESS SHARE` in a failover, without an error.** One session runs `BEGIN` and a `SELECT`, and
    `ALTER TABLE` waits for it, which transfers its lock to a shard. That shard's primary is killed. The DDL gets 40001
@@ -310,3 +310,18 @@ The first three are not fixed. The manual now describes all four.
 
 Not covered: power loss, full disks and I/O errors, the duration of P4's pauses, `tessera admin abandon`, reference
 tables and advisory locks, and a backup's availability during a failover. Seed 92103 completed no backup beside its DDL.
+
+### Fixes of findings 2 and 3
+
+An orderly exit joins the log's thread and closes RocksDB, and either can wait for a disk forever. A timeout in each of those
+steps would miss the next one, and the start of the process. A thread of its own now ends the process some time after a signal,
+which is as safe as a crash.
+
+The failback had three faults, each reproduced by `Failback.*`:
+
+- A shard that waited for a long transaction kept one of the 8 to 16 slots for transfers, so shards without any transaction
+  waited too. The primary now reports such a transfer as blocked, and the controller does not count it.
+- An attempt started only if no old transaction was open. When a bulk update ends, those that waited for its locks are old,
+  and by the time they have finished, the next bulk update has started. The end of the oldest transaction now starts an attempt.
+- It aborted the transactions after 30 s. Nobody has asked for a failback, and its delay only leaves the load uneven. It now waits.
+  Long transactions that always overlap can therefore keep a shard away from its preferred primary; `tessera_move_shard` forces it.

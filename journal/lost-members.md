@@ -25,6 +25,31 @@ A checkpoint that started after the log had closed covered the stop records, so 
 worker counted as unclean. The scenario test found this only once other changes had shifted its log's size.
 Checkpoints now end when the log closes.
 
+## The record needs a witness
+
+Accepting that case was wrong. `LostMember.RestoredRecordOfACleanStopVerifiesNothing` loses an acknowledged
+commit with a restored etcd and only one restored disk, if the third worker has been down since the stop. Both
+faults are within the documented assumptions. The returning worker then fails a check on its conflicting log.
+
+Everything on a disk can be restored, so no stored value can tell the two histories apart.
+
+| Option | Assessment |
+|---|---|
+| Detect the restore by inode numbers, change times or etcd's cluster id | Misses snapshots of a block device |
+| Require one voter that has stayed up | It can have been cut off since the stop, and then knows nothing newer |
+| Remove the record | A worker could not be restarted while another one is down |
+| Require the leading controller to remember the stop | Chosen. Every start passes through a leader, and its memory cannot be restored |
+
+The leader forgets the stops after a failed write. That is not enough: if it was paused, and etcd is restored to
+its last write, its next write succeeds. So it also forgets them when its lease has lapsed. What remains is the
+assumption that another leader's term, a worker's run and both restores do not fit into one lease of 2 s.
+
+The price is that a cluster whose controllers have stopped too waits for all members again, as in release 0.1.
+Abandoning the missing one loses nothing.
+
+The start or the end of a copy after the log had closed also stored a checkpoint that covered the stop record.
+The check is now in the one function that stores checkpoints.
+
 ## The override
 
 An override per shard would take hundreds of commands, and would have to expire before an excluded

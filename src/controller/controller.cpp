@@ -151,6 +151,7 @@ class Controller::Service {
       }
       // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
       if (state_.version < previous_version) monitor_ = {};
+      monitor_.forget_stops();
       has_state_ = true;
       co_await reconcile_state();
       spdlog::warn("a write of {} to the metadata store failed", options_.name);
@@ -173,6 +174,8 @@ class Controller::Service {
 
   // Returns false if a write fails.
   Task<bool> write_next_state(std::span<PendingOperation> pending_operations) {
+    // The metadata can have been restored to this leader's last write, over another leader's.
+    if (!election_.has_lease()) monitor_.forget_stops();
     StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time());
     plan_state_change(change, options_, pending_operations);
     if (!change.is_changed) {
@@ -293,7 +296,8 @@ class Controller::Service {
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
     // A drained shard accepts no writes until its next primary is appointed.
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained) ||
-        (heartbeat.has_progress() && !state_.active_moves.empty()) ||
+        (heartbeat.has_progress() &&
+         (!state_.active_moves.empty() || !heartbeat.shard_progress().empty())) ||
         heartbeat.final_log_id() != 0) {
       request_change();
     }

@@ -45,7 +45,9 @@ class MovePlanner {
       proto::ClusterShardRecord& shard = state_.shards[move->shard_id()];
       if (advance_move(*move, shard)) {
         finish_move(change_, shard.id());
-      } else if (move->phase() == ShardMove::COPYING || move->phase() == ShardMove::TRANSFERRING) {
+      } else if (move->phase() == ShardMove::COPYING ||
+                 (move->phase() == ShardMove::TRANSFERRING &&
+                  !change_.monitor.is_transfer_blocked(change_.get_node(shard.primary()), shard))) {
         use_capacity(*move, shard);
       }
     }

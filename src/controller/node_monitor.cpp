@@ -30,6 +30,8 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   maxima_.epoch = std::max(maxima_.epoch, heartbeat.max_epoch());
   maxima_.id_block = std::max(maxima_.id_block, heartbeat.max_id_block());
 
+  if (heartbeat.final_log_id() != 0) stopped_ids_.insert(heartbeat.node().id());
+
   NodeStatus& status = statuses_[heartbeat.node().id()];
   if (heartbeat.node().incarnation() == 0 ||
       heartbeat.node().process_token() != status.heartbeat.node().process_token()) {
@@ -212,6 +214,12 @@ const proto::ShardProgressReport* NodeMonitor::find_progress(
     if (progress.shard_id() == shard.id() && progress.epoch() == shard.epoch()) return &progress;
   }
   return nullptr;
+}
+
+bool NodeMonitor::is_transfer_blocked(const proto::ClusterNodeRecord& primary,
+                                      const proto::ClusterShardRecord& shard) const {
+  const proto::ShardProgressReport* progress = find_progress(primary, shard);
+  return progress != nullptr && progress->is_blocked();
 }
 
 Timestamp NodeMonitor::compute_garbage_collection_horizon(const ClusterState& state) const {

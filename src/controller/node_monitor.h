@@ -35,6 +35,8 @@ class NodeMonitor {
   bool record_exit_if_disconnected(const proto::ClusterNodeRecord& node);
   // If `node` has not reported to this leader, returns true and makes is_alive false until it does.
   bool record_absence_if_silent(const proto::ClusterNodeRecord& node);
+  // Makes has_witnessed_stop false. Call it whenever another leader can have registered a process.
+  void forget_stops() { stopped_ids_.clear(); }
   // Makes is_suspected true for the next second.
   void record_suspicion(const proto::ClusterNodeRecord& node);
 
@@ -52,6 +54,10 @@ class NodeMonitor {
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
+  // True if a process of the worker has reported its closed log since the last forget_stops.
+  [[nodiscard]] bool has_witnessed_stop(NodeId worker_id) const {
+    return stopped_ids_.contains(worker_id);
+  }
   // True if the worker has reported a full disk for at least `duration`.
   [[nodiscard]] bool is_disk_full(const proto::ClusterNodeRecord& node, Duration duration) const;
   // True if `node` is responsive, neither suspected nor stopping, and its disk is not full.
@@ -78,6 +84,9 @@ class NodeMonitor {
   // Returns the report of `primary` on this version of `shard`, or null.
   [[nodiscard]] const proto::ShardProgressReport* find_progress(
       const proto::ClusterNodeRecord& primary, const proto::ClusterShardRecord& shard) const;
+  // True if `primary` has reported that the transfer of `shard` waits for a long transaction.
+  [[nodiscard]] bool is_transfer_blocked(const proto::ClusterNodeRecord& primary,
+                                         const proto::ClusterShardRecord& shard) const;
 
   [[nodiscard]] Timestamp compute_garbage_collection_horizon(const ClusterState& state) const;
   [[nodiscard]] proto::ClusterStatusResponse build_status(const ClusterState& state) const;
@@ -108,6 +117,7 @@ class NodeMonitor {
   Duration time_{};
   std::map<NodeId, NodeStatus> statuses_;
   std::set<NodeId> absent_ids_;
+  std::set<NodeId> stopped_ids_;
   ReportedMaxima maxima_;
 };
 

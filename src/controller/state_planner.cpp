@@ -64,7 +64,9 @@ class StatePlanner {
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());
       if (previous.has_abandonment()) *node.mutable_abandonment() = previous.abandonment();
+      // The stored record alone can come from a backup, and match a disk of the same age.
       node.set_has_verified_log(process.incarnation() == 0 && previous.final_log_id() != 0 &&
+                                monitor_.has_witnessed_stop(node.id()) &&
                                 previous.final_log_id() == heartbeat->recovered_log_id());
       // A process that already has an incarnation is missing from outdated metadata.
       if (node.incarnation() == 0) node.set_incarnation(next_.version);
@@ -153,7 +155,10 @@ class StatePlanner {
     std::map<NodeId, int> transfer_counts;
     std::map<NodeId, int> arrival_counts;
     for (const proto::ClusterShardRecord& shard : next_.shards) {
-      if (shard.transfer_target() == 0) continue;
+      if (shard.transfer_target() == 0 ||
+          monitor_.is_transfer_blocked(next_.nodes.at(shard.primary()), shard)) {
+        continue;
+      }
       ++transfer_counts[shard.primary()];
       ++arrival_counts[shard.transfer_target()];
     }
@@ -168,15 +173,18 @@ class StatePlanner {
            !can_start_failback(target, shard, arrival_counts[target]))) {
         target = 0;
       }
-      if (target == 0 && monitor_.is_stopping(next_.nodes.at(shard.primary()))) {
+      const bool is_stopping = monitor_.is_stopping(next_.nodes.at(shard.primary()));
+      if (target == 0 && is_stopping) {
         target = choose_successor(next_, monitor_, shard, primary_counts_);
       }
       if (target != 0 && target != shard.transfer_target() && !is_moving &&
           ++transfer_counts[shard.primary()] > kMaxConcurrentTransferCount) {
         target = 0;
       }
-      if (target == shard.transfer_target()) continue;
+      const bool is_failback = target != 0 && !is_moving && !is_stopping;
+      if (target == shard.transfer_target() && is_failback == shard.is_failback()) continue;
       shard.set_transfer_target(target);
+      shard.set_is_failback(is_failback);
       ++arrival_counts[target];
       change_.mark_changed(shard);
     }
@@ -271,6 +279,7 @@ class StatePlanner {
     shard.set_epoch(epoch_);
     shard.set_primary(primary);
     shard.clear_transfer_target();
+    shard.clear_is_failback();
     shard.set_primary_incarnation(next_.nodes.at(primary).incarnation());
     change_.mark_changed(shard);
   }

@@ -46,6 +46,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
     entry.set_copied_byte_count(progress.copied_byte_count);
     entry.set_lag_entry_count(progress.lag_entry_count);
     entry.set_is_drained(progress.is_drained);
+    entry.set_is_blocked(progress.is_blocked);
   }
 }
 

@@ -35,6 +35,8 @@ struct ShardProgress {
   // The shard admits no new transactions, has no unprepared ones, and the transfer target has its
   // whole log. The primary resumes by itself if the epoch does not change promptly.
   bool is_drained = false;
+  // The transfer waits for a long transaction, and meanwhile costs nothing.
+  bool is_blocked = false;
 };
 
 // What one event loop contributes to its node's heartbeat.

@@ -51,6 +51,8 @@ struct ShardPlacement {
   // If not 0, a planned transfer: the primary drains the shard once this replica has caught up, and
   // then reports ShardProgress::is_drained so that the controller appoints it.
   NodeId transfer_target = 0;
+  // That transfer only returns the shard to its preferred primary, so it aborts no transaction.
+  bool is_failback = false;
   // The number of replicas, at the end of `replicas`, that an unfinished move has added.
   uint32_t added_replica_count = 0;
 };

@@ -39,6 +39,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                                  .primary_incarnation = shard.primary_incarnation(),
                                  .replicas = {shard.replicas().begin(), shard.replicas().end()},
                                  .transfer_target = shard.transfer_target(),
+                                 .is_failback = shard.is_failback(),
                                  .added_replica_count = shard.added_replica_count()};
   }
 }

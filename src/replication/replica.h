@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -71,8 +72,8 @@ class ShardStateMachine {
 
   // A planned transfer uses the next four, only between start_primary and stop_primary. The
   // defaults suit a state machine without transactions.
-  // Returns the age of the oldest transaction that a drain would have to wait for.
-  virtual Duration get_oldest_transaction_age() { return {}; }
+  // Returns the start time of the oldest transaction that a drain would have to wait for.
+  virtual std::optional<TimePoint> find_oldest_transaction_start() { return std::nullopt; }
   // While draining, the shard admits no new transactions.
   virtual void set_draining(bool /*is_draining*/) {}
   // True if stop_primary would fail no transaction.

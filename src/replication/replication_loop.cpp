@@ -164,7 +164,7 @@ Task<> ReplicationLoop::write_checkpoints() {
            event_loop_.get_time() < transient_state_deadline) {
       co_await event_loop_.sleep_for(kReplicationTickInterval);
     }
-    // Recovery would skip a stop record that a checkpoint covers. No segment is deleted either.
+    // No checkpoint is stored any more, so no segment may be deleted.
     if (log_writer_.is_closed()) co_return;
     replicas_[index]->write_checkpoint();
     if (event_loop_.get_time() < slice_end) continue;

@@ -103,7 +103,8 @@ void ShardReplica::write_stop_record() {
 
 void ShardReplica::store_checkpoint(std::string_view encoded) {
   needs_checkpoint_ = false;
-  if (encoded.empty()) return;
+  // Recovery would skip a stop record that a checkpoint covers.
+  if (encoded.empty() || context_.log_writer.is_closed()) return;
   context_.store.write_record(RecordSpace::kReplicaState, shard_id_, kCheckpointKey, encoded);
 }
 

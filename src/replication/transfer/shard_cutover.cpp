@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/consensus/shard_replica.h"
 
@@ -17,6 +18,8 @@ constexpr int kDrainTimeoutDivisor = 50;
 // Failed drains take at most 1 / (1 + kRetryDelayFactor) of the time.
 constexpr int kRetryDelayFactor = 5;
 constexpr Duration kAbortTimeout = 30s;
+// After that time, the delay between the attempts of a failback grows to this.
+constexpr Duration kMaxFailbackRetryDelay = 60s;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
 constexpr Duration kMaxPause = 1s;
 // The controller or the metadata store is down, so attempts become rare.
@@ -28,18 +31,29 @@ constexpr Duration kMaxAppointmentRetryDelay = 16s;
 ShardCutover::~ShardCutover() { loop_.cancel_timer(timer_id_); }
 
 void ShardCutover::try_start(TimePoint now) {
-  if (phase_ != Phase::kOpen || now < next_attempt_time_) return;
+  if (phase_ != Phase::kOpen || (!first_try_time_ && now < next_attempt_time_)) return;
   if (!first_try_time_) first_try_time_ = now;
   const Duration elapsed = now - *first_try_time_;
   drain_timeout_ = std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
-  must_abort_ = elapsed >= kAbortTimeout;
-  ShardStateMachine& state_machine = replica_.get_state_machine();
-  // A transaction that has been open for longer than the timeout is unlikely to end within it.
-  if (!must_abort_ && state_machine.get_oldest_transaction_age() > drain_timeout_) return;
+  must_abort_ = elapsed >= kAbortTimeout && !is_failback_;
+  const bool is_promising = check_open_transactions(now);
+  if (now < next_attempt_time_ || (!is_promising && !must_abort_)) return;
   phase_ = Phase::kDraining;
   attempt_start_time_ = now;
-  state_machine.set_draining(true);
+  replica_.get_state_machine().set_draining(true);
   poll_attempt();
+}
+
+// A transaction that has been open for longer than the timeout is unlikely to end within it, unless
+// it has waited for an older one that has just ended.
+bool ShardCutover::check_open_transactions(TimePoint now) {
+  const std::optional<TimePoint> start_time =
+      replica_.get_state_machine().find_oldest_transaction_start();
+  const std::optional<TimePoint> previous_start_time = std::exchange(blocker_start_time_, {});
+  if (!start_time || now - *start_time <= drain_timeout_) return true;
+  blocker_start_time_ = start_time;
+  if (!previous_start_time) request_report_();
+  return previous_start_time && *start_time > *previous_start_time;
 }
 
 void ShardCutover::poll_attempt() {
@@ -55,7 +69,9 @@ void ShardCutover::poll_attempt() {
     } else if (pause >= drain_timeout_) {
       if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
         spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
-        return end_attempt(kRetryDelayFactor * drain_timeout_);
+        const Duration overdue_duration = now - *first_try_time_ - kAbortTimeout;
+        return end_attempt(std::clamp(must_abort_ ? 0s : overdue_duration,
+                                      kRetryDelayFactor * drain_timeout_, kMaxFailbackRetryDelay));
       }
       state_machine.abort_unprepared_transactions();
     }

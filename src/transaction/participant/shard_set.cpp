@@ -43,7 +43,9 @@ class ShardSet::StateMachine final : public ShardStateMachine {
     std::exchange(primary_, nullptr)->stop_primary();
   }
 
-  Duration get_oldest_transaction_age() override { return primary_->get_oldest_transaction_age(); }
+  std::optional<TimePoint> find_oldest_transaction_start() override {
+    return primary_->find_oldest_transaction_start();
+  }
   void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
   bool is_drained() override { return primary_->is_drained(); }
   void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "metadata/heartbeat.pb.h"
@@ -271,6 +272,74 @@ TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
     EXPECT_LT(clients.longest_latency, 600ms);
     EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), is_committed ? "1" : "0");
   }
+}
+
+// The cluster has more shards than return to a worker at a time.
+class Failback : public testing::Test, public ScenarioCluster {
+ protected:
+  Failback() : ScenarioCluster({.shard_count = 256}) {
+    for (const Account& account : accounts) {
+      if (account.primary == &worker) worker_accounts.emplace(account.shard_id, &account);
+    }
+    initial_primary_count = count_primaries();
+    worker.crash_process();
+    simulator.run_for(2s);
+  }
+
+  int count_primaries() {
+    return std::stoi(run_with_retries(fmt::format(
+        "SELECT count(*) FROM tessera_shards WHERE primary_worker = '{}'", worker.get_name())));
+  }
+
+  SimulatedProcess& worker = *accounts[0].primary;
+  std::map<ShardId, const Account*> worker_accounts;
+  int initial_primary_count = 0;
+};
+
+TEST_F(Failback, NeitherAbortsALongTransactionNorDelaysOtherShards) {
+  SqlClient& client = open_client(*this);
+  ASSERT_GT(worker_accounts.size(), 16);
+  ASSERT_EQ(run_query(client, "BEGIN"), "");
+  for (const auto& [shard_id, account] : worker_accounts) {
+    ASSERT_EQ(run_query(client, make_deposit(*account)), "");
+  }
+  worker.restart_process();
+  // Keeps the worker's move capacity at that of a loaded one.
+  for (int count = 0; count < 10; ++count) {
+    run_with_retries("SELECT count(*) FROM accounts");
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(count_primaries(), initial_primary_count - std::ssize(worker_accounts));
+  simulator.run_for(60s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  simulator.run_for(1s);
+  EXPECT_EQ(count_primaries(), initial_primary_count);
+}
+
+// Whenever a long transaction ends, an old one that has waited for it is still open, and the next
+// long one starts.
+TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
+  SqlClient& client = open_client(*this);
+  SqlClient& waiter = open_client(*this);
+  const Account& account = *worker_accounts.begin()->second;
+  const std::string deposits = "UPDATE accounts SET balance = balance + 1;";
+  ASSERT_EQ(run_query(client, "BEGIN;" + deposits), "");
+  worker.restart_process();
+  for (int count = 0; count < 4; ++count) {
+    const std::string insert = fmt::format(
+        "INSERT INTO accounts SELECT id, 0, '' FROM generate_series({0}000, {0}999) AS id",
+        count + 1);
+    ASSERT_EQ(run_query(waiter, "BEGIN;" + insert), "");
+    const Reply waiter_reply = start_query(waiter, make_deposit(account));
+    simulator.run_for(4s);
+    ASSERT_EQ(run_query(client, "COMMIT"), "");
+    const Reply reply = start_query(client, "BEGIN;" + deposits);
+    ASSERT_EQ(wait_for_reply(waiter_reply), "");
+    simulator.run_for(10ms);
+    ASSERT_EQ(run_query(waiter, "COMMIT"), "");
+    ASSERT_EQ(wait_for_reply(reply), "");
+  }
+  EXPECT_EQ(count_primaries(), initial_primary_count);
 }
 
 TEST(Cutover, KeepsOldSnapshotsAndVerdicts) {

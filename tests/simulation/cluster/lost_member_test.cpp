@@ -15,6 +15,8 @@ using testing::HasSubstr;
 // Each of the three workers has a replica of every shard.
 class LostMember : public testing::Test, public ScenarioCluster {
  protected:
+  explicit LostMember(const ClusterShape& cluster_shape = {}) : ScenarioCluster(cluster_shape) {}
+
   struct DiskImage {
     SimulatedDisk::Image files;
     SimulatedKeyValueStore store{1};
@@ -140,6 +142,84 @@ TEST_F(LostMember, CleanStopDoesNotVerifyAReplicaThatWasNotCurrent) {
   second.process.restart_process();
   survivor.process.restart_process();
   EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+// Only `first` has the deposit, and the others return to a state in which both had stopped cleanly.
+TEST_F(LostMember, RestoredRecordOfACleanStopVerifiesNothing) {
+  for (WorkerNode& worker : workers) stop_cleanly(worker);
+  const DiskImage image = save_disk(second);
+  const MetadataRecords records = metadata.get_records();
+  first.process.restart_process();
+  second.process.restart_process();
+  ASSERT_EQ(read_balance_once(), "0");
+  run_deposit();
+  simulator.crash_all_processes();
+  metadata.restore_records(records);
+  restart_with_disk(second, image);
+  for (SimulatedProcess* process : list_processes()) {
+    if (process != &first.process) start_process(*process);
+  }
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+// The restored metadata ends with the paused leader's last write, so its next write succeeds.
+TEST_F(LostMember, PausedLeaderForgetsACleanStop) {
+  controllers[1]->crash_process();
+  simulator.run_for(5s);
+  for (WorkerNode& worker : workers) stop_cleanly(worker);
+  const MetadataRecords earlier_records = metadata.get_records();
+  ASSERT_TRUE(simulator.run_until([&] { return metadata.get_records() != earlier_records; }));
+  simulator.run_for(50ms);
+  controllers[0]->pause_process();
+  const DiskImage image = save_disk(second);
+  const DiskImage survivor_image = save_disk(survivor);
+  const MetadataRecords records = metadata.get_records();
+  for (SimulatedProcess* process :
+       {controllers[1], &first.process, &second.process, &survivor.process}) {
+    simulator.partition_processes(*process, *controllers[0]);
+    process->restart_process();
+  }
+  simulator.run_for(5s);
+  ASSERT_EQ(read_balance_once(), "0");
+  run_deposit();
+  for (SimulatedProcess* process : list_processes()) {
+    if (process != controllers[0]) process->crash_process();
+  }
+  metadata.restore_records(records);
+  simulator.heal_partitions();
+  controllers[0]->resume_process();
+  simulator.run_for(5s);
+  restart_with_disk(second, image);
+  restart_with_disk(survivor, survivor_image);
+  for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+// A follower that has missed any entry needs a copy.
+class LostMemberWithoutRetention : public LostMember {
+ protected:
+  LostMemberWithoutRetention() : LostMember({.retained_entry_bytes = 0}) {}
+};
+
+TEST_F(LostMemberWithoutRetention, CopyAfterTheLogHasClosedKeepsTheStopRecord) {
+  second.key_value_store.set_write_buffer_budget(64);
+  second.process.crash_process();
+  second.process.restart_process();
+  simulator.run_for(10s);
+  simulator.partition_processes(first.process, second.process);
+  simulator.run_for(4s);
+  for (int count = 0; count < 3; ++count) run_deposit();
+  simulator.run_task(second.process.get_loop(0), second.role->prepare_exit(ShutdownMode::kFast));
+  simulator.heal_partitions();
+  simulator.run_for(10s);
+  second.process.crash_process();
+  first.process.crash_process();
+  second.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "3");
 }
 
 TEST_F(LostMember, ClosedLogAcknowledgesNothing) {

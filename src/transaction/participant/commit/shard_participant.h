@@ -57,7 +57,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void report_applied(LogIndex index);
 
   // These four implement the methods of ShardStateMachine for a planned transfer.
-  [[nodiscard]] Duration get_oldest_transaction_age() const;
+  [[nodiscard]] std::optional<TimePoint> find_oldest_transaction_start() const;
   void set_draining(bool is_draining);
   [[nodiscard]] bool is_drained() const;
   void abort_unprepared_transactions();

@@ -17,16 +17,15 @@ SqlError make_draining_error(ShardId shard_id) {
   return SqlError(SqlState::kShardDraining, "shard {} is moving to another worker", shard_id);
 }
 
-Duration ShardParticipant::get_oldest_transaction_age() const {
-  const TimePoint now = environment_.loop.get_time();
-  Duration age{};
+std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start() const {
+  std::optional<TimePoint> start_time;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
     if (!transaction->commit.is_prepared() &&
         transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart()) {
-      age = std::max(age, now - transaction->start_time);
+      start_time = std::min(start_time.value_or(TimePoint::max()), transaction->start_time);
     }
   }
-  return age;
+  return start_time;
 }
 
 void ShardParticipant::set_draining(bool is_draining) {
