@@ -1,35 +1,30 @@
 #!/usr/bin/python3
-"""Times loads, rewrites and index builds on a new local cluster, and the mix beside each of them.
+"""Times loads, rewrites and index builds on a new local cluster.
 
 Arguments that this script does not know are flags of `tessera cluster start`, as --name=number.
 """
 
 import argparse
-import json
-import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
 
-from harness import (
-    REPOSITORY_ROOT, LocalCluster, add_core_arguments, get_endpoints, run_default_cluster,
-    run_tessera,
-)
+from harness import REPOSITORY_ROOT, add_core_arguments, get_endpoints, run_default_cluster
 from mix_cpu import read_thread_counters
 
 sys.path.append(str(REPOSITORY_ROOT / "bench/sql"))
-from bulk_operations import create_table, time_copy, write_orders  # noqa: E402
+from bulk_operations import create_table, list_reports, time_copy, write_orders  # noqa: E402, F401
 
 DISTRIBUTE = "SELECT create_distributed_table{}('bulk_copy', 'buyer_id')"
 CREATE_COPY = "CREATE TABLE bulk_copy AS TABLE bulk_orders"
 DROP_COPY = "DROP TABLE IF EXISTS bulk_copy"
+CREATE_EMPTY_COPY = (f"{DROP_COPY}; CREATE TABLE bulk_copy (LIKE bulk_orders INCLUDING ALL);"
+                     f" {DISTRIBUTE.format('')}")
 DROP_INDEX = "DROP INDEX IF EXISTS timed"
 UNIQUE_KEY = "(buyer_id * 7919 % 1000003 * 100000000 + buyer_id * 5 + order_id)"
 
@@ -53,6 +48,10 @@ OPERATIONS = [
     Operation("create-as", CREATE_COPY, DROP_COPY),
     Operation("distribute", DISTRIBUTE.format(""), f"{DROP_COPY}; {CREATE_COPY}"),
     Operation("concurrently", DISTRIBUTE.format("_concurrently"), f"{DROP_COPY}; {CREATE_COPY}"),
+    Operation("insert-select", "INSERT INTO bulk_copy TABLE bulk_orders", CREATE_EMPTY_COPY),
+    Operation("update", "UPDATE bulk_orders SET status = status", DROP_COPY),
+    Operation("delete", "DELETE FROM bulk_copy",
+              f"{CREATE_EMPTY_COPY}; INSERT INTO bulk_copy TABLE bulk_orders"),
 ]
 
 
@@ -100,21 +99,9 @@ def measure_operation(server: Server, operation: Operation, pids: list[int],
     return text + (f" ({'+'.join(f'{cost:.1f}' for cost in costs)} us/row)" if pids else "")
 
 
-def measure_mix(cluster: LocalCluster, arguments: argparse.Namespace,
-                run_operation: Callable[[], object]) -> str:
-    """Repeats `run_operation` while the mix runs."""
-    with ThreadPoolExecutor(1) as pool:
-        mix = pool.submit(
-            run_tessera, "bench", "run", "--json", "--progress=0", "--clients=128", "--warmup=1",
-            f"--rate={arguments.mix_rate}", f"--duration={arguments.mix_seconds}",
-            env=cluster.get_shared_environment())
-        try:
-            while not mix.done():
-                run_operation()
-        except (psycopg.Error, subprocess.CalledProcessError) as error:
-            return f"error {getattr(error, 'sqlstate', '')}"
-    total = json.loads(mix.result().stdout)["total"]
-    return f"p50 {total['p50_ms']:.1f} p99 {total['p99_ms']:.1f} ms"
+def parse_settings(flags: list[str]) -> dict[str, int]:
+    settings = (flag.removeprefix("--").split("=") for flag in flags)
+    return {name.replace("-", "_"): int(value) for name, value in settings}
 
 
 def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
@@ -129,11 +116,8 @@ def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
                         help="the others need one of the first two")
     parser.add_argument("--peer", action="append", default=[], metavar="CONNECTION_STRING",
                         help="another server that runs the same statements")
-    parser.add_argument("--mix-rate", type=int, default=0, help="tps of the mix; 0: no mix")
-    parser.add_argument("--mix-seconds", type=float, default=10)
     arguments, flags = parser.parse_known_args()
-    settings = (flag.removeprefix("--").split("=") for flag in flags)
-    return arguments, {name.replace("-", "_"): int(value) for name, value in settings}
+    return arguments, parse_settings(flags)
 
 
 def main() -> None:
@@ -146,24 +130,10 @@ def main() -> None:
         server, *peers = (Server(endpoint, path, arguments.rows)
                           for endpoint in [get_endpoints(cluster)[0], *arguments.peer])
         pids = list(cluster.get_pids().values())
-        for operation in operations if arguments.repeats > 0 else []:
+        for operation in operations:
             cells = [measure_operation(server, operation, pids, arguments)]
             cells += [measure_operation(peer, operation, [], arguments) for peer in peers]
             print(f"{operation.name}: {' | '.join(cells)}", flush=True)
-        if arguments.mix_rate == 0:
-            return
-        run_tessera("bench", "load", "--buyers=200000", "--listings=200000",
-                    env=cluster.get_shared_environment())
-        for beside in [None, *operations, None]:
-            def run_operation(operation: Operation | None = beside) -> None:
-                if operation is None:
-                    return time.sleep(0.1)
-                server.prepare_operation(operation)
-                server.time_operation(operation)
-
-            time.sleep(arguments.settle_seconds)
-            result = measure_mix(cluster, arguments, run_operation)
-            print(f"mix beside {beside.name if beside else 'nothing'}: {result}", flush=True)
 
 
 if __name__ == "__main__":

@@ -3,35 +3,55 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 
-#include "runtime/event_loop.h"
+#include "runtime/background_throttle.h"
 
 namespace tessera {
 
-// The long tasks of one event loop that wait for their next time slice. Together they get the time
-// that foreground work leaves, and at least a fifth of the loop, however many they are.
+// The tasks of one event loop that wait for their next time slice. Tasks that have used more than
+// kShortTaskDuration are long. Together they get the loop's BackgroundShare, however many they are.
 class BackgroundQueue {
  public:
-  // A task that has used less time goes first, but overtakes none that has waited kMaxDelay.
+  // A long task that has used less time goes first, but overtakes none that has waited kMaxDelay.
   void add_task(TimePoint now, Duration used_time, Callback resume) {
-    tasks_.emplace(now + std::min(used_time, kMaxDelay), std::move(resume));
+    if (used_time <= kShortTaskDuration) return short_tasks_.push_back(std::move(resume));
+    long_tasks_.emplace(now + std::min(used_time, kMaxDelay), std::move(resume));
   }
-  [[nodiscard]] bool is_empty() const { return tasks_.empty(); }
-  // Whether a slice should run although there is foreground work.
-  [[nodiscard]] bool is_slice_due(TimePoint now) const { return now >= next_slice_time_; }
-  Callback take_next_task() { return std::move(tasks_.extract(tasks_.begin()).mapped()); }
-  void record_slice(TimePoint start_time, TimePoint end_time) {
-    next_slice_time_ = end_time + std::min(kForegroundWeight * (end_time - start_time), kMaxDelay);
+  [[nodiscard]] bool is_empty() const { return short_tasks_.empty() && long_tasks_.empty(); }
+  // Returns when the next task can run.
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    if (!short_tasks_.empty()) return TimePoint::min();
+    return long_tasks_.empty() ? TimePoint::max() : pause_end_time_;
   }
-  void drop_all() { tasks_.clear(); }
+
+  // Returns null if there is none.
+  Callback take_short_task() {
+    if (short_tasks_.empty()) return nullptr;
+    Callback resume = std::move(short_tasks_.front());
+    short_tasks_.pop_front();
+    return resume;
+  }
+  // Returns null if there is none, or during the pause after a slice.
+  Callback take_long_task(TimePoint now) {
+    if (long_tasks_.empty() || now < pause_end_time_) return nullptr;
+    return std::move(long_tasks_.extract(long_tasks_.begin()).mapped());
+  }
+  void record_long_slice(TimePoint start_time, TimePoint end_time, double share) {
+    pause_end_time_ = end_time + std::min(compute_pause(end_time - start_time, share), kMaxDelay);
+  }
+  void drop_all() {
+    short_tasks_.clear();
+    long_tasks_.clear();
+  }
 
  private:
-  static constexpr int kForegroundWeight = 4;
   static constexpr Duration kMaxDelay = 50ms;
 
-  absl::btree_multimap<TimePoint, Callback> tasks_;
-  TimePoint next_slice_time_ = TimePoint::min();
+  std::deque<Callback> short_tasks_;
+  absl::btree_multimap<TimePoint, Callback> long_tasks_;
+  TimePoint pause_end_time_ = TimePoint::min();
 };
 
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "runtime/computation.h"
 
 #include "common/sql_error.h"
+#include "runtime/background_throttle.h"
 
 namespace tessera {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 thread_local const Computation* current_computation = nullptr;
 thread_local const LoopClaim* current_claim = nullptr;
 std::atomic<int> shutdown_interrupt_count = 0;
+ThreadThrottle computation_throttle;
 
 bool is_detached() {
   return current_claim != nullptr &&
@@ -32,9 +34,12 @@ Task<bool> Computation::wait_for_end(EventLoop& loop, TimePoint deadline) {
 }
 
 void Computation::throw_if_interrupted() {
-  if (current_computation != nullptr &&
-      (current_computation->is_interrupted_.load(std::memory_order_relaxed) ||
-       (shutdown_interrupt_count > 0 && is_detached()))) {
+  if (current_computation == nullptr) return;
+  const std::atomic<bool>& is_interrupted = current_computation->is_interrupted_;
+  const bool is_concurrent = is_detached();
+  if (is_concurrent) computation_throttle.pause_if_due(/*min_share=*/0, &is_interrupted);
+  if (is_interrupted.load(std::memory_order_relaxed) ||
+      (is_concurrent && shutdown_interrupt_count > 0)) {
     throw SqlError(SqlState::kQueryCanceled, "canceling statement");
   }
 }

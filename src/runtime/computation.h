@@ -32,8 +32,9 @@ class Computation {
 
   // Makes throw_if_interrupted throw inside `work`. Thread-safe.
   void request_interrupt() { is_interrupted_.store(true, std::memory_order_relaxed); }
-  // Throws 57014 if this thread runs a computation that has been interrupted. It costs three loads,
-  // and belongs in each loop whose time is more than linear in the size of its input.
+  // Throws 57014 if this thread runs a computation that has been interrupted, and throttles it
+  // if it is detached. It costs a few loads on the loop, and belongs in each loop whose time is
+  // more than linear in the size of its input.
   static void throw_if_interrupted();
 
  private:

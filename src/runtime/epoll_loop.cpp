@@ -64,25 +64,39 @@ void EpollLoop::run_loop(std::string thread_name) {
 
 void EpollLoop::run_iteration() {
   poll_events();
-  bool has_foreground_work = poller_.has_recorded_events();
-  poller_.dispatch_events();
   const TimePoint now = get_time();
+  set_resume_time(now);
+  poller_.dispatch_events();
   utilization_meter_.advance_window(now);
-  has_foreground_work |= memory_watchers_.dispatch_events(now);
-  has_foreground_work |= run_posted_callbacks();
+  memory_watchers_.dispatch_events(now);
+  run_posted_callbacks();
   timers_.run_expired(get_time(), is_running_);
   ready_queue_.run_all(is_running_);
-  if (!background_queue_.is_empty()) run_background_slice(has_foreground_work);
+  if (!background_queue_.is_empty()) run_background_slices();
+  const TimePoint end_time = get_time();
+  background_share_.record_busy_time(end_time - now);
+  if (background_share_.advance_window(end_time, get_short_request_count()))
+    publish_background_share(end_time, background_share_.get_share());
 }
 
-void EpollLoop::run_background_slice(bool has_foreground_work) {
-  const TimePoint start_time = get_time();
-  if (has_foreground_work && !background_queue_.is_slice_due(start_time)) return;
-  background_queue_.take_next_task()();
-  ready_queue_.run_all(is_running_);
-  const TimePoint end_time = get_time();
-  background_queue_.record_slice(start_time, end_time);
-  utilization_meter_.record_spare_time(end_time - start_time);
+void EpollLoop::run_background_slices() {
+  TimePoint now = get_time();
+  const auto run_task = [&](Callback resume) {
+    set_resume_time(now);
+    resume();
+    ready_queue_.run_all(is_running_);
+    return get_time();
+  };
+  for (const TimePoint end_time = now + kTimeSliceLength; now < end_time;) {
+    Callback resume = background_queue_.take_short_task();
+    if (resume == nullptr) break;
+    now = run_task(std::move(resume));
+  }
+  if (Callback resume = background_queue_.take_long_task(now)) {
+    const TimePoint end_time = run_task(std::move(resume));
+    background_queue_.record_long_slice(now, end_time, background_share_.get_share());
+    utilization_meter_.record_spare_time(end_time - now);
+  }
 }
 
 void EpollLoop::request_stop() {
@@ -90,10 +104,10 @@ void EpollLoop::request_stop() {
 }
 
 void EpollLoop::poll_events() {
-  if (ready_queue_.is_empty() && !poller_.has_recorded_events() && background_queue_.is_empty() &&
-      !memory_watchers_.has_event()) {
+  if (ready_queue_.is_empty() && !poller_.has_recorded_events() && !memory_watchers_.has_event()) {
     const TimePoint now = get_time();
-    const TimePoint deadline = timers_.get_next_deadline();
+    const TimePoint deadline =
+        std::min(timers_.get_next_deadline(), background_queue_.get_next_deadline());
     if (now < deadline) return wait_for_event(now, deadline);
   }
   poller_.poll_events();
@@ -138,16 +152,14 @@ bool EpollLoop::prepare_sleep() {
   return !memory_watchers_.has_event();
 }
 
-bool EpollLoop::run_posted_callbacks() {
+void EpollLoop::run_posted_callbacks() {
   {
     const std::lock_guard lock(posted_mutex_);
     needs_wake_ = false;
     running_posted_.swap(posted_);
   }
   for (Callback& callback : running_posted_) callback();
-  const bool has_callbacks = !running_posted_.empty();
   running_posted_.clear();
-  return has_callbacks;
 }
 
 void EpollLoop::drop_queued_work() {

@@ -22,13 +22,13 @@
 namespace tessera {
 
 // Indexed by BlockingPool.
-using BlockingThreadPools = std::array<BlockingThreadPool, 4>;
+using BlockingThreadPools = std::array<BlockingThreadPool, 5>;
 
 // The EventLoop of a real thread. Private to src/runtime.
 //
 // One iteration polls, then handles I/O events, posted callbacks and timers, then runs
 // coroutines and deferred callbacks. Input that arrives meanwhile waits for the next iteration, so
-// batches grow with the load and no stage starves. It ends with at most one background slice.
+// batches grow with the load and no stage starves. It ends with the BackgroundQueue's slices.
 class EpollLoop : public EventLoop {
  public:
   // See create_tcp_network for `connect_context`.
@@ -74,7 +74,7 @@ class EpollLoop : public EventLoop {
     background_queue_.add_task(get_time(), used_time, std::move(resume));
   }
   void run_iteration();
-  void run_background_slice(bool has_foreground_work);
+  void run_background_slices();
   // Polls for I/O, after waiting if there is no work.
   void poll_events();
   // Waits until there is I/O or a posted callback, or `deadline` has come. It polls at least once.
@@ -84,8 +84,7 @@ class EpollLoop : public EventLoop {
   // Returns false if a posted callback or memory event is waiting. Otherwise the next one wakes the
   // loop.
   bool prepare_sleep();
-  // Returns whether there were any.
-  bool run_posted_callbacks();
+  void run_posted_callbacks();
 
   BlockingThreadPools& pools_;
   BusyPollPolicy busy_poll_policy_;
@@ -96,6 +95,7 @@ class EpollLoop : public EventLoop {
   MemoryWatcherSet memory_watchers_;
   ReadyQueue ready_queue_;
   BackgroundQueue background_queue_;
+  BackgroundShare background_share_;
   LoopThread thread_{*this};
   TimerQueue timers_;
   std::vector<Callback> running_posted_;

@@ -25,7 +25,9 @@ constexpr TimePoint add_saturating(TimePoint time, Duration duration) {
 }
 
 // How long a task runs before it yields.
-inline constexpr Duration kTimeSliceLength = 200us;
+inline constexpr Duration kTimeSliceLength = 100us;
+// A task that has run for longer than this is limited to the loop's BackgroundShare.
+inline constexpr Duration kShortTaskDuration = 2ms;
 // A Computation that has used this much CPU time can be detached from its loop.
 inline constexpr Duration kLongComputationDuration = 500us;
 
@@ -33,7 +35,14 @@ class Computation;
 class Network;
 
 // Separate thread pools keep log syncs from queueing behind scans.
-enum class BlockingPool : uint8_t { kLog, kRead, kBackground, kComputation };
+enum class BlockingPool : uint8_t {
+  kLog,
+  kRead,
+  kBackground,
+  kComputation,
+  // Has a thread for each computation that cannot wait for kComputation any longer.
+  kComputationOverflow,
+};
 
 // One thread's scheduler, and its only source of time, randomness and concurrency, so that the
 // same code runs on real threads and in the deterministic simulation. Only post_callback is
@@ -77,13 +86,18 @@ class EventLoop {
   Task<> sleep_for(Duration duration);
   // Suspends until the loop has polled for I/O. The task stays in the foreground.
   Task<> yield_thread();
-  // Suspends a long task, which has run for `used_time`, until the loop has time for its next
-  // slice.
+  // Suspends a task, which has run for `used_time`, until the loop has time for its next slice.
   Task<> yield_to_foreground(Duration used_time = Duration::max());
+  // Counts a request whose latency matters. Long tasks are throttled only while these arrive.
+  void record_short_request() { ++short_request_count_; }
   // Runs `work` on a thread of `pool` and rethrows its exception.
   Task<> run_blocking(BlockingPool pool, Callback work);
+  // No running task has started or resumed before this time.
+  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
 
  protected:
+  void set_resume_time(TimePoint time) { resume_time_ = time; }
+  [[nodiscard]] uint64_t get_short_request_count() const { return short_request_count_; }
   virtual void post_background(Duration /*used_time*/, Callback resume) {
     post_callback(std::move(resume));
   }
@@ -94,6 +108,8 @@ class EventLoop {
  private:
   struct SpawnedTasks;
   std::unique_ptr<SpawnedTasks> spawned_tasks_;
+  uint64_t short_request_count_ = 0;
+  TimePoint resume_time_;
 };
 
 }  // namespace tessera

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "runtime/background_throttle.h"
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/thread_priority.h"
 
@@ -40,12 +41,6 @@ constexpr size_t kMaxWeightedThreadCount = 3;
 // Unlike swapcontext, this makes no system call.
 [[gnu::noinline]] void switch_stack(std::jmp_buf& saved_registers, std::jmp_buf& next_registers) {
   if (_setjmp(saved_registers) == 0) _longjmp(next_registers, 1);
-}
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ bool MemoryWatcherSet::has_event() const {
   return std::ranges::any_of(watchers_, &MemoryWatcher::has_event);
 }
 
-bool MemoryWatcherSet::dispatch_events(TimePoint now) {
+void MemoryWatcherSet::dispatch_events(TimePoint now) {
   if (now >= removal_time_) {
     removal_time_ = now + kRemovalInterval;
     remove_unused_watchers();
@@ -32,14 +32,12 @@ bool MemoryWatcherSet::dispatch_events(TimePoint now) {
     const auto watcher = next++;
     if (watcher->has_event()) ready_watchers.splice(ready_watchers.end(), watchers_, watcher);
   }
-  const bool has_events = !ready_watchers.empty();
   while (!ready_watchers.empty()) {
     MemoryWatcher& watcher = ready_watchers.front();
     watchers_.splice(watchers_.end(), ready_watchers, ready_watchers.begin());
     watcher.was_used_ = true;
     watcher.handle_event();
   }
-  return has_events;
 }
 
 void MemoryWatcherSet::set_signals_enabled(bool is_enabled) {

@@ -33,8 +33,8 @@ class MemoryWatcherSet {
   // Polls `watcher` until it has been unused for a while, or is unlinked.
   void mark_used(MemoryWatcher& watcher);
   [[nodiscard]] bool has_event() const;
-  // Handles at most one event of each watcher. Returns whether there were any.
-  bool dispatch_events(TimePoint now);
+  // Handles at most one event of each watcher.
+  void dispatch_events(TimePoint now);
   // The loop enables the signals before it sleeps, and then calls has_event.
   void set_signals_enabled(bool is_enabled);
 

@@ -23,6 +23,8 @@
 namespace tessera {
 namespace {
 
+constexpr size_t kMaxOverflowThreadCount = 1024;
+
 class EpollRuntime : public ProcessRuntime {
  public:
   explicit EpollRuntime(const ProcessRuntimeOptions& options)
@@ -31,7 +33,8 @@ class EpollRuntime : public ProcessRuntime {
         pools_{{{"pool-log", options.log_thread_count, ThreadPriority::kLowLatency},
                 {"pool-read", options.read_thread_count},
                 {"pool-background", options.background_thread_count, ThreadPriority::kBackground},
-                {"pool-compute", options.loop_count + 1, ThreadPriority::kComputation}}},
+                {"pool-compute", options.loop_count + 1, ThreadPriority::kComputation},
+                {"pool-overflow", kMaxOverflowThreadCount, ThreadPriority::kIdle}}},
         handshake_pool_("pool-tls", options.loop_count),
         busy_poll_group_{options.busy_poll_duration},
         signals_(main_context_) {

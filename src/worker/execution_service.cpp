@@ -188,8 +188,9 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   }
   const bool is_new = request.has_locking() ? !request.locking().holds_other_locks()
                                             : request.transaction_id() == 0;
-  if (is_new) last_arrival_time_ = rpc_node_.get_loop().get_time();
+  if (is_new && !request.is_long()) rpc_node_.get_loop().record_short_request();
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
+  if (request.is_long()) co_await context.yield_if_needed();
   co_await execution.open_relation();
   SpillWriter& spill_writer = execution.get_spill_writer();
   const absl::Cleanup leave_gates = [&] { spill_writer.leave_gates(); };
@@ -229,9 +230,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   absl::InlinedVector<std::string_view, 1> inputs;
   for (const auto& shard : request.shards()) inputs.push_back(shard.input());
   stream.has_started_program = true;
-  const auto load = request.run_program().is_load()
-                        ? std::make_unique<LoadAccess>(execution, last_arrival_time_)
-                        : nullptr;
+  const auto load =
+      request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;
   ShardAccess& access = load ? static_cast<ShardAccess&>(*load) : execution;
   const auto program = program_runner_.start_program(
       request.run_program().program(), request.run_program().arguments(), inputs, access);

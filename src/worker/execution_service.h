@@ -47,8 +47,6 @@ class ExecutionService {
   ProgramRunner& program_runner_;
   DeadlockDetector deadlock_detector_;
   AdmissionQueue admission_queue_;
-  // When the first request of a transaction last arrived.
-  TimePoint last_arrival_time_ = TimePoint::min();
   absl::btree_map<StreamId, Stream*> streams_;
 };
 

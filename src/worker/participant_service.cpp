@@ -168,7 +168,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
 Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRequest request) {
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   proto::PrepareResponse response;
-  TimeSlice time_slice(rpc_node_.get_loop(), /*max_foreground_time=*/Duration::max());
+  TimeSlice time_slice(rpc_node_.get_loop(), TimeSlice::Mode::kUnthrottled);
   TaskGroup votes(rpc_node_.get_loop());
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
@@ -204,7 +204,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
 }
 
 Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
-  TimeSlice time_slice(rpc_node_.get_loop(), /*max_foreground_time=*/Duration::max());
+  TimeSlice time_slice(rpc_node_.get_loop(), TimeSlice::Mode::kUnthrottled);
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
     const auto primary = shards_.find_primary(shard_id);

@@ -1,6 +1,7 @@
 """Tests of `tessera cluster start`, `status`, `env` and `stop`."""
 
 import os
+import shlex
 import shutil
 import signal
 import socket
@@ -13,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from local_cluster import reserve_ports, run_tessera, wait_until
+from local_cluster import TESSERA_BINARY, reserve_ports, run_tessera, wait_until
 
 ROW_COUNT = 500
 
@@ -222,3 +223,25 @@ def test_commands_name_a_missing_cluster(tmp_path, command):
     assert result.returncode == 1
     assert "contains no cluster" in result.stderr
     assert not (tmp_path / "absent").exists()
+
+
+def test_nodes_share_a_session_and_survive_its_terminal(create_cluster):
+    """With kernel.sched_autogroup_enabled, thread priorities apply only within one session."""
+    cluster = create_cluster(start=False, workers=1, replicas=1, coordinators=1)
+    terminal, device = os.openpty()
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in cluster.settings.items()]
+    start = shlex.join([str(TESSERA_BINARY), "cluster", "start", *flags,
+                        f"--data-dir={cluster.directory}"])
+    with subprocess.Popen(["setsid", "--ctty", "sh", "-c", f"{start} >&2 && echo && sleep 600"],
+                          stdin=device, stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == b"\n"
+        pids = cluster.get_pids()
+        session_ids = {os.getsid(pid) for pid in pids.values()}
+        os.write(terminal, b"\x03")
+        shell.wait()
+    os.close(terminal)
+    os.close(device)
+    assert session_ids == {shell.pid}
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE items (id int)")
+    assert cluster.get_pids() == pids

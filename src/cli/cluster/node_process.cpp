@@ -40,12 +40,15 @@ std::vector<char*> build_environment() {
 }
 
 // Runs in the child. It writes its own pid, so that the file is complete even if the parent dies.
+//
+// A process group of its own shields it from the terminal's signals. It stays in the session,
+// because with kernel.sched_autogroup_enabled, thread priorities apply only within one session.
 [[noreturn]] void execute_node(int input_descriptor, int log_descriptor, int lock_descriptor,
                                char* const* arguments, char* const* environment) {
   std::array<char, 16> pid_text{};
   const ssize_t length =
       std::to_chars(pid_text.begin(), pid_text.end(), getpid()).ptr - pid_text.data();
-  if (write(lock_descriptor, pid_text.data(), length) == length && setsid() >= 0 &&
+  if (write(lock_descriptor, pid_text.data(), length) == length && setpgid(0, 0) == 0 &&
       chdir("/") == 0 && dup2(input_descriptor, STDIN_FILENO) >= 0 &&
       dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0 &&
       dup2(lock_descriptor, kInheritedLockDescriptor) >= 0 &&

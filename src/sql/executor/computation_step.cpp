@@ -1,5 +1,6 @@
 #include "sql/executor/computation_step.h"
 
+#include "runtime/background_throttle.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "types/large_value_scope.h"
 
@@ -43,7 +44,7 @@ bool ComputationStep::await_ready() {
   return !is_detached_;
 }
 
-Task<bool> ComputationStep::start_on_pool(EventLoop& loop) {
+Task<bool> ComputationStep::start_on_pool(EventLoop& loop, BlockingPool pool, TimePoint deadline) {
   // Only the pool's thread changes kQueued to kStarted, and uses this object only afterwards.
   enum class State : uint8_t { kQueued, kStarted, kWithdrawn };
   const auto state = std::make_shared<std::atomic<State>>(State::kQueued);
@@ -51,15 +52,13 @@ Task<bool> ComputationStep::start_on_pool(EventLoop& loop) {
     State expected_state = State::kQueued;
     return state->compare_exchange_strong(expected_state, new_state);
   };
-  const TimePoint deadline =
-      loop.get_time() + kMaxQueueingFactor * context_.last_long_step_duration;
   loop.submit_blocking(
-      BlockingPool::kComputation,
-      [this, &loop, try_dequeue] {
+      pool,
+      [this, try_dequeue] {
         if (!try_dequeue(State::kStarted)) return;
-        const TimePoint start_time = loop.get_time();
+        const Duration start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
         LoopClaim().run_computation(computation_);
-        const Duration duration = loop.get_time() - start_time;
+        const Duration duration = read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time;
         --context_.pooled_step_count;
         if (duration >= kLongComputationDuration) record_long_step(duration, context_);
       },
@@ -83,10 +82,13 @@ Task<> ComputationStep::finish_step() {
   EventLoop& loop = *context_.spill_storage->get_loop();
   if (!is_detached_) {
     co_await context_.yield_if_needed();
-    if (context_.pooled_step_count > 0 && co_await start_on_pool(loop)) {
+    if (context_.pooled_step_count > 0) {
+      const TimePoint deadline =
+          loop.get_time() + kMaxQueueingFactor * context_.last_long_step_duration;
+      if (!co_await start_on_pool(loop, BlockingPool::kComputation, deadline))
+        co_await start_on_pool(loop, BlockingPool::kComputationOverflow, TimePoint::max());
       co_return co_await wait_for_end(loop);
     }
-    context_.pooled_step_count = 0;
     if (loop.start_computation(computation_)) co_return;
   }
   const TimePoint start_time = loop.get_time() - kLongComputationDuration;

@@ -40,8 +40,8 @@ class [[nodiscard]] ComputationStep {
     absl::FunctionRef<void()> function;
   };
 
-  // Returns false if no thread of the pool has started the step in time, and none will.
-  Task<bool> start_on_pool(EventLoop& loop);
+  // Returns false if no thread of `pool` has started the step by `deadline`, and none will.
+  Task<bool> start_on_pool(EventLoop& loop, BlockingPool pool, TimePoint deadline);
   // Interrupts the step if the statement is canceled.
   Task<> wait_for_end(EventLoop& loop);
   Task<> finish_step();

@@ -74,6 +74,8 @@ struct StatementRecord {
   bool is_rollback = false;
   std::unique_ptr<SqlError> cancellation;
   bool allows_speculation = false;
+  // See TimeSlice::is_long.
+  bool is_long = false;
 };
 
 // What a session's transaction, streams and commit protocol share.

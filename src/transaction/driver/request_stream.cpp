@@ -175,6 +175,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   session_.add_predecessor_ids(request);
   request.set_reports_reads(reports_reads_);
   fill_operation(request);
+  request.set_is_long(request.has_run_program() &&
+                      (session_.statement.is_long || request_.is_load));
   if (!request_.takes_locks) return;
   auto& locking = *request.mutable_locking();
   if (request.has_acquire_advisory_lock() || request.has_inherit_advisory_locks()) {

@@ -48,6 +48,7 @@ class SessionTransaction final : public DistributedTransaction {
         options.isolation_level == IsolationLevel::kSerializable;
     ++session_.command_id;
     time_slice_.restart_slice();
+    session_.context.loop.record_short_request();
   }
 
   uint32_t begin_attempt() override {
@@ -96,6 +97,7 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> yield_if_needed() override {
     co_await time_slice_.yield_if_expired();
+    session_.statement.is_long = time_slice_.is_long();
     session_.throw_if_canceled();
   }
 

@@ -19,16 +19,61 @@ TEST(BackgroundQueueTest, OrdersTasksByUsedTimeWithoutStarvation) {
   queue.add_task(now, 1h, [&] { order.push_back(1); });
   queue.add_task(now + 1ms, 3ms, [&] { order.push_back(2); });
   queue.add_task(now + 1s, 3ms, [&] { order.push_back(3); });
-  while (!queue.is_empty()) queue.take_next_task()();
+  while (!queue.is_empty()) queue.take_long_task(now)();
   EXPECT_EQ(order, (std::vector{2, 1, 3}));
 }
 
-TEST(BackgroundQueueTest, LeavesFourFifthsToForegroundWork) {
+TEST(BackgroundQueueTest, PausesOnlyLongTasks) {
   BackgroundQueue queue;
   const TimePoint now;
-  queue.record_slice(now, now + 1ms);
-  EXPECT_FALSE(queue.is_slice_due(now + 4ms));
-  EXPECT_TRUE(queue.is_slice_due(now + 5ms));
+  queue.add_task(now, 1s, [] {});
+  queue.record_long_slice(now, now + 1ms, /*share=*/0.25);
+  EXPECT_EQ(queue.get_next_deadline(), now + 4ms);
+  queue.add_task(now, kShortTaskDuration, [] {});
+  EXPECT_LE(queue.get_next_deadline(), now);
+  EXPECT_NE(queue.take_short_task(), nullptr);
+  EXPECT_EQ(queue.take_long_task(now + 3ms), nullptr);
+  EXPECT_NE(queue.take_long_task(now + 4ms), nullptr);
+}
+
+class BackgroundShareTest : public testing::Test {
+ protected:
+  // Simulates a loop that is always busy, and returns the final share.
+  double run_iterations(Duration duration, Duration iteration_length, int requests_per_second) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += iteration_length;
+      request_count_ += requests_per_second * (iteration_length / 1.0s);
+      share_.record_busy_time(iteration_length);
+      share_.advance_window(now_, static_cast<uint64_t>(request_count_));
+    }
+    return share_.get_share();
+  }
+
+  BackgroundShare share_;
+  TimePoint now_;
+  double request_count_ = 0;
+};
+
+TEST_F(BackgroundShareTest, FollowsTheLagWhileRequestsAreFrequent) {
+  EXPECT_EQ(run_iterations(1s, 50us, 10'000), 1);
+  EXPECT_EQ(run_iterations(100ms, 2ms, 10'000), BackgroundShare::kMinShare);
+  EXPECT_EQ(run_iterations(5s, 50us, 10'000), 1);
+}
+
+TEST_F(BackgroundShareTest, IgnoresTheLagWhileRequestsAreRare) {
+  EXPECT_EQ(run_iterations(1s, 2ms, 10), 1);
+  EXPECT_EQ(run_iterations(1s, 2ms, 10'000), BackgroundShare::kMinShare);
+  EXPECT_EQ(run_iterations(1s, 2ms, 0), 1);
+}
+
+TEST(PublishedShareTest, IsTheLowestRecentShare) {
+  // Later than the shares of other tests' loops.
+  const TimePoint now = std::chrono::steady_clock::now() + 1s;
+  publish_background_share(now, 0.25);
+  publish_background_share(now + 1ms, 0.5);
+  EXPECT_EQ(get_background_share(now + 2ms), 0.25);
+  EXPECT_EQ(get_background_share(now + 1s), 1);
+  publish_background_share(now + 1s, 1);
 }
 
 class ComputationTest : public testing::Test {

@@ -27,7 +27,7 @@ class BatchSizer {
   }
 
  private:
-  static constexpr Duration kMaxBatchDuration = 500us;
+  static constexpr Duration kMaxBatchDuration = 200us;
   static constexpr int kGrowthFactor = 4;
 
   size_t row_limit_ = 8;

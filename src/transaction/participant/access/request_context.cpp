@@ -23,7 +23,8 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
       targets_(std::move(targets)),
       snapshot_(request.snapshot()),
       commit_wait_timeout_(request.locking().lock_timeout_nanoseconds()),
-      time_slice_(environment.loop) {
+      time_slice_(environment.loop,
+                  request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
   for (const auto& shard : request.shards()) shard_ids_.push_back(shard.shard_id());
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
 }

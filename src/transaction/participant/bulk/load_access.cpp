@@ -5,13 +5,6 @@ namespace {
 
 // Other transactions' entries wait behind these bytes, on the disk and the network.
 constexpr size_t kMaxPendingByteCount = size_t{1} << 20;
-// The loop's background queue bounds only the request's own time. Its rows also cost the followers
-// and the flushes several times as much, so it pauses for a multiple of each slice while other
-// transactions arrive (journal/staged-rewrites.md).
-constexpr int kPauseFactor = 3;
-constexpr Duration kMinSliceLength = 300us;
-constexpr Duration kMaxSliceLength = 2ms;
-constexpr Duration kMaxArrivalInterval = 10ms;
 // Also makes an empty write count as buffered.
 constexpr size_t kRowOverhead = 2;
 
@@ -63,14 +56,10 @@ Task<> LoadAccess::finish_writes() {
 }
 
 Task<> LoadAccess::yield_if_needed() {
-  const Duration slice_length = std::min(get_time() - slice_start_time_, kMaxSliceLength);
   co_await wait_for_entries(kMaxPendingByteCount);
   while (context_.environment.store.has_write_backlog() && !context_.is_canceled())
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
-  if (slice_length >= kMinSliceLength && get_time() < last_arrival_time_ + kMaxArrivalInterval)
-    co_await context_.environment.loop.sleep_for(kPauseFactor * slice_length);
   co_await context_.yield_if_needed();
-  if (slice_length >= kMinSliceLength) slice_start_time_ = get_time();
 }
 
 void LoadAccess::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,

@@ -11,11 +11,8 @@ namespace tessera {
 // writes go to the log at once. A rollback does not undo them, except by undoing the creation.
 class LoadAccess final : public ShardAccess {
  public:
-  // `last_arrival_time` follows the first request of each transaction on this event loop.
-  LoadAccess(Execution& execution, const TimePoint& last_arrival_time)
-      : execution_(execution),
-        context_(execution.get_context()),
-        last_arrival_time_(last_arrival_time) {}
+  explicit LoadAccess(Execution& execution)
+      : execution_(execution), context_(execution.get_context()) {}
 
   // Returns when all of the request's writes have been applied.
   Task<> finish_writes();
@@ -37,7 +34,7 @@ class LoadAccess final : public ShardAccess {
   [[nodiscard]] const EventLoop* get_event_loop() const override {
     return execution_.get_event_loop();
   }
-  // Also waits while the log or the store is behind, and pauses while the loop has other clients.
+  // Also waits while the log or the store is behind.
   Task<> yield_if_needed() override;
 
   Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
@@ -76,8 +73,6 @@ class LoadAccess final : public ShardAccess {
 
   Execution& execution_;
   RequestContext& context_;
-  const TimePoint& last_arrival_time_;
-  TimePoint slice_start_time_ = execution_.get_time();
   // The shard of the last operation, and its loader. Null before the first.
   const RequestTarget* target_ = nullptr;
   RelationLoader* loader_ = nullptr;

@@ -1,0 +1,101 @@
+#include "runtime/background_throttle.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+namespace tessera {
+namespace {
+
+constexpr Duration kTargetLag = 150us;
+constexpr double kMinDecreaseFactor = 0.5;
+constexpr double kIncreasePerWindow = 0.01;
+// In short requests per millisecond. Between the two, the minimum share falls from 1 to 0.
+constexpr double kLowRequestRate = 0.1;
+constexpr double kHighRequestRate = 1;
+// The rate is averaged over this time, so that a stall of another node does not look like idleness.
+constexpr Duration kRateInterval = 200ms;
+
+// A published share is replaced by a higher one after this time, and expires after twice as long.
+constexpr Duration kShareLifetime = 3 * BackgroundShare::kWindow;
+constexpr Duration kThreadSliceLength = 500us;
+// A thread that has skipped its calls is charged at most this much.
+constexpr Duration kMaxThreadCharge = 20ms;
+
+struct PublishedShare {
+  std::mutex mutex;
+  std::atomic<TimePoint> time;
+  std::atomic<double> share = 1;
+} published_share;
+
+double get_ratio(Duration dividend, Duration divisor) {
+  return std::chrono::duration<double>(dividend) / divisor;
+}
+
+}  // namespace
+
+void BackgroundShare::update_share(TimePoint now, uint64_t request_count) {
+  const Duration window = now - std::exchange(window_start_time_, now);
+  const uint64_t new_count =
+      request_count - std::exchange(window_start_request_count_, request_count);
+  const double rate =
+      std::min(static_cast<double>(new_count) / get_ratio(window, 1ms), 2 * kHighRequestRate);
+  request_rate_ += (rate - request_rate_) * std::min(get_ratio(window, kRateInterval), 1.0);
+  const double min_share =
+      (kHighRequestRate - request_rate_) / (kHighRequestRate - kLowRequestRate);
+
+  // A message arrives in an interval of length d with probability d / window, and waits d / 2.
+  const double lag = std::exchange(squared_busy_time_, 0) / 2 / static_cast<double>(window.count());
+  const auto target_lag = static_cast<double>(kTargetLag.count());
+  share_ = lag > target_lag ? share_ * std::max(target_lag / lag, kMinDecreaseFactor)
+                            : share_ + kIncreasePerWindow;
+  share_ = std::clamp(std::max(share_, min_share), kMinShare, 1.0);
+}
+
+void publish_background_share(TimePoint now, double share) {
+  // A loop never waits for another one.
+  const std::unique_lock lock(published_share.mutex, std::try_to_lock);
+  if (lock &&
+      (share <= published_share.share || now - published_share.time.load() > kShareLifetime)) {
+    published_share.share = share;
+    published_share.time = now;
+  }
+}
+
+double get_background_share(TimePoint now) {
+  return now - published_share.time.load() > 2 * kShareLifetime ? 1 : published_share.share.load();
+}
+
+void ThreadThrottle::pause_if_due(double min_share, const std::atomic<bool>* is_interrupted) {
+  thread_local TimePoint slice_end_time;
+  thread_local Duration charged_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  TimePoint now = std::chrono::steady_clock::now();
+  if (now < slice_end_time) return;
+  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration pause = compute_pause(
+      std::min(cpu_time - std::exchange(charged_cpu_time, cpu_time), kMaxThreadCharge),
+      std::clamp(min_share, get_background_share(now), 1.0));
+  if (pause > 0ns) {
+    TimePoint start_time = resume_time_;
+    while (!resume_time_.compare_exchange_weak(start_time, std::max(start_time, now) + pause)) {
+    }
+    const TimePoint end_time = std::max(start_time, now) + pause;
+    while (now < end_time && (is_interrupted == nullptr || !*is_interrupted) &&
+           get_background_share(now) < 1) {
+      std::this_thread::sleep_until(std::min(end_time, now + BackgroundShare::kWindow));
+      now = std::chrono::steady_clock::now();
+    }
+  } else {
+    resume_time_ = now;
+  }
+  slice_end_time = now + kThreadSliceLength;
+}
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace tessera
