@@ -70,9 +70,10 @@ std::vector<ProgressSample> sample_progress(std::deque<ClientGroup>& groups,
 void run_clients(RunReport& report) {
   const RunOptions& options = report.options;
   const Scripts scripts = read_scripts(options.id_request);
+  Connector connector(options.endpoints);
   std::deque<ClientGroup> groups;
   for (size_t index = 0; index < options.thread_count; ++index) {
-    groups.emplace_back(options, scripts, index);
+    groups.emplace_back(options, scripts, connector, index);
   }
   for (auto& future : start_threads(groups, &ClientGroup::connect_clients)) future.get();
 

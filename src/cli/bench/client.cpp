@@ -8,8 +8,6 @@
 #include <charconv>
 #include <utility>
 
-#include "runtime/thread_priority.h"
-
 namespace tessera::bench {
 namespace {
 
@@ -42,13 +40,8 @@ void Client::set_state(State state, Clock::duration timeout) {
   owner_.request_timer(deadline_);
 }
 
-// A SCRAM login takes several milliseconds of CPU, for which the thread's other clients would wait.
 void Client::start_connecting() {
-  const std::string& endpoint = options_.endpoints[endpoint_index_++ % options_.endpoints.size()];
-  pending_connection_ = std::async(std::launch::async, [&endpoint] {
-    set_current_thread_priority(ThreadPriority::kBackground);
-    return open_connection(endpoint);
-  });
+  pending_connection_ = owner_.start_connection(endpoint_index_++);
   set_state(State::kConnecting, kConnectPollInterval);
 }
 
@@ -74,6 +67,8 @@ void Client::handle_connection_failure(const std::string& message) {
   const bool has_lost_try = state_ == State::kPreparing || state_ == State::kExecuting;
   close_connection();
   if (has_lost_try && transaction_) count_failed_try();
+  if (transaction_) owner_.reassign_transaction({*transaction_, start_time_, retry_count_});
+  transaction_.reset();
   set_state(State::kDisconnected, was_connected ? 0ms : kReconnectDelay);
   owner_.record_connection_failure(was_connected, message);
 }
@@ -110,10 +105,10 @@ void Client::handle_timer(Clock::time_point now) {
   }
 }
 
-void Client::start_transaction(const Transaction& transaction, Clock::time_point start_time) {
-  transaction_ = transaction;
-  start_time_ = start_time;
-  retry_count_ = 0;
+void Client::start_transaction(const PendingTransaction& pending) {
+  transaction_ = pending.transaction;
+  start_time_ = pending.start_time;
+  retry_count_ = pending.retry_count;
   resume_work();
 }
 

@@ -22,10 +22,20 @@ struct FinishedTransaction {
   int retry_count;
 };
 
+// A transaction that has yet to commit or fail.
+struct PendingTransaction {
+  Transaction transaction;
+  // The latency counts from this time.
+  Clock::time_point start_time;
+  int retry_count = 0;
+};
+
 // The event loop that runs Clients. It must not call back into a Client from these methods.
 class ClientOwner {
  public:
   virtual ~ClientOwner() = default;
+  // As in Connector.
+  virtual std::future<ConnectionHandle> start_connection(size_t endpoint_index) = 0;
   // Calls client.handle_socket while `descriptor` has one of the epoll `events`, until it is
   // closed.
   virtual void watch_socket(Client& client, int descriptor, uint32_t events) = 0;
@@ -33,21 +43,23 @@ class ClientOwner {
   virtual void request_timer(Clock::time_point time) = 0;
   // `client` is connected and has no transaction.
   virtual void add_idle_client(Client& client) = 0;
+  // Runs the next try on an idle client, as a connection pool would.
+  virtual void reassign_transaction(const PendingTransaction& pending) = 0;
   virtual void record_transaction(const FinishedTransaction& finished) = 0;
   virtual void record_error(const StatementError& error) = 0;
   virtual void record_connection_failure(bool was_connected, const std::string& message) = 0;
 };
 
 // One non-blocking connection that runs one transaction at a time, with retries. After a
-// connection failure it connects to the next endpoint.
+// connection failure it returns the transaction to its owner, and connects to the next endpoint.
 class Client {
  public:
   Client(ClientOwner& owner, const RunOptions& options, const Scripts& scripts,
          size_t endpoint_index);
 
   void start_connecting();
-  // Requires is_idle(). The latency counts from `start_time`.
-  void start_transaction(const Transaction& transaction, Clock::time_point start_time);
+  // Requires is_idle().
+  void start_transaction(const PendingTransaction& pending);
   void handle_socket();
   void handle_timer(Clock::time_point now);
   // Closes the connection for good and ends its transaction.

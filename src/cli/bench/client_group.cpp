@@ -37,8 +37,10 @@ void add_transaction(TransactionStatistics& statistics, const FinishedTransactio
 
 }  // namespace
 
-ClientGroup::ClientGroup(const RunOptions& options, const Scripts& scripts, size_t group_index)
+ClientGroup::ClientGroup(const RunOptions& options, const Scripts& scripts, Connector& connector,
+                         size_t group_index)
     : options_(options),
+      connector_(connector),
       epoll_descriptor_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       random_(generate_seed()),
       generator_(options.mix, generate_seed()) {
@@ -70,15 +72,21 @@ RunStatistics ClientGroup::run_transactions(const RunSchedule& schedule) {
   next_arrival_time_ = schedule.start_time;
   if (offered_rate_ > 0) take_arrival_time();
   while (Clock::now() < schedule.end_time) {
-    start_due_transactions();
+    start_due_transactions(Clock::now());
     poll_events(idle_clients_.empty() ? schedule.end_time
                                       : std::min(next_arrival_time_, schedule.end_time));
   }
   const Clock::time_point drain_deadline = schedule.end_time + to_duration(options_.timeout);
-  while (Clock::now() < drain_deadline && std::ranges::any_of(clients_, &Client::has_transaction)) {
+  while (Clock::now() < drain_deadline &&
+         (!reassigned_transactions_.empty() ||
+          std::ranges::any_of(clients_, &Client::has_transaction))) {
+    start_due_transactions(Clock::time_point::min());
     poll_events(drain_deadline);
   }
   for (Client& client : clients_) client.close_client();
+  for (const auto& [transaction, start_time, retry_count] : reassigned_transactions_) {
+    record_transaction({transaction, Outcome::kFailed, start_time, retry_count});
+  }
   if (offered_rate_ > 0 && next_arrival_time_ < schedule.end_time) {
     const Seconds backlog = schedule.end_time - next_arrival_time_;
     statistics_.unstarted_count = static_cast<uint64_t>(backlog.count() * offered_rate_);
@@ -86,15 +94,20 @@ RunStatistics ClientGroup::run_transactions(const RunSchedule& schedule) {
   return std::move(statistics_);
 }
 
-void ClientGroup::start_due_transactions() {
-  const Clock::time_point now = Clock::now();
-  while (!idle_clients_.empty() && next_arrival_time_ <= now) {
+void ClientGroup::start_due_transactions(Clock::time_point time) {
+  while (!idle_clients_.empty() &&
+         (!reassigned_transactions_.empty() || next_arrival_time_ <= time)) {
     Client* client = idle_clients_.front();
     idle_clients_.pop_front();
     idle_client_set_.erase(client);
     if (!client->is_idle()) continue;
-    client->start_transaction(generator_.generate_transaction(),
-                              offered_rate_ > 0 ? take_arrival_time() : Clock::now());
+    if (reassigned_transactions_.empty()) {
+      client->start_transaction({generator_.generate_transaction(),
+                                 offered_rate_ > 0 ? take_arrival_time() : Clock::now()});
+    } else {
+      client->start_transaction(reassigned_transactions_.front());
+      reassigned_transactions_.pop_front();
+    }
   }
 }
 
