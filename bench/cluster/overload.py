@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the uniform mix alone, with four times the clients, and beside a queue for one row.
+"""Measures the uniform mix alone, with four times the clients, and beside clients of one row.
 
 It needs a loaded cluster that the PG* variables name, and pgbench.
 """
@@ -20,11 +20,14 @@ from harness import run_tessera
 
 HOT_ROW_SCRIPT = """
 BEGIN;
-UPDATE overload_rows SET value = value + 1 WHERE id = 1;
+UPDATE overload_rows SET value = value + 1 WHERE id = 1{returning};
 UPDATE overload_rows SET value = value - 1 WHERE id = 2;
 COMMIT;
 """
-QUEUE_TIMEOUT_SECONDS = 60
+# A transaction that reads the new value needs the exclusive lock. Plain increments do not wait.
+RETURNING_CLAUSES = {"waiters": " RETURNING value", "incrementing clients": ""}
+START_TIMEOUT_SECONDS = 60
+COUNTER_QUERY = "value FROM overload_rows WHERE id = 1"
 
 
 def measure_mix(client_count: int, bench_flags: list[str]) -> str:
@@ -36,8 +39,9 @@ def measure_mix(client_count: int, bench_flags: list[str]) -> str:
 
 
 @contextmanager
-def run_hot_row_clients(connection: psycopg.Connection[Any], count: int) -> Iterator[None]:
-    """Enters the context once 90% of the `count` clients wait for the row's lock."""
+def run_hot_row_clients(connection: psycopg.Connection[Any], count: int,
+                        returning_clause: str) -> Iterator[None]:
+    """Enters the context once the `count` clients have committed as many transactions."""
     connection.execute(
         "DROP TABLE IF EXISTS overload_rows;"
         "CREATE TABLE overload_rows (id int PRIMARY KEY, value bigint);"
@@ -45,15 +49,15 @@ def run_hot_row_clients(connection: psycopg.Connection[Any], count: int) -> Iter
         "INSERT INTO overload_rows VALUES (1, 0), (2, 0)"
     )
     with tempfile.NamedTemporaryFile("w") as script:
-        script.write(HOT_ROW_SCRIPT)
+        script.write(HOT_ROW_SCRIPT.format(returning=returning_clause))
         script.flush()
         command = ["pgbench", "-n", "-Mprepared", f"-c{count}", "-j4", "-T86400", "-f", script.name]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as pgbench:
             try:
-                deadline = time.monotonic() + QUEUE_TIMEOUT_SECONDS
-                while read_value(connection, "count(*) FROM tessera_lock_waits") < 0.9 * count:
+                deadline = time.monotonic() + START_TIMEOUT_SECONDS
+                while read_value(connection, COUNTER_QUERY) < count:
                     if pgbench.poll() is not None or time.monotonic() > deadline:
-                        sys.exit(f"pgbench did not queue {count} clients")
+                        sys.exit(f"pgbench did not commit {count} transactions")
                     time.sleep(0.2)
                 yield
             finally:
@@ -77,9 +81,15 @@ def main() -> None:
     for client_count in (arguments.clients, 4 * arguments.clients):
         print(f"{client_count} clients: {measure_mix(client_count, bench_flags)}", flush=True)
     with psycopg.connect(autocommit=True) as connection:
-        with run_hot_row_clients(connection, arguments.waiters):
-            result = measure_mix(arguments.clients, bench_flags)
-    print(f"{arguments.clients} clients beside {arguments.waiters} waiters: {result}")
+        for name, returning_clause in RETURNING_CLAUSES.items():
+            with run_hot_row_clients(connection, arguments.waiters, returning_clause):
+                start_time, start_value = time.monotonic(), read_value(connection, COUNTER_QUERY)
+                result = measure_mix(arguments.clients, bench_flags)
+                commit_count = read_value(connection, COUNTER_QUERY) - start_value
+                rate = commit_count / (time.monotonic() - start_time)
+                waiter_count = read_value(connection, "count(*) FROM tessera_lock_waits")
+            print(f"{arguments.clients} clients beside {arguments.waiters} {name}: {result};"
+                  f" the row had {rate:.0f} commits/s and {waiter_count} waiters", flush=True)
 
 
 if __name__ == "__main__":
