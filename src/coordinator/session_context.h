@@ -4,6 +4,7 @@
 
 #include "coordinator/access_control/session_access.h"
 #include "coordinator/catalog/session_catalog.h"
+#include "coordinator/copy/copy_ordinals.h"
 #include "coordinator/cursor.h"
 #include "coordinator/foreign_keys/enforcement.h"
 #include "coordinator/indexes/deferrable_keys.h"
@@ -55,6 +56,7 @@ struct SessionContext final : SessionServices {
   std::string command_tag;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
+  CopyOrdinals* copy_ordinals = nullptr;
   // Whether the running statement reads or writes a stored table.
   bool statement_uses_tables = false;
 
@@ -69,6 +71,7 @@ struct SessionContext final : SessionServices {
     return system_catalog.open_table(relation, std::move(lookups));
   }
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
   Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
                                  std::string_view operations) override {
     return deferrable_keys.enforce_keys(tables, operations);

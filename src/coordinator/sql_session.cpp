@@ -8,7 +8,7 @@
 #include "coordinator/literals/literal_statement.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
-#include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_errors.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -19,7 +19,7 @@ constexpr size_t kStatementCountPerYield = 64;
 
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
-  take_input_row_index(error);
+  if (find_row_ordinal(error)) error.context.clear();
   if (error.sqlstate == SqlState::kStalePlan) {
     error =
         SqlError(SqlState::kSerializationFailure,

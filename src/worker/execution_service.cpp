@@ -121,7 +121,10 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   Stream stream{.execution = execution, .caller = caller};
   const StreamId stream_id(caller.connection_id, request.execution_id());
   streams_.emplace(stream_id, &stream);
-  const absl::Cleanup unregister_stream = [&] { streams_.erase(stream_id); };
+  const absl::Cleanup unregister_stream = [&] {
+    streams_.erase(stream_id);
+    if (request.run_program().is_sequential()) sequential_request_ended_.notify_all();
+  };
 
   proto::ExecuteResponse response;
   std::unique_ptr<SqlError> failure;
@@ -190,6 +193,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
                                             : request.transaction_id() == 0;
   if (is_new && !request.is_long()) rpc_node_.get_loop().record_short_request();
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
+  if (request.run_program().is_sequential()) co_await wait_for_earlier_requests(request, stream);
   if (request.is_long()) co_await context.yield_if_needed();
   co_await execution.open_relation();
   SpillWriter& spill_writer = execution.get_spill_writer();
@@ -249,6 +253,23 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     response.Clear();
   }
   if (load) co_await load->finish_writes();
+}
+
+// One connection carries a transaction's requests to this loop, with increasing execution ids.
+Task<> ExecutionService::wait_for_earlier_requests(const proto::ExecuteRequest& request,
+                                                   Stream& stream) {
+  RequestContext& context = stream.execution.get_context();
+  const ConnectionId connection_id = stream.caller.connection_id;
+  const auto is_earlier_request = [&](const auto& entry) {
+    const proto::ExecuteRequest& other = entry.second->execution.get_context().request;
+    return other.transaction_id() == request.transaction_id() &&
+           other.run_program().is_sequential();
+  };
+  while (std::any_of(streams_.lower_bound({connection_id, 0}),
+                     streams_.find({connection_id, request.execution_id()}), is_earlier_request)) {
+    co_await context.wait_on_queue(sequential_request_ended_);
+    context.check_target(context.get_targets().front());
+  }
 }
 
 Task<> ExecutionService::wait_for_caller(Stream& stream) {

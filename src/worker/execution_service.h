@@ -38,6 +38,7 @@ class ExecutionService {
   // Sends all batches but the last one, which it leaves in `response`.
   Task<> stream_batches(const proto::ExecuteRequest& request, Stream& stream,
                         proto::ExecuteResponse& response);
+  Task<> wait_for_earlier_requests(const proto::ExecuteRequest& request, Stream& stream);
   static Task<> wait_for_caller(Stream& stream);
   Task<> send_batch(Stream& stream, proto::ExecuteResponse& response);
   void handle_fetch(const proto::FetchRequest& request, RpcCaller caller);
@@ -48,6 +49,7 @@ class ExecutionService {
   DeadlockDetector deadlock_detector_;
   AdmissionQueue admission_queue_;
   absl::btree_map<StreamId, Stream*> streams_;
+  WaitQueue sequential_request_ended_;
 };
 
 }  // namespace tessera

@@ -8,21 +8,23 @@ namespace {
 
 // Returns all fields, followed by the error message if there is one.
 std::string parse_input(const CopyOptions& options, std::string_view input, size_t chunk_size) {
-  CopyParser parser(options);
+  CopyRecordReader reader(options);
+  CopyFieldSplitter splitter(options);
   std::string outcome;
   const auto collect_rows = [&] {
-    while (parser.parse_row()) {
-      for (const WireValue& field : parser.get_fields()) {
+    while (const auto record = reader.read_record()) {
+      splitter.split_record(*record);
+      for (const WireValue& field : splitter.get_fields()) {
         outcome += field ? fmt::format("{}:{}", field->size(), *field) : "NULL";
       }
     }
   };
   try {
     for (size_t offset = 0; offset < input.size(); offset += chunk_size) {
-      parser.append_input(input.substr(offset, chunk_size));
+      reader.append_input(input.substr(offset, chunk_size));
       collect_rows();
     }
-    parser.finish_input();
+    reader.finish_input();
     collect_rows();
   } catch (const SqlError& error) {
     outcome += error.message;

@@ -45,6 +45,32 @@ def test_update_moves_all_rows_between_shards(server):
     assert session.run_query("SELECT count(*), sum(id) FROM orders") == [(ROW_COUNT, -ID_SUM)]
 
 
+@pytest.mark.parametrize("timing", ["DEFERRABLE", "INITIALLY DEFERRED"])
+def test_keys_of_pending_checks_are_spilled(server, timing):
+    """The only violation is among the first keys, which are in a temporary file at the check."""
+    session = load_orders(server, "SELECT create_distributed_table('orders', 'id')")
+    session.run_query(f"""
+        CREATE TABLE refunds (id int REFERENCES orders {timing}, code int UNIQUE {timing})""")
+    insert_rows = f"INSERT INTO refunds SELECT {{}} FROM generate_series(1, {ROW_COUNT}) n"
+    assert session.try_query(insert_rows.format("n - 1, NULL")).sqlstate == "23503"
+    assert session.try_query(insert_rows.format("NULL, greatest(n, 2)")).sqlstate == "23505"
+    session.run_query(insert_rows.format("n, n"))
+    assert session.fetch_value("SELECT count(*) FROM refunds") == ROW_COUNT
+
+
+def test_keys_of_a_cascade_are_spilled(server):
+    session = load_orders(server, "SELECT create_distributed_table('orders', 'id')")
+    session.run_query("""
+        CREATE TABLE items (id int PRIMARY KEY REFERENCES orders ON DELETE CASCADE,
+            replaced_id int REFERENCES orders);
+        CREATE TABLE refunds (id int REFERENCES items ON DELETE SET NULL);
+        INSERT INTO items SELECT id FROM orders;
+        INSERT INTO refunds SELECT id FROM items""")
+    session.run_query("DELETE FROM orders WHERE id > 1")
+    assert session.run_query("TABLE items") == [(1, None)]
+    assert session.run_query("SELECT count(*), count(id) FROM refunds") == [(ROW_COUNT, 1)]
+
+
 def test_escrow_column_of_all_rows_is_incremented(cluster):
     session = load_orders(cluster, "ALTER TABLE orders ALTER user_id SET (escrow = true)")
     session.run_query(UPDATE_ALL)

@@ -1,144 +1,120 @@
 #include "coordinator/copy/copy_from.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <deque>
 
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_parser.h"
+#include "coordinator/copy/record_block.h"
 #include "coordinator/copy/staged_copy.h"
-#include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_errors.h"
 #include "sql/planner/planner.h"
-#include "types/utf8.h"
 
 namespace tessera {
 namespace {
 
-constexpr size_t kMaxContextCharacterCount = 100;
+// The blocks that are converted ahead of the executor.
+constexpr size_t kMaxQueuedBlockCount = 8;
+constexpr size_t kMaxQueuedByteCount = kMaxQueuedBlockCount * kBatchByteCount;
 
-std::string quote_for_context(std::string_view text) {
-  const size_t size = get_character_offset(text, kMaxContextCharacterCount);
-  return fmt::format(R"("{}{}")", text.substr(0, size), size < text.size() ? "..." : "");
+// PostgreSQL makes an exception for nextval, which is a session call.
+bool has_volatile_default(const StatementPlan& plan) {
+  for (const PlanNode* node = plan.root.get(); !node->inputs.empty();
+       node = node->inputs[0].get()) {
+    const auto* projection = std::get_if<ProjectNode>(&node->operation);
+    if (projection != nullptr && std::ranges::any_of(projection->expressions, [](const auto& root) {
+          return root->volatility == Volatility::kVolatile &&
+                 !root->contains_kind(ExpressionKind::kSessionCall);
+        }))
+      return true;
+  }
+  return false;
 }
 
-WireFormat get_field_format(const CopyOptions& options) {
-  return options.format == CopyFormat::kBinary ? WireFormat::kBinary : WireFormat::kText;
-}
-
-// Maps row indexes to line numbers. Only a row that does not end on the line after its predecessor
-// needs an entry.
-class LineNumberIndex {
- public:
-  void add_row(uint64_t line_number) {
-    if (entries_.empty() || line_number != last_line_number_ + 1) {
-      entries_.push_back({row_count_, line_number});
-    }
-    last_line_number_ = line_number;
-    ++row_count_;
-  }
-
-  // `row_index` must have been added.
-  [[nodiscard]] uint64_t get_line_number(uint64_t row_index) const {
-    const Entry& entry =
-        *std::prev(std::ranges::upper_bound(entries_, row_index, {}, &Entry::row_index));
-    return entry.line_number + (row_index - entry.row_index);
-  }
-
- private:
-  struct Entry {
-    uint64_t row_index;
-    uint64_t line_number;
-  };
-
-  std::vector<Entry> entries_;
-  uint64_t row_count_ = 0;
-  uint64_t last_line_number_ = 0;
-};
-
-// Converts the client's CopyData messages to rows.
+// Converts the client's CopyData messages to rows. The event loop only finds the ends of the
+// records. The error for an invalid record follows all earlier rows, and has the record's ordinal.
 class ClientRowSource final : public RowSource {
  public:
-  ClientRowSource(SessionContext& session, const PlannedCopy& copy, const CopyOptions& options,
-                  LineNumberIndex& line_numbers)
-      : client_(session.client),
-        progress_(session.progress),
-        line_numbers_(line_numbers),
-        copy_(copy),
-        format_(get_field_format(options)),
-        format_context_(session.transaction.get_format_context()),
-        parser_(options) {}
+  ClientRowSource(SessionContext& session, std::shared_ptr<const CopyInputFormat> format,
+                  CopyOrdinals& ordinals)
+      : session_(session),
+        format_(std::move(format)),
+        ordinals_(ordinals),
+        reader_(format_->options),
+        open_block_(std::make_shared<RecordBlock>(format_)) {}
 
   Task<bool> read_rows(RowBatch& batch) override {
-    size_t byte_count = 0;
-    while (batch.get_row_count() < kBatchRowCount && byte_count < kBatchByteCount) {
-      if (parse_row(batch, byte_count)) continue;
-      if (is_input_finished_) co_return false;
-      if (const std::optional<std::string_view> data = co_await client_.read_copy_data()) {
-        parser_.append_input(*data);
-        progress_.add_copied_data(0, data->size());
-        // Ending the batch lets the executor notice a cancellation, however long the line is.
+    if (failure_) {
+      SqlError error = failure_->error;
+      attach_row_ordinal(error, failure_->ordinal);
+      throw error;
+    }
+    for (size_t byte_count = 0; open_block_ && !is_queue_full();) {
+      if (read_record()) continue;
+      // Ending the batch lets the executor notice a cancellation, however long the line is.
+      if (byte_count >= kBatchByteCount) co_return true;
+      if (const std::optional<std::string_view> data = co_await session_.client.read_copy_data()) {
+        reader_.append_input(*data);
+        session_.progress.add_copied_data(0, data->size());
         byte_count += data->size();
       } else {
-        parser_.finish_input();
+        reader_.finish_input();
         is_input_finished_ = true;
       }
     }
-    co_return true;
+    const std::shared_ptr<RecordBlock> block = std::move(blocks_.front());
+    blocks_.pop_front();
+    queued_byte_count_ -= block->get_byte_count();
+    failure_ = co_await block->take_rows(session_.loop.event_loop, batch);
+    co_return failure_ || open_block_ || !blocks_.empty();
+  }
+
+  // Returns the context for the error of the row `ordinal`.
+  [[nodiscard]] std::string describe_row(int64_t ordinal) const {
+    if (failure_ && failure_->ordinal == ordinal) return failure_->error.context;
+    return format_->describe_position(get_row_position(ordinal), std::nullopt);
   }
 
  private:
-  bool parse_row(RowBatch& batch, size_t& byte_count) {
+  [[nodiscard]] bool is_queue_full() const {
+    return blocks_.size() >= kMaxQueuedBlockCount || queued_byte_count_ >= kMaxQueuedByteCount;
+  }
+
+  // Returns false if it needs more input.
+  bool read_record() {
+    std::optional<std::string_view> record;
     try {
-      if (!parser_.parse_row()) return false;
+      record = reader_.read_record();
+      if (!record && !is_input_finished_) return false;
     } catch (SqlError& error) {
-      // As in PostgreSQL, an invalid field is reported before a later one that is missing.
-      for (size_t index = 0; parser_.has_incomplete_row() && index < parser_.get_fields().size();
-           ++index)
-        std::ignore = decode_field(index);
-      error.context = describe_input_position(std::nullopt);
-      throw;
+      error.context = format_->describe_position(reader_.get_line_number(), reader_.get_line());
+      open_block_->add_failure({error, ordinals_.add_row(reader_.get_line_number(), 0)});
     }
-    line_numbers_.add_row(parser_.get_line_number());
-    progress_.add_copied_data(1, 0);
-    const std::span<Value> row = batch.append_row();
-    for (size_t index = 0; index < row.size(); ++index) {
-      row[index] = decode_field(index);
-      byte_count += row[index].get_memory_size();
+    if (record) {
+      const size_t line_size = format_->options.format == CopyFormat::kBinary ? 0 : record->size();
+      open_block_->add_record(*record, ordinals_.add_row(reader_.get_line_number(), line_size));
+      session_.progress.add_copied_data(1, 0);
+      if (!open_block_->is_full()) return true;
+      open_block_->start_conversion(session_.loop.event_loop);
     }
+    queued_byte_count_ += open_block_->get_byte_count();
+    blocks_.push_back(
+        std::exchange(open_block_, record ? std::make_shared<RecordBlock>(format_) : nullptr));
     return true;
   }
 
-  [[nodiscard]] Value decode_field(size_t index) const {
-    try {
-      return decode_wire_value(parser_.get_fields()[index], format_, get_column(index).type,
-                               format_context_);
-    } catch (SqlError& error) {
-      error.context = describe_input_position(index);
-      throw;
-    }
-  }
-
-  [[nodiscard]] const ColumnDescriptor& get_column(size_t field_index) const {
-    return copy_.relation->columns[copy_.column_indexes[field_index]];
-  }
-
-  [[nodiscard]] std::string describe_input_position(std::optional<size_t> field_index) const {
-    std::string text = "COPY " + copy_.relation->name;
-    if (parser_.get_line_number() > 0) text += fmt::format(", line {}", parser_.get_line_number());
-    WireValue excerpt = parser_.get_line();
-    if (field_index) {
-      text += ", column " + get_column(*field_index).name;
-      if (format_ == WireFormat::kText) excerpt = parser_.get_fields()[*field_index];
-    }
-    return excerpt ? text + ": " + quote_for_context(*excerpt) : text;
-  }
-
-  SessionClient& client_;
-  SessionProgress& progress_;
-  LineNumberIndex& line_numbers_;
-  const PlannedCopy& copy_;
-  const WireFormat format_;
-  const FormatContext format_context_;
-  CopyParser parser_;
+  SessionContext& session_;
+  const std::shared_ptr<const CopyInputFormat> format_;
+  CopyOrdinals& ordinals_;
+  CopyRecordReader reader_;
   bool is_input_finished_ = false;
+  // Null after the last record.
+  std::shared_ptr<RecordBlock> open_block_;
+  std::deque<std::shared_ptr<RecordBlock>> blocks_;
+  size_t queued_byte_count_ = 0;
+  std::optional<RecordBlock::Failure> failure_;
 };
 
 }  // namespace
@@ -163,8 +139,10 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   for (const uint32_t index : copy.column_indexes) {
     column_names.push_back(copy.relation->columns[index].name);
   }
-  const CopyOptions options = resolve_copy_options(statement.options, true, column_names);
-  if (options.requests_freeze && !session.catalog.has_created_relation(copy.relation->id)) {
+  const auto format = std::make_shared<const CopyInputFormat>(
+      CopyInputFormat{resolve_copy_options(statement.options, true, column_names), copy.relation,
+                      copy.column_indexes, session.transaction.get_format_context()});
+  if (format->options.requests_freeze && !session.catalog.has_created_relation(copy.relation->id)) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "cannot perform COPY FREEZE because the table was not created or truncated in "
                    "the current transaction");
@@ -172,16 +150,17 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
 
   const SessionProgress::Scope progress(session.progress, "COPY FROM", copy.relation.get());
   session.progress.start_phase("copying rows");
-  LineNumberIndex line_numbers;
-  ClientRowSource input(session, copy, options, line_numbers);
+  CopyOrdinals ordinals(/*has_groups=*/!has_volatile_default(*copy.plan));
+  session.copy_ordinals = &ordinals;
+  const absl::Cleanup reset_ordinals = [&session] { session.copy_ordinals = nullptr; };
+  ClientRowSource input(session, format, ordinals);
   session.statement_uses_tables = true;
-  session.client.send_copy_in_response(get_field_format(options), column_names.size());
+  session.client.send_copy_in_response(format->get_field_format(), column_names.size());
   try {
     co_return co_await insert_copy_rows(session, statement, copy, input);
   } catch (SqlError& error) {
-    if (const std::optional<uint64_t> row_index = take_input_row_index(error)) {
-      error.context = fmt::format("COPY {}, line {}", copy.relation->name,
-                                  line_numbers.get_line_number(*row_index));
+    if (const std::optional<int64_t> ordinal = find_row_ordinal(error)) {
+      error.context = input.describe_row(*ordinal);
     } else if (error.context.empty()) {
       error.context = "COPY " + copy.relation->name;
     }

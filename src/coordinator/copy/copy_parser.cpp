@@ -27,7 +27,7 @@ void check_line_size(size_t size) {
 }
 
 template <typename Integer>
-Integer load_big_endian(const std::string& bytes, size_t offset) {
+Integer load_big_endian(std::string_view bytes, size_t offset) {
   return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
       reinterpret_cast<const unsigned char*>(bytes.data()) + offset);
 }
@@ -76,7 +76,7 @@ char decode_escape(std::string_view line, size_t& index) {
 
 }  // namespace
 
-void CopyParser::append_input(std::string_view data) {
+void CopyRecordReader::append_input(std::string_view data) {
   line_.reset();
   if (has_read_end_marker_ && options_.format != CopyFormat::kBinary) return;
   input_.erase(0, row_offset_);
@@ -85,27 +85,20 @@ void CopyParser::append_input(std::string_view data) {
   input_ += data;
 }
 
-bool CopyParser::parse_row() {
-  if (options_.format == CopyFormat::kBinary) {
-    return (has_read_header_ || parse_binary_header()) && parse_binary_row();
-  }
+std::optional<std::string_view> CopyRecordReader::read_record() {
+  if (options_.format == CopyFormat::kBinary)
+    return has_read_header_ || parse_binary_header() ? read_binary_row() : std::nullopt;
   if (options_.header != CopyHeader::kNone && !has_read_header_) {
     const std::optional<std::string_view> header = read_line();
-    if (!header && !is_input_finished_) return false;
-    if (options_.header == CopyHeader::kMatch) {
-      split_line(header.value_or(""));
-      check_header();
-    }
+    if (!header && !is_input_finished_) return std::nullopt;
+    if (options_.header == CopyHeader::kMatch)
+      CopyFieldSplitter(options_).check_header(header.value_or(""));
     has_read_header_ = true;
   }
-  const std::optional<std::string_view> line = read_line();
-  if (!line) return false;
-  split_line(*line);
-  check_field_count();
-  return true;
+  return read_line();
 }
 
-std::optional<std::string_view> CopyParser::read_line() {
+std::optional<std::string_view> CopyRecordReader::read_line() {
   line_.reset();
   if (has_read_end_marker_) return std::nullopt;
   if (!std::exchange(is_row_started_, true)) ++line_number_;
@@ -148,7 +141,7 @@ std::optional<std::string_view> CopyParser::read_line() {
 
 // The first line end of the input decides which kind all others must have. Returns the offset after
 // the line end at `offset`.
-size_t CopyParser::consume_line_end(size_t offset) {
+size_t CopyRecordReader::consume_line_end(size_t offset) {
   const bool is_newline = input_[offset] == '\n';
   LineEnd line_end = is_newline ? LineEnd::kNewline : LineEnd::kCarriageReturn;
   if (!is_newline && line_end_ != LineEnd::kCarriageReturn && input_[offset + 1] == '\n') {
@@ -168,7 +161,7 @@ size_t CopyParser::consume_line_end(size_t offset) {
 
 // Tests for a backslash and a period at `offset`, followed by a line end. Without the line end,
 // they are data in CSV and an error in the text format.
-bool CopyParser::is_end_marker(size_t offset) const {
+bool CopyRecordReader::is_end_marker(size_t offset) const {
   std::string_view rest = std::string_view(input_).substr(offset + 1);
   if (!rest.starts_with('.')) return false;
   rest.remove_prefix(1);
@@ -186,7 +179,7 @@ bool CopyParser::is_end_marker(size_t offset) const {
                                   : "end-of-copy marker corrupt");
 }
 
-std::string_view CopyParser::take_line(size_t end_offset, size_t next_offset) {
+std::string_view CopyRecordReader::take_line(size_t end_offset, size_t next_offset) {
   const std::string_view line(input_.data() + row_offset_, end_offset - row_offset_);
   check_line_size(line.size());
   validate_utf8(line);
@@ -196,121 +189,8 @@ std::string_view CopyParser::take_line(size_t end_offset, size_t next_offset) {
   return line;
 }
 
-void CopyParser::split_line(std::string_view line) {
-  fields_.clear();
-  field_storage_.clear();
-  field_storage_.reserve(line.size());
-  if (options_.columns.empty() && line.empty()) return;
-  if (options_.format == CopyFormat::kCsv) {
-    split_csv_line(line);
-  } else {
-    split_text_line(line);
-  }
-}
-
-// Both split functions stop after one field too many, so `fields_` stays small.
-void CopyParser::split_text_line(std::string_view line) {
-  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
-       ++index) {
-    const size_t raw_offset = index;
-    index = find_any_byte(line, index, options_.delimiter, '\\');
-    std::string_view field = line.substr(raw_offset, index - raw_offset);
-    if (index < line.size() && line[index] == '\\') field = unescape_field(line, field, index);
-    const std::string_view raw_field = line.substr(raw_offset, index - raw_offset);
-    if (raw_field == options_.null_text) {
-      fields_.emplace_back();
-      continue;
-    }
-    if (field.size() != raw_field.size()) validate_utf8(field);
-    fields_.emplace_back(field);
-  }
-}
-
-std::string_view CopyParser::unescape_field(std::string_view line, std::string_view prefix,
-                                            size_t& index) {
-  const size_t storage_offset = field_storage_.size();
-  field_storage_ += prefix;
-  while (index < line.size() && line[index] != options_.delimiter) {
-    const char byte = line[index++];
-    if (byte != '\\') {
-      field_storage_ += byte;
-    } else if (index < line.size()) {
-      field_storage_ += decode_escape(line, index);
-    }
-  }
-  return std::string_view(field_storage_).substr(storage_offset);
-}
-
-std::string_view CopyParser::unquote_field(std::string_view line, std::string_view prefix,
-                                           size_t& index) {
-  const size_t storage_offset = field_storage_.size();
-  field_storage_ += prefix;
-  bool is_quoted = false;
-  while (index < line.size() && (is_quoted || line[index] != options_.delimiter)) {
-    const char byte = line[index++];
-    if (is_quoted && byte == options_.escape && index < line.size() &&
-        (line[index] == options_.escape || line[index] == options_.quote)) {
-      field_storage_ += line[index++];
-    } else if (byte == options_.quote) {
-      is_quoted = !is_quoted;
-    } else {
-      const size_t end =
-          find_any_byte(line, index, options_.delimiter, options_.quote, options_.escape);
-      field_storage_ += line.substr(index - 1, end - index + 1);
-      index = end;
-    }
-  }
-  if (is_quoted) throw_format_error("unterminated CSV quoted field");
-  return std::string_view(field_storage_).substr(storage_offset);
-}
-
-void CopyParser::split_csv_line(std::string_view line) {
-  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
-       ++index) {
-    const size_t raw_offset = index;
-    index = find_any_byte(line, index, options_.delimiter, options_.quote);
-    std::string_view field = line.substr(raw_offset, index - raw_offset);
-    const bool has_quotes = index < line.size() && line[index] == options_.quote;
-    if (has_quotes) field = unquote_field(line, field, index);
-    bool is_null = field == options_.null_text && !has_quotes;
-    const bool is_header = options_.header != CopyHeader::kNone && !has_read_header_;
-    if (field == options_.null_text && !is_header && fields_.size() < options_.columns.size()) {
-      const CopyColumn& column = options_.columns[fields_.size()];
-      is_null = has_quotes ? column.force_null : !column.force_not_null;
-    }
-    fields_.push_back(is_null ? WireValue() : field);
-  }
-}
-
-void CopyParser::check_header() const {
-  if (fields_.size() != options_.columns.size()) {
-    throw_format_error(fmt::format("wrong number of fields in header line: got {}, expected {}",
-                                   fields_.size(), options_.columns.size()));
-  }
-  for (size_t index = 0; index < fields_.size(); ++index) {
-    const WireValue& field = fields_[index];
-    if (field == options_.columns[index].name) continue;
-    throw_format_error(fmt::format(
-        R"(column name mismatch in header line field {}: got {}, expected "{}")", index + 1,
-        field ? fmt::format(R"("{}")", *field)
-              : fmt::format(R"(null value ("{}"))", options_.null_text),
-        options_.columns[index].name));
-  }
-}
-
-void CopyParser::check_field_count() {
-  if (fields_.size() > options_.columns.size()) {
-    throw_format_error("extra data after last expected column");
-  }
-  if (fields_.size() < options_.columns.size()) {
-    has_incomplete_row_ = true;
-    throw_format_error(
-        fmt::format(R"(missing data for column "{}")", options_.columns[fields_.size()].name));
-  }
-}
-
 // The header is the signature, 32 flag bits, and an extension with a 32-bit length.
-bool CopyParser::parse_binary_header() {
+bool CopyRecordReader::parse_binary_header() {
   constexpr size_t kFlagsOffset = kBinaryCopySignature.size();
   constexpr size_t kFixedSize = kFlagsOffset + 8;
   if (input_.size() < kFixedSize && !is_input_finished_) return false;
@@ -332,21 +212,21 @@ bool CopyParser::parse_binary_header() {
 }
 
 // A row is a 16-bit field count, and for each field a 32-bit length (-1 for NULL) and the bytes.
-bool CopyParser::parse_binary_row() {
+std::optional<std::string_view> CopyRecordReader::read_binary_row() {
   if (!std::exchange(is_row_started_, true)) ++line_number_;
-  if (input_.size() < row_offset_ + 2 && !is_input_finished_) return false;
-  if (input_.size() == row_offset_) return false;
+  if (input_.size() < row_offset_ + 2 && !is_input_finished_) return std::nullopt;
+  if (input_.size() == row_offset_) return std::nullopt;
   const auto has_bytes = [&](size_t end_offset) {
     check_line_size(end_offset - row_offset_);
     if (end_offset <= input_.size()) return true;
     if (is_input_finished_) throw_format_error("unexpected EOF in COPY data");
     return false;
   };
-  if (!has_bytes(row_offset_ + 2)) return false;
+  if (!has_bytes(row_offset_ + 2)) return std::nullopt;
   const auto field_count = load_big_endian<int16_t>(input_, row_offset_);
   if (field_count == -1) {
     if (input_.size() > row_offset_ + 2) throw_format_error("received copy data after EOF marker");
-    return false;
+    return std::nullopt;
   }
   if (std::cmp_not_equal(field_count, options_.columns.size())) {
     throw_format_error(
@@ -354,23 +234,141 @@ bool CopyParser::parse_binary_row() {
   }
   scan_offset_ = std::max(scan_offset_, row_offset_ + 2);
   for (; scanned_binary_field_count_ < options_.columns.size(); ++scanned_binary_field_count_) {
-    if (!has_bytes(scan_offset_ + 4)) return false;
+    if (!has_bytes(scan_offset_ + 4)) return std::nullopt;
     const auto size = load_big_endian<int32_t>(input_, scan_offset_);
     if (size < -1) throw_format_error("invalid field size");
     const size_t end_offset = scan_offset_ + 4 + std::max(size, 0);
-    if (!has_bytes(end_offset)) return false;
+    if (!has_bytes(end_offset)) return std::nullopt;
     scan_offset_ = end_offset;
   }
-  fields_.clear();
-  for (size_t offset = row_offset_ + 2; offset < scan_offset_;) {
-    const auto size = load_big_endian<int32_t>(input_, offset);
-    fields_.push_back(size < 0 ? WireValue() : std::string_view(input_).substr(offset + 4, size));
-    offset += 4 + std::max(size, 0);
-  }
-  row_offset_ = scan_offset_;
+  const size_t fields_offset = std::exchange(row_offset_, scan_offset_) + 2;
   scanned_binary_field_count_ = 0;
   is_row_started_ = false;
-  return true;
+  return std::string_view(input_).substr(fields_offset, scan_offset_ - fields_offset);
+}
+
+void CopyFieldSplitter::split_line(std::string_view line, bool is_header) {
+  fields_.clear();
+  field_storage_.clear();
+  field_storage_.reserve(line.size());
+  if (options_.columns.empty() && line.empty()) return;
+  if (options_.format == CopyFormat::kCsv) {
+    split_csv_line(line, is_header);
+  } else {
+    split_text_line(line);
+  }
+}
+
+// Both split functions stop after one field too many, so `fields_` stays small.
+void CopyFieldSplitter::split_text_line(std::string_view line) {
+  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
+       ++index) {
+    const size_t raw_offset = index;
+    index = find_any_byte(line, index, options_.delimiter, '\\');
+    std::string_view field = line.substr(raw_offset, index - raw_offset);
+    if (index < line.size() && line[index] == '\\') field = unescape_field(line, field, index);
+    const std::string_view raw_field = line.substr(raw_offset, index - raw_offset);
+    if (raw_field == options_.null_text) {
+      fields_.emplace_back();
+      continue;
+    }
+    if (field.size() != raw_field.size()) validate_utf8(field);
+    fields_.emplace_back(field);
+  }
+}
+
+std::string_view CopyFieldSplitter::unescape_field(std::string_view line, std::string_view prefix,
+                                                   size_t& index) {
+  const size_t storage_offset = field_storage_.size();
+  field_storage_ += prefix;
+  while (index < line.size() && line[index] != options_.delimiter) {
+    const char byte = line[index++];
+    if (byte != '\\') {
+      field_storage_ += byte;
+    } else if (index < line.size()) {
+      field_storage_ += decode_escape(line, index);
+    }
+  }
+  return std::string_view(field_storage_).substr(storage_offset);
+}
+
+std::string_view CopyFieldSplitter::unquote_field(std::string_view line, std::string_view prefix,
+                                                  size_t& index) {
+  const size_t storage_offset = field_storage_.size();
+  field_storage_ += prefix;
+  bool is_quoted = false;
+  while (index < line.size() && (is_quoted || line[index] != options_.delimiter)) {
+    const char byte = line[index++];
+    if (is_quoted && byte == options_.escape && index < line.size() &&
+        (line[index] == options_.escape || line[index] == options_.quote)) {
+      field_storage_ += line[index++];
+    } else if (byte == options_.quote) {
+      is_quoted = !is_quoted;
+    } else {
+      const size_t end =
+          find_any_byte(line, index, options_.delimiter, options_.quote, options_.escape);
+      field_storage_ += line.substr(index - 1, end - index + 1);
+      index = end;
+    }
+  }
+  if (is_quoted) throw_format_error("unterminated CSV quoted field");
+  return std::string_view(field_storage_).substr(storage_offset);
+}
+
+void CopyFieldSplitter::split_csv_line(std::string_view line, bool is_header) {
+  for (size_t index = 0; index <= line.size() && fields_.size() <= options_.columns.size();
+       ++index) {
+    const size_t raw_offset = index;
+    index = find_any_byte(line, index, options_.delimiter, options_.quote);
+    std::string_view field = line.substr(raw_offset, index - raw_offset);
+    const bool has_quotes = index < line.size() && line[index] == options_.quote;
+    if (has_quotes) field = unquote_field(line, field, index);
+    bool is_null = field == options_.null_text && !has_quotes;
+    if (field == options_.null_text && !is_header && fields_.size() < options_.columns.size()) {
+      const CopyColumn& column = options_.columns[fields_.size()];
+      is_null = has_quotes ? column.force_null : !column.force_not_null;
+    }
+    fields_.push_back(is_null ? WireValue() : field);
+  }
+}
+
+void CopyFieldSplitter::check_header(std::string_view line) {
+  split_line(line, /*is_header=*/true);
+  if (fields_.size() != options_.columns.size()) {
+    throw_format_error(fmt::format("wrong number of fields in header line: got {}, expected {}",
+                                   fields_.size(), options_.columns.size()));
+  }
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    const WireValue& field = fields_[index];
+    if (field == options_.columns[index].name) continue;
+    throw_format_error(fmt::format(
+        R"(column name mismatch in header line field {}: got {}, expected "{}")", index + 1,
+        field ? fmt::format(R"("{}")", *field)
+              : fmt::format(R"(null value ("{}"))", options_.null_text),
+        options_.columns[index].name));
+  }
+}
+
+void CopyFieldSplitter::split_record(std::string_view record) {
+  if (options_.format == CopyFormat::kBinary) return split_binary_row(record);
+  split_line(record, /*is_header=*/false);
+  if (fields_.size() > options_.columns.size()) {
+    throw_format_error("extra data after last expected column");
+  }
+  if (fields_.size() < options_.columns.size()) {
+    has_incomplete_row_ = true;
+    throw_format_error(
+        fmt::format(R"(missing data for column "{}")", options_.columns[fields_.size()].name));
+  }
+}
+
+void CopyFieldSplitter::split_binary_row(std::string_view row) {
+  fields_.clear();
+  for (size_t offset = 0; offset < row.size();) {
+    const auto size = load_big_endian<int32_t>(row, offset);
+    fields_.push_back(size < 0 ? WireValue() : row.substr(offset + 4, size));
+    offset += 4 + std::max(size, 0);
+  }
 }
 
 }  // namespace tessera

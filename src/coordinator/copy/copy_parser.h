@@ -16,23 +16,54 @@ namespace tessera {
 // A longer line, or binary row, gets 54000.
 inline constexpr size_t kMaxCopyLineSize = size_t{128} << 20;
 
-// Splits the input of COPY FROM into rows of fields. The result does not depend on how the input is
-// divided into chunks, and each byte is scanned once. Malformed input throws SqlError.
-class CopyParser {
+// Splits the records that a CopyRecordReader returns into fields.
+class CopyFieldSplitter {
  public:
-  // `options` must outlive the parser.
-  explicit CopyParser(const CopyOptions& options) : options_(options) {}
+  // `options` must outlive this object.
+  explicit CopyFieldSplitter(const CopyOptions& options) : options_(options) {}
+
+  // Throws SqlError unless `record` has one field for each column.
+  void split_record(std::string_view record);
+  // Throws SqlError unless `line` has the columns' names.
+  void check_header(std::string_view line);
+
+  // Valid until the next split_record, and as long as the record.
+  [[nodiscard]] std::span<const WireValue> get_fields() const { return fields_; }
+  // Whether split_record has failed only because fields are missing after those of get_fields.
+  [[nodiscard]] bool has_incomplete_row() const { return has_incomplete_row_; }
+
+ private:
+  void split_line(std::string_view line, bool is_header);
+  void split_text_line(std::string_view line);
+  void split_csv_line(std::string_view line, bool is_header);
+  void split_binary_row(std::string_view row);
+  // These two return the field that starts with `prefix` and continues at `index`, which they
+  // advance to its end.
+  std::string_view unescape_field(std::string_view line, std::string_view prefix, size_t& index);
+  std::string_view unquote_field(std::string_view line, std::string_view prefix, size_t& index);
+
+  const CopyOptions& options_;
+  bool has_incomplete_row_ = false;
+  // The unescaped fields. Its capacity is reserved first, so views stay valid while it grows.
+  std::string field_storage_;
+  std::vector<WireValue> fields_;
+};
+
+// Splits the input of COPY FROM into records: lines, or binary rows. The result does not depend on
+// how the input is divided into chunks, and each byte is scanned once. Malformed input throws
+// SqlError.
+class CopyRecordReader {
+ public:
+  // `options` must outlive this object.
+  explicit CopyRecordReader(const CopyOptions& options) : options_(options) {}
 
   void append_input(std::string_view data);
   void finish_input() { is_input_finished_ = true; }
-  // Parses the next row. Returns false if that needs more input, or at the end of the data.
-  bool parse_row();
+  // Returns nothing if the next record needs more input, or at the end of the data. The result is
+  // valid until the next append_input.
+  std::optional<std::string_view> read_record();
 
-  // One field for each column, valid until the next parse_row or append_input.
-  [[nodiscard]] std::span<const WireValue> get_fields() const { return fields_; }
-  // Whether parse_row has failed only because fields are missing after those of get_fields.
-  [[nodiscard]] bool has_incomplete_row() const { return has_incomplete_row_; }
-  // The one-based line, or binary row, of the last row or error.
+  // The one-based line, or binary row, of the last record or error.
   [[nodiscard]] uint64_t get_line_number() const { return line_number_; }
   // The text of that line if it is complete and valid UTF-8.
   [[nodiscard]] std::optional<std::string_view> get_line() const { return line_; }
@@ -44,17 +75,8 @@ class CopyParser {
   size_t consume_line_end(size_t offset);
   [[nodiscard]] bool is_end_marker(size_t offset) const;
   std::string_view take_line(size_t end_offset, size_t next_offset);
-  void split_line(std::string_view line);
-  void split_text_line(std::string_view line);
-  void split_csv_line(std::string_view line);
-  // These two return the field that starts with `prefix` and continues at `index`, which they
-  // advance to its end.
-  std::string_view unescape_field(std::string_view line, std::string_view prefix, size_t& index);
-  std::string_view unquote_field(std::string_view line, std::string_view prefix, size_t& index);
-  void check_header() const;
-  void check_field_count();
   bool parse_binary_header();
-  bool parse_binary_row();
+  std::optional<std::string_view> read_binary_row();
 
   const CopyOptions& options_;
   std::string input_;
@@ -64,16 +86,12 @@ class CopyParser {
   bool is_in_quotes_ = false;
   bool is_row_started_ = false;
   bool is_input_finished_ = false;
-  bool has_incomplete_row_ = false;
   bool has_read_header_ = false;
   bool has_read_end_marker_ = false;
   LineEnd line_end_ = LineEnd::kUnknown;
   size_t scanned_binary_field_count_ = 0;
   uint64_t line_number_ = 0;
   std::optional<std::string_view> line_;
-  // The unescaped fields. Its capacity is reserved first, so views stay valid while it grows.
-  std::string field_storage_;
-  std::vector<WireValue> fields_;
 };
 
 }  // namespace tessera

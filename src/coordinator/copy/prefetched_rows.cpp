@@ -12,8 +12,15 @@ class PrefetchedRows::Reader final : public RowSource {
 };
 
 Task<bool> PrefetchedRows::prefetch_batch() {
-  prefetched_batches_.emplace_back().reset_rows(column_count_);
-  has_more_input_ = co_await input_.read_rows(prefetched_batches_.back());
+  RowBatch batch;
+  batch.reset_rows(column_count_);
+  try {
+    has_more_input_ = co_await input_.read_rows(batch);
+  } catch (const SqlError&) {
+    error_ = std::current_exception();
+    co_return false;
+  }
+  if (batch.get_row_count() > 0) prefetched_batches_.push_back(std::move(batch));
   co_return has_more_input_;
 }
 
@@ -23,6 +30,8 @@ Task<bool> PrefetchedRows::read_rows(RowBatch& batch) {
   if (!prefetched_batches_.empty()) {
     batch = std::move(prefetched_batches_.front());
     prefetched_batches_.pop_front();
+  } else if (error_) {
+    std::rethrow_exception(error_);
   } else if (has_more_input_) {
     has_more_input_ = co_await input_.read_rows(batch);
   }

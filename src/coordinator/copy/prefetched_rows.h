@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <exception>
 
 #include "sql/executor/operator.h"
 #include "sql/plan/session_services.h"
@@ -13,8 +14,10 @@ class PrefetchedRows {
   PrefetchedRows(RowSource& input, size_t column_count)
       : input_(input), column_count_(column_count) {}
 
-  // Reads one batch ahead, into memory. Returns false at the end of the input.
+  // Reads one batch ahead, into memory. Returns false at the end of the input, or at an error,
+  // which the reader throws after the earlier rows.
   Task<bool> prefetch_batch();
+  [[nodiscard]] size_t get_batch_count() const { return prefetched_batches_.size(); }
   // Returns a source for the remaining rows, which must not outlive this object.
   std::unique_ptr<RowSource> open_reader();
 
@@ -26,6 +29,7 @@ class PrefetchedRows {
   RowSource& input_;
   const size_t column_count_;
   bool has_more_input_ = true;
+  std::exception_ptr error_;
   std::deque<RowBatch> prefetched_batches_;
 };
 

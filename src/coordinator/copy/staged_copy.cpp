@@ -37,7 +37,7 @@ class CopyInsertion {
   }
 
   Task<bool> is_input_large() {
-    for (size_t batch_count = 0; batch_count < kMaxPrefetchedBatchCount; ++batch_count) {
+    while (rows_.get_batch_count() < kMaxPrefetchedBatchCount) {
       if (!co_await rows_.prefetch_batch()) co_return false;
       co_await session_.transaction.yield_thread();
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/statement_execution.h"
 
 namespace tessera {
@@ -37,8 +38,7 @@ void DeferredChecks::reject_pending_checks(const RelationDescriptor& table,
 }
 
 void DeferredChecks::add_check(ReferenceChange change) {
-  size_t byte_count = sizeof(Check) + (checks_.empty() ? 0 : checks_.back().total_byte_count);
-  for (const std::string& value : change.values) byte_count += sizeof(std::string) + value.size();
+  const size_t byte_count = get_memory_size() + sizeof(Check) + tessera::get_memory_size(change);
   if (byte_count > kDefaultStatementMemoryLimit) {
     throw SqlError(SqlState::kOutOfMemory, "out of memory")
         .with_detail(fmt::format("The transaction has deferred checks of more than {} bytes.",
@@ -64,6 +64,7 @@ std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
       merged.push_back(change);
     } else {
       same->values.insert(change.values.begin(), change.values.end());
+      std::ranges::copy(change.spilled_values, std::back_inserter(same->spilled_values));
     }
   }
   return merged;

@@ -32,6 +32,9 @@ class DeferredChecks {
   [[nodiscard]] bool has_checks() const { return checks_.size() > taken_indexes_.size(); }
   // Throws 55006, naming `command`, if a change of `table` awaits its check.
   void reject_pending_checks(const RelationDescriptor& table, std::string_view command) const;
+  [[nodiscard]] size_t get_memory_size() const {
+    return checks_.empty() ? 0 : checks_.back().total_byte_count;
+  }
   Modes& get_modes() { return modes_; }
 
   // Throws 53200 if the transaction's checks need too much memory.

@@ -9,6 +9,7 @@
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
+#include "sql/executor/dml/pending_keys.h"
 #include "types/comparison.h"
 #include "types/row_codec.h"
 
@@ -16,6 +17,21 @@ namespace tessera {
 namespace {
 
 using Kind = ReferenceChange::Kind;
+
+// Fewer values are not worth a write.
+constexpr size_t kMinSpilledSize = 4096;
+
+// Calls `handle_values` with each set of `change` as its `values`, the oldest one first.
+template <typename Handler>
+Task<> for_each_value_set(ReferenceChange& change, Handler handle_values) {
+  absl::btree_set<std::string> newest_values = std::exchange(change.values, {});
+  for (const SpilledBlock& block : std::exchange(change.spilled_values, {})) {
+    change.values = co_await read_values(block);
+    co_await handle_values();
+  }
+  change.values = std::move(newest_values);
+  if (!change.values.empty()) co_await handle_values();
+}
 
 KeyStatements create_statements(SessionContext& session, const ReferenceChange& change) {
   const ForeignKey& key = change.get_key();
@@ -85,7 +101,7 @@ bool are_parallel_deletions(const ReferenceChange& left, const ReferenceChange& 
          left.relation->oid == right.relation->oid &&
          get_referencing_table(left) == get_referencing_table(right) &&
          left.get_key().referenced_columns == right.get_key().referenced_columns &&
-         left.values == right.values;
+         left.values == right.values && left.spilled_values == right.spilled_values;
 }
 
 // Returns one of `values`, which have no referenced row, that the transaction has left in a row.
@@ -140,17 +156,34 @@ Task<std::string> resolve_constraint(SessionContext& session,
 
 }  // namespace
 
+const std::shared_ptr<SpillFile>& ForeignKeyEnforcer::open_key_file() {
+  if (!file_) {
+    file_ = session_.loop.spill_storage->create_file(
+        create_spill_quota(session_.settings.get_values().temp_file_limit));
+  }
+  return file_;
+}
+
 Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes) {
   // PostgreSQL's order: the keys to a table before its own, each in order of creation.
   std::ranges::sort(changes, {}, [](const ReferenceChange& change) {
     return std::tuple(change.kind == Kind::kReferencingWrite, change.relation->oid,
                       change.key_index, change.kind);
   });
+  if (is_enforcing_) {
+    size_t byte_count = 0;
+    for (const ReferenceChange& change : changes) byte_count += get_memory_size(change);
+    queued_byte_count_ += byte_count;
+    if (queued_byte_count_ > kMaxPendingKeySize && byte_count > kMinSpilledSize) {
+      for (ReferenceChange& change : changes) co_await spill_values(change, open_key_file());
+    }
+  }
   std::ranges::move(changes, std::back_inserter(queued_changes_));
   // The statement of an action returns to the loop below, so a long cascade needs no deep stack.
   if (std::exchange(is_enforcing_, true)) co_return;
   const absl::Cleanup reset_state = [this] {
     queued_changes_.clear();
+    queued_byte_count_ = 0;
     is_enforcing_ = has_run_action_ = false;
   };
   while (!queued_changes_.empty()) co_await enforce_first_changes();
@@ -179,14 +212,20 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
   std::ranges::copy_if(queued_changes_, std::back_inserter(others), is_in_group);
   std::erase_if(queued_changes_, is_in_group);
   std::ranges::move(others, std::back_inserter(group));
-  std::vector<Row> values = co_await decode_values(session_, group.front());
-  std::ranges::sort(values, [](const Row& left, const Row& right) {
-    return std::ranges::lexicographical_compare(
-        left, right,
-        [](const Value& one, const Value& other) { return compare_values(one, other) < 0; });
+  ReferenceChange deletion = group.front();
+  for (ReferenceChange& change : group) {
+    change.values.clear();
+    change.spilled_values.clear();
+  }
+  co_await for_each_value_set(deletion, [&]() -> Task<> {
+    std::vector<Row> values = co_await decode_values(session_, deletion);
+    std::ranges::sort(values, [](const Row& left, const Row& right) {
+      return std::ranges::lexicographical_compare(
+          left, right,
+          [](const Value& one, const Value& other) { return compare_values(one, other) < 0; });
+    });
+    co_await enforce_in_row_order(group, values);
   });
-  for (ReferenceChange& change : group) change.values.clear();
-  co_await enforce_in_row_order(group, values);
 }
 
 // PostgreSQL runs all keys for one row before the next row. That matters only while a check would
@@ -219,11 +258,14 @@ bool ForeignKeyEnforcer::is_immediate_check(const ReferenceChange& change) const
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
   const ReferentialAction action = get_action(change);
   if (is_immediate_check(change)) {
-    co_await run_check(change, has_run_action_);
+    co_await for_each_value_set(change, [&] { return run_check(change, has_run_action_); });
   } else if (action == ReferentialAction::kNoAction) {
+    if (deferred_.get_memory_size() > kMaxPendingKeySize &&
+        get_memory_size(change) > kMinSpilledSize)
+      co_await spill_values(change, open_key_file());
     deferred_.add_check(std::move(change));
   } else {
-    co_await run_action(change, action);
+    co_await for_each_value_set(change, [&] { return run_action(change, action); });
   }
 }
 
@@ -275,10 +317,11 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
 }
 
 Task<> ForeignKeyEnforcer::run_undeferred_checks() {
-  const std::vector<ReferenceChange> checks = deferred_.take_immediate_checks();
-  for (const ReferenceChange& check : checks) {
-    if (!is_key_dropped(session_.catalog, check))
-      co_await run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
+  for (ReferenceChange& check : deferred_.take_immediate_checks()) {
+    if (is_key_dropped(session_.catalog, check)) continue;
+    co_await for_each_value_set(check, [&] {
+      return run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
+    });
   }
 }
 

@@ -22,7 +22,12 @@ class ForeignKeyEnforcer {
   Task<> set_constraints(const ast::SetConstraintsStatement& statement);
   // Call it before committing.
   Task<> run_deferred_checks();
-  void end_transaction() { deferred_ = {}; }
+  void end_transaction() {
+    deferred_ = {};
+    file_.reset();
+  }
+  // Returns the transaction's temporary file for keys that await a check.
+  const std::shared_ptr<SpillFile>& open_key_file();
   DeferredChecks& get_deferred_checks() { return deferred_; }
 
  private:
@@ -33,6 +38,7 @@ class ForeignKeyEnforcer {
                               std::span<const Row> values);
   [[nodiscard]] bool is_immediate_check(const ReferenceChange& change) const;
   Task<> enforce_change(ReferenceChange change);
+  // These two handle the values that are in memory.
   Task<> run_action(const ReferenceChange& change, ReferentialAction action);
   // `can_be_outdated`: a later statement can have changed the rows again.
   Task<> run_check(const ReferenceChange& change, bool can_be_outdated);
@@ -42,6 +48,9 @@ class ForeignKeyEnforcer {
   DeferredChecks deferred_;
   // The changes of a statement and of its actions, which are enforced breadth first.
   std::deque<ReferenceChange> queued_changes_;
+  // Of the values that actions have added to the queue during this statement.
+  size_t queued_byte_count_ = 0;
+  std::shared_ptr<SpillFile> file_;
   bool is_enforcing_ = false;
   bool has_run_action_ = false;
 };

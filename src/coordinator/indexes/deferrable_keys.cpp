@@ -5,14 +5,10 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/session_context.h"
 #include "sql/binder/index_definition.h"
+#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/global_index_requests.h"
 
 namespace tessera {
-namespace {
-
-constexpr size_t kMaxPendingSize = size_t{1} << 30;
-
-}  // namespace
 
 bool DeferrableKeys::is_deferred(const RelationDescriptor& table,
                                  const IndexDescriptor& index) const {
@@ -37,13 +33,14 @@ Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
         continue;
       }
       PendingKeys& pending = pending_keys_[index.oid];
-      if (pending.operations.size() + written->second.size() > kMaxPendingSize) {
-        throw SqlError(SqlState::kOutOfMemory,
-                       R"(the deferred keys of constraint "{}" exceed {} bytes)", index.name,
-                       kMaxPendingSize);
-      }
       pending.table = table;
       pending.operations += written->second;
+      if (pending.operations.size() > kMaxPendingKeySize) {
+        // If the write fails, the earlier statements' keys must remain.
+        pending.spilled_operations.push_back(
+            co_await write_block(session_.foreign_keys.open_key_file(), pending.operations));
+        pending.operations.clear();
+      }
     }
   }
 }
@@ -62,10 +59,19 @@ Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
     }
     const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
     if (index != table->indexes.end() && (includes_deferred || !is_deferred(*table, *index))) {
-      Task<> verification = verify_keys(table, index - table->indexes.begin(), pending.operations);
+      Task<> verification = verify_keys(table, index - table->indexes.begin(), pending);
       co_await run_hiding_row_values(session_, std::move(verification));
     }
   }
+}
+
+Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
+                                   const PendingKeys& pending) {
+  for (const SpilledBlock& block : pending.spilled_operations) {
+    const std::string operations = co_await read_block(block);
+    co_await verify_keys(table, position, operations);
+  }
+  co_await verify_keys(table, position, pending.operations);
 }
 
 Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,

@@ -4,9 +4,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "coordinator/catalog/descriptor_cache.h"
 #include "runtime/task.h"
+#include "sql/plan/reference_changes.h"
 
 namespace tessera {
 
@@ -31,10 +33,12 @@ class DeferrableKeys {
   struct PendingKeys {
     DescriptorPtr table;
     std::string operations;
+    std::vector<SpilledBlock> spilled_operations;
   };
 
   [[nodiscard]] bool is_deferred(const RelationDescriptor& table,
                                  const IndexDescriptor& index) const;
+  Task<> verify_keys(DescriptorPtr table, uint32_t position, const PendingKeys& pending);
   Task<> verify_keys(DescriptorPtr table, uint32_t position, std::string_view operations);
 
   SessionContext& session_;

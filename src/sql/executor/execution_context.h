@@ -16,8 +16,11 @@
 namespace tessera {
 
 class CteStore;
+class FirstRowError;
+class PendingKeys;
 class RowBatch;
 class SpillStorage;
+class UniqueKeyChanges;
 struct PlanStatistics;
 struct SpillQuota;
 
@@ -58,13 +61,14 @@ struct ExecutionContext : EvaluationContext {
   ShardDispatcher* dispatcher = nullptr;
   SessionServices* services = nullptr;
   CteStore* ctes = nullptr;
-  std::vector<ReferenceChange> reference_changes;
+  PendingKeys* pending_keys = nullptr;
+  UniqueKeyChanges* unique_key_changes = nullptr;
+  // Set while a COPY inserts its rows. Its requests then give their rows' errors to this object.
+  FirstRowError* first_row_error = nullptr;
   PlanStatistics* statistics = nullptr;
   // The rows of each WorkTableNode, which its recursive union sets.
   std::vector<const RowBatch*> work_tables;
-  // Encoded GlobalEntryOperations of the kind kVerify.
-  std::string deferrable_keys;
-  // The same for kRetryRow and kRelocateRow.
+  // Encoded GlobalEntryOperations of the kinds kRetryRow and kRelocateRow.
   std::string upsert_operations;
   // Cleared by the first request.
   bool allows_whole_statement = false;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <boost/endian/conversion.hpp>
 
+#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
@@ -141,12 +142,8 @@ std::string_view open_result_batch(std::string_view batch, ExecutionContext& con
                    batch.size(), kBatchHeaderSize + trailer_size);
   }
   context.affected_row_count += boost::endian::load_little_u32(header);
-  if (trailer_size > 0) {
-    // The changes are held until the statement ends, so their reservation is never released.
-    context.reserved_byte_count += decode_reference_changes(
-        batch.substr(batch.size() - trailer_size), *context.plan, context.reference_changes);
-    MemoryReservation(context).reserve_bytes(0);
-  }
+  if (trailer_size > 0)
+    context.pending_keys->add_reference_changes(batch.substr(batch.size() - trailer_size));
   return batch.substr(kBatchHeaderSize, batch.size() - kBatchHeaderSize - trailer_size);
 }
 

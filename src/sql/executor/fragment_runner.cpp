@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <exception>
 #include <utility>
 
 #include "sql/executor/computation_step.h"
+#include "sql/executor/dml/row_errors.h"
 #include "sql/executor/fragment_messages.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
@@ -67,6 +69,7 @@ class FragmentExecution final : public ProgramExecution {
 
   Task<bool> produce_batch(std::string& batch) override {
     if (arguments_.empty()) co_return false;
+    if (row_error_) std::rethrow_exception(row_error_);
     if (!root_) {
       program_ = cache_.find_program(program_bytes_);
       const bool is_cached = program_ != nullptr;
@@ -91,13 +94,19 @@ class FragmentExecution final : public ProgramExecution {
         encode_row(row, batch);
       } else {
         next_index_ = 0;
-        has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
+        try {
+          has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
+        } catch (const SqlError& error) {
+          if (context_.global_entry_changes.empty() || !find_row_ordinal(error)) throw;
+          row_error_ = std::current_exception();
+          rows_.truncate_rows(0);
+          break;
+        }
         if (context_.access->should_spill()) co_await context_.access->spill_rows();
       }
     }
     finish_result_batch(context_, batch);
-    if (changes_global_indexes(program_->root->operation))
-      append_global_entry_changes(context_, batch);
+    if (changes_global_indexes(*program_->root)) append_global_entry_changes(context_, batch);
     // The rows exist as stored, as decoded and as encoded.
     buffer_charge_.set_size(argument_byte_count_ + (has_more_rows() ? 3 * batch.size() : 0));
     co_return has_more_rows();
@@ -142,6 +151,8 @@ class FragmentExecution final : public ProgramExecution {
   RowBatch rows_;
   size_t next_index_ = 0;
   bool has_more_input_ = true;
+  // It follows the global entries of the earlier rows, one of which can have the first error.
+  std::exception_ptr row_error_;
 };
 
 class FragmentRunner final : public ProgramRunner {

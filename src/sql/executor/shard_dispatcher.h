@@ -54,6 +54,8 @@ struct ShardRequest {
   bool is_whole_statement = false;
   // The inputs are rows, which the statement can also send in order: see requires_lock_order.
   bool has_ordered_rows = false;
+  // A worker starts the program only after the transaction's earlier requests with this flag.
+  bool is_sequential = false;
   // The program writes only relations that the transaction is creating. Its writes need no memory
   // and no row locks, and only a rollback of that creation undoes them.
   bool is_load = false;

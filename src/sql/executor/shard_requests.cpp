@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "catalog/table_indexes.h"
+#include "sql/executor/dml/pending_keys.h"
+#include "sql/executor/dml/row_errors.h"
 #include "sql/executor/fragment_messages.h"
 #include "sql/executor/index/global_entry_loader.h"
 #include "sql/executor/index/global_index_requests.h"
@@ -40,6 +42,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
                                   !fragment.changes_global_indexes;
   const bool is_load =
       fragment.takes_locks && context.dispatcher->is_loading(fragment.relation->id);
+  const bool has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation);
   std::unique_ptr<ShardStream> stream = context.dispatcher->start_request(
       {.program = fragment.program,
        .arguments = encode_arguments(fragment, context),
@@ -48,12 +51,20 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .joined_relations = list_joined_versions(fragment),
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
-       .has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation),
+       .has_ordered_rows = has_ordered_rows,
+       .is_sequential = context.first_row_error != nullptr && has_ordered_rows &&
+                        &fragment == &std::get<RoutedInsertNode>(node.operation).fragment,
        .is_load = is_load,
        .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
+  if (context.first_row_error != nullptr)
+    stream = collect_row_errors(std::move(stream), *context.first_row_error);
+  if (context.plan->changes_references && fragment.writes_rows)
+    stream = context.pending_keys->limit_memory(std::move(stream));
   if (!fragment.changes_global_indexes) return stream;
-  if (is_load) return load_global_entries(std::move(stream), context);
-  return collect_global_entry_changes(std::move(stream), context);
+  // A load writes its entries in any order, so it can report either of two duplicates.
+  if (is_load && context.first_row_error == nullptr)
+    return load_global_entries(std::move(stream), context);
+  return collect_global_entry_changes(std::move(stream), has_ordered_rows, context);
 }
 
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {

@@ -5,7 +5,9 @@
 
 #include "sql/executor/broadcast.h"
 #include "sql/executor/computation_step.h"
+#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/global_index_requests.h"
+#include "sql/executor/index/unique_key_changes.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/shard_requests.h"
@@ -33,6 +35,8 @@ class PlanExecution final : public StatementExecution {
     context_.plan = plan_.get();
     context_.dispatcher = &dispatcher;
     context_.services = &services;
+    context_.pending_keys = &pending_keys_;
+    context_.unique_key_changes = &unique_key_changes_;
     context_.allows_whole_statement = options.allows_whole_statement && !plan_->changes_references;
     context_.variables.resize(plan_->variable_count);
     if (!plan_->ctes.empty()) {
@@ -73,14 +77,8 @@ class PlanExecution final : public StatementExecution {
     } while (!is_complete_ && batch.get_row_count() == 0);
     if (std::exchange(has_pending_modifications_, false)) co_await ctes_->finish_modifications();
     if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
-    if (!context_.deferrable_keys.empty()) {
-      const std::string operations = std::exchange(context_.deferrable_keys, {});
-      co_await context_.services->enforce_deferrable_keys(plan_->relations, operations);
-    }
-    if (!context_.reference_changes.empty()) {
-      co_await context_.services->enforce_foreign_keys(
-          std::exchange(context_.reference_changes, {}));
-    }
+    if (unique_key_changes_.has_changes()) co_await unique_key_changes_.verify_row_order();
+    if (pending_keys_.has_keys()) co_await pending_keys_.enforce_keys();
     returned_row_count_ += batch.get_row_count();
     // Cancels the requests that a LIMIT has left unread.
     if (is_complete_) {
@@ -131,6 +129,8 @@ class PlanExecution final : public StatementExecution {
 
   std::shared_ptr<const StatementPlan> plan_;
   ExecutionContext context_;
+  PendingKeys pending_keys_{context_};
+  UniqueKeyChanges unique_key_changes_{context_};
   std::unique_ptr<CteStore> ctes_;
   std::unique_ptr<SubqueryRunner> subqueries_;
   bool has_pending_modifications_ = false;

@@ -60,7 +60,7 @@ class FragmentEncoder {
             .subquery_indexes = std::move(subqueries_.original_indexes),
             .takes_locks = takes_locks_,
             .index_ids = std::move(index_ids_),
-            .changes_global_indexes = changes_global_indexes(root.operation)};
+            .changes_global_indexes = changes_global_indexes(root)};
   }
 
  private:

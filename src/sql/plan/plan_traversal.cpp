@@ -180,7 +180,20 @@ const IndexList* find_maintained_indexes(const PlanOperation& operation) {
   return task != nullptr && task->kind != IndexTaskNode::Kind::kCheck ? &task->indexes : nullptr;
 }
 
-bool changes_global_indexes(const PlanOperation& operation) {
+bool can_relocate_rows(const RelationDescriptor& relation, const UpdateNode& update) {
+  const auto changes_distribution_value = [&](const Assignment& assignment) {
+    const Expression& value = *assignment.value;
+    return assignment.column_index == relation.placement.distribution_column &&
+           (value.kind != ExpressionKind::kColumn || value.index != assignment.column_index);
+  };
+  return relation.is_hash_distributed() &&
+         std::ranges::any_of(update.assignments, changes_distribution_value);
+}
+
+bool changes_global_indexes(const PlanNode& node) {
+  const PlanOperation& operation = node.operation;
+  const auto* update = std::get_if<UpdateNode>(&operation);
+  if (update != nullptr && can_relocate_rows(*find_scan(node)->relation, *update)) return true;
   const auto* insert = std::get_if<InsertNode>(&operation);
   if (insert != nullptr && spans_shards(insert->on_conflict, *insert->relation, insert->indexes))
     return true;

@@ -23,7 +23,9 @@ JoinDefinition* find_join(PlanOperation& operation);
 // Returns the indexes whose entries `operation` writes on a worker, or nullptr.
 const IndexList* find_maintained_indexes(const PlanOperation& operation);
 // Whether the worker that runs `operation` can send GlobalEntryOperations to the coordinator.
-bool changes_global_indexes(const PlanOperation& operation);
+bool changes_global_indexes(const PlanNode& node);
+// Whether `update` can move a row of `relation` to another shard.
+bool can_relocate_rows(const RelationDescriptor& relation, const UpdateNode& update);
 
 // Returns the Scan at the end of the chain of first inputs that starts at `node`, or nullptr.
 const ScanNode* find_scan(const PlanNode& node);

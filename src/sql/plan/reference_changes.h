@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "sql/plan/plan.h"
@@ -14,7 +15,20 @@
 // coordinator collects them, and enforces the keys when the statement ends.
 namespace tessera {
 
-// The distinct changes of one kind that concern one foreign key.
+class SpillFile;
+
+// A part of a temporary file: see spill_storage.h.
+struct SpilledBlock {
+  std::shared_ptr<SpillFile> file;
+  uint64_t offset = 0;
+  size_t byte_count = 0;
+  std::pair<uint64_t, uint64_t> hash;
+
+  // Compares the contents.
+  bool operator==(const SpilledBlock& other) const { return hash == other.hash; }
+};
+
+// The changes of one kind that concern one foreign key.
 struct ReferenceChange {
   enum class Kind : uint8_t {
     // Each value has the key's columns in a deleted row of the referenced table.
@@ -32,6 +46,8 @@ struct ReferenceChange {
   uint32_t key_index = 0;
   // From encode_row.
   absl::btree_set<std::string> values;
+  // Earlier sets of values, which can overlap.
+  std::vector<SpilledBlock> spilled_values;
 
   [[nodiscard]] const ForeignKey& get_key() const {
     return kind == Kind::kReferencingWrite ? relation->foreign_keys[key_index]

@@ -46,6 +46,8 @@ class SessionServices {
                                                         std::vector<ColumnLookup> lookups) = 0;
   // Returns the rows of the statement's CopySourceNode. Called at most once per execution.
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
+  // Returns the ordinal (row_errors.h) of the next row that a COPY's source has returned.
+  virtual int64_t take_copy_ordinal() { return 0; }
   // Takes the encoded kVerify operations (index_entries.h) of a statement that has written
   // `tables`.
   virtual Task<> enforce_deferrable_keys(

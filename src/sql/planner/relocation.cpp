@@ -1,19 +1,12 @@
 #include "sql/planner/relocation.h"
 
-#include <algorithm>
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 
 PlanNodePtr prepare_relocation(const std::shared_ptr<const RelationDescriptor>& relation,
                                UpdateNode& update) {
-  const auto changes_distribution_value = [&](const Assignment& assignment) {
-    const Expression& value = *assignment.value;
-    return assignment.column_index == relation->placement.distribution_column &&
-           (value.kind != ExpressionKind::kColumn || value.index != assignment.column_index);
-  };
-  if (!relation->is_hash_distributed() ||
-      std::ranges::none_of(update.assignments, changes_distribution_value))
-    return nullptr;
+  if (!can_relocate_rows(*relation, update)) return nullptr;
   PlanNodePtr root = make_plan_node(RelocateNode{static_cast<uint32_t>(update.returning.size())});
   root->inputs.emplace_back();
   root->inputs.push_back(make_plan_node(

@@ -202,6 +202,7 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
                                IsolationLevel::kReadCommitted);
     run.set_commits(can_commit_);
     run.set_is_load(request_.is_load);
+    run.set_is_sequential(request_.is_sequential);
     run.set_allows_speculation(session_.statement.allows_speculation);
     run.set_must_log_commit(session_.transaction.is_id_disclosed);
   } else if (is_rollback_) {

@@ -27,18 +27,21 @@ CopyOptions resolve_options(const Options& options, bool is_from,
                               column_names);
 }
 
-std::vector<Fields> parse_rows(CopyParser& parser, std::string_view input, size_t chunk_size) {
+std::vector<Fields> parse_rows(const CopyOptions& options, CopyRecordReader& reader,
+                               std::string_view input, size_t chunk_size) {
+  CopyFieldSplitter splitter(options);
   std::vector<Fields> rows;
   const auto collect_rows = [&] {
-    while (parser.parse_row()) {
-      rows.emplace_back(parser.get_fields().begin(), parser.get_fields().end());
+    while (const auto record = reader.read_record()) {
+      splitter.split_record(*record);
+      rows.emplace_back(splitter.get_fields().begin(), splitter.get_fields().end());
     }
   };
   for (size_t offset = 0; offset < input.size(); offset += chunk_size) {
-    parser.append_input(input.substr(offset, chunk_size));
+    reader.append_input(input.substr(offset, chunk_size));
     collect_rows();
   }
-  parser.finish_input();
+  reader.finish_input();
   collect_rows();
   return rows;
 }
@@ -46,14 +49,14 @@ std::vector<Fields> parse_rows(CopyParser& parser, std::string_view input, size_
 // Returns the rows as "a|b;", or the error with its line number.
 std::string describe_outcome(const Options& options, std::string_view input, size_t chunk_size) {
   const CopyOptions resolved = resolve_options(options, true, kColumnNames);
-  CopyParser parser(resolved);
+  CopyRecordReader reader(resolved);
   std::string text;
   try {
-    for (const Fields& row : parse_rows(parser, input, chunk_size)) {
+    for (const Fields& row : parse_rows(resolved, reader, input, chunk_size)) {
       text += row[0].value_or("NULL") + "|" + row[1].value_or("NULL") + ";";
     }
   } catch (const SqlError& error) {
-    return fmt::format("line {}: {}", parser.get_line_number(), error.message);
+    return fmt::format("line {}: {}", reader.get_line_number(), error.message);
   }
   return text;
 }
@@ -124,8 +127,8 @@ RC_GTEST_PROP(CopyParser, ReadsWhatTheFormatterWrites, ()) {
     append_copy_row(resolved, std::vector<WireValue>(row.begin(), row.end()), data);
   }
   append_copy_trailer(resolved, data);
-  CopyParser parser(resolved);
-  RC_ASSERT_FALSE(parse_rows(parser, data, *rc::gen::inRange(1, 20)) != rows);
+  CopyRecordReader reader(resolved);
+  RC_ASSERT_FALSE(parse_rows(resolved, reader, data, *rc::gen::inRange(1, 20)) != rows);
 }
 
 TEST(CopyOptions, RejectsInvalidCombinations) {

@@ -18,8 +18,6 @@ namespace tessera {
 
 namespace {
 
-constexpr std::string_view kInputRowPrefix = "input row ";
-
 // PostgreSQL truncates each value in the description of a failing row to this many bytes.
 constexpr size_t kMaxDescribedValueSize = 64;
 
@@ -112,15 +110,6 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, const Inde
   error.table_name = relation.name;
   error.constraint_name = index.name;
   return error;
-}
-
-void attach_input_row_index(SqlError& error, uint64_t row_index) {
-  error.context = fmt::format("{}{}", kInputRowPrefix, row_index);
-}
-
-std::optional<uint64_t> take_input_row_index(SqlError& error) {
-  if (!error.context.starts_with(kInputRowPrefix)) return std::nullopt;
-  return std::stoull(std::exchange(error.context, {}).substr(kInputRowPrefix.size()));
 }
 
 }  // namespace tessera

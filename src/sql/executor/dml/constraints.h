@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 
@@ -30,10 +29,5 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<
 // The same for any index, with the key's values as `texts`.
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, const IndexDescriptor& index,
                                   std::span<const std::string> texts);
-
-// An error that a worker raises for an inserted row carries the row's index in the statement's
-// input as its context, which lets COPY report the line. Taking the index clears the context.
-void attach_input_row_index(SqlError& error, uint64_t row_index);
-std::optional<uint64_t> take_input_row_index(SqlError& error);
 
 }  // namespace tessera

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
-
 #include <utility>
 
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_errors.h"
+#include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
+#include "sql/plan/shard_access.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -33,7 +35,8 @@ class ChunkBuilder {
   ChunkBuilder(const RelationDescriptor& relation, uint32_t shard_count, bool is_relocation)
       : relation_(relation), shard_count_(shard_count), is_relocation_(is_relocation) {}
 
-  void add_row(std::span<const Value> row) {
+  [[nodiscard]] int64_t get_row_count() const { return row_count_; }
+  void add_row(std::span<const Value> row, int64_t ordinal) {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
     if (old_size == 0) data.reserve(std::max(get_row_memory_size(row), expected_input_size_));
@@ -41,13 +44,16 @@ class ChunkBuilder {
       encode_value(row.back(), data);
       row = row.first(relation_.columns.size());
     } else {
-      encode_value(is_relocation_ ? Value() : Value::from_integer(row_count_), data);
+      encode_value(is_relocation_ ? Value() : Value::from_integer(ordinal), data);
     }
     ++row_count_;
     const size_t row_offset = data.size();
     encode_row(row, data);
     // The worker's own check comes too late to bound the size of the request.
-    check_row_size(data.size() - row_offset);
+    if (const size_t row_size = data.size() - row_offset; row_size > kMaxRowSize) {
+      data.resize(old_size);
+      check_row_size(row_size);
+    }
     byte_count_ += data.size() - old_size;
     entry_count_ += 1 + relation_.indexes.size();
   }
@@ -106,15 +112,33 @@ class RoutedInsertOperator final : public Operator {
         input_(std::move(input)),
         context_(context),
         is_ordered_(context.dispatcher->requires_lock_order()),
-        chunk_(*insert_.relation, context.shard_count, /*is_relocation=*/node.inputs.empty()) {}
+        chunk_(*insert_.relation, context.shard_count, /*is_relocation=*/node.inputs.empty()) {
+    if (context.plan->command == CommandKind::kCopy) context.first_row_error = &first_error_;
+  }
+  RoutedInsertOperator(const RoutedInsertOperator&) = delete;
+  RoutedInsertOperator& operator=(const RoutedInsertOperator&) = delete;
+  ~RoutedInsertOperator() override { context_.first_row_error = nullptr; }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
       if (input_ && streams_.size() + queued_chunks_.size() < kMaxChunksInFlight) {
-        const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
-        add_rows(batch, has_more);
+        try {
+          const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
+          add_rows(batch, has_more);
+        } catch (const SqlError& error) {
+          if (!is_copy() || !is_caused_by_row(error)) throw;
+          input_error_ = std::make_unique<SqlError>(error);
+          input_.reset();
+          send_chunk(/*is_last=*/false);
+        }
       } else {
         co_await finish_oldest_chunk();
+        if (must_write_entries()) co_await write_global_entries(context_);
+        // An error without an ordinal follows all rows, and record_error throws it.
+        if (input_error_ && streams_.empty() &&
+            (!first_error_.has_error() || find_row_ordinal(*input_error_)))
+          first_error_.record_error(*input_error_);
+        first_error_.throw_if_failed();
       }
     }
     batch.reset_rows(insert_.returning.size());
@@ -126,12 +150,23 @@ class RoutedInsertOperator final : public Operator {
   }
 
  private:
+  [[nodiscard]] bool is_copy() const { return context_.first_row_error != nullptr; }
+  // A COPY must know all errors of a chunk before it reports one.
+  [[nodiscard]] bool must_write_entries() const {
+    return !context_.global_entry_changes.empty() &&
+           (is_copy() || context_.global_entry_changes.size() >= kChunkByteCount);
+  }
+
   void add_rows(const RowBatch& batch, bool has_more) {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      if (chunk_.is_full() || (is_ordered_ && chunk_.would_reorder_locks(batch.get_row(index)))) {
+      const std::span<const Value> row = batch.get_row(index);
+      const int64_t ordinal =
+          is_copy() ? context_.services->take_copy_ordinal() : chunk_.get_row_count();
+      if (get_group_position(ordinal) == get_row_position(ordinal) &&
+          (chunk_.is_full() || (is_ordered_ && chunk_.would_reorder_locks(row)))) {
         send_chunk(/*is_last=*/false);
       }
-      chunk_.add_row(batch.get_row(index));
+      chunk_.add_row(row, ordinal);
     }
     if (has_more) return;
     // The last chunk is empty only if the input is. It is sent to check the relation's version.
@@ -180,6 +215,9 @@ class RoutedInsertOperator final : public Operator {
   ExecutionContext& context_;
   const bool is_ordered_;
   ChunkBuilder chunk_;
+  FirstRowError first_error_;
+  // The error of a COPY's input, which is thrown unless one of the earlier rows has an error.
+  std::unique_ptr<SqlError> input_error_;
   // The chunks in flight, oldest first.
   absl::InlinedVector<std::unique_ptr<ShardStream>, kMaxChunksInFlight + 1> streams_;
   // The chunks that wait for the one in flight.

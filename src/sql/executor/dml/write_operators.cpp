@@ -6,10 +6,12 @@
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_errors.h"
 #include "sql/executor/dml/row_updater.h"
 #include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/plan_traversal.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -22,7 +24,10 @@ class InsertOperator final : public Operator {
       : node_(node),
         relation_(*node.relation),
         context_(context),
-        index_writer_(relation_, node.indexes, context) {}
+        index_writer_(relation_, node.indexes, context),
+        reports_key_changes_(node.on_conflict && !node.on_conflict->assignments.empty() &&
+                             (index_writer_.has_global_unique_index() ||
+                              spans_shards(node.on_conflict, relation_, node.indexes))) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_shard_index_ > 0) co_await context_.yield_if_needed();
@@ -38,6 +43,10 @@ class InsertOperator final : public Operator {
       ordinal_ = is_relocated || has_given_key ? 0 : sent_ordinal.get_integer();
       can_insert_ = ordinal_ >= 0;
       if (!can_insert_) ordinal_ = ~ordinal_;
+      if (first_error_.precedes_row(ordinal_) || (first_error_.has_error() && is_relocated)) {
+        input_ = {};
+        continue;
+      }
       const std::string_view row_start = input_;
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
@@ -67,8 +76,9 @@ class InsertOperator final : public Operator {
             co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
         }
       } catch (SqlError& error) {
-        attach_input_row_index(error, ordinal_);
-        throw;
+        attach_row_ordinal(error, ordinal_);
+        first_error_.record_error(std::move(error));
+        continue;
       }
       if (is_relocated) continue;
       ++context_.affected_row_count;
@@ -76,7 +86,9 @@ class InsertOperator final : public Operator {
         *std::ranges::move(row_, batch.append_row().begin()).out = Value::from_integer(ordinal_);
       }
     }
-    co_return has_input_row();
+    if (has_input_row()) co_return true;
+    first_error_.throw_if_failed();
+    co_return false;
   }
 
  private:
@@ -102,6 +114,8 @@ class InsertOperator final : public Operator {
                                  context_.encoded_reference_changes);
       if (index_writer_.has_indexes())
         co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
+      if (reports_key_changes_)
+        co_await index_writer_.report_key_changes(shard_id_, row_, /*is_update=*/false, ordinal_);
       co_return true;
     }
     if (!is_update) co_return false;
@@ -127,6 +141,8 @@ class InsertOperator final : public Operator {
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
     if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);
+    if (reports_key_changes_)
+      co_await index_writer_.report_key_changes(shard_id_, row, /*is_update=*/true, ordinal_);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
     if (get_row_shard(relation_, row_, context_.shard_count) != shard_id_) {
@@ -149,6 +165,9 @@ class InsertOperator final : public Operator {
   const RelationDescriptor& relation_;
   ExecutionContext& context_;
   IndexWriter index_writer_;
+  const bool reports_key_changes_;
+  // Another shard can have an earlier row with an error.
+  FirstRowError first_error_;
   size_t next_shard_index_ = 0;
   ShardId shard_id_ = 0;
   std::string_view input_;
@@ -166,7 +185,9 @@ class UpdateOperator final : public Operator {
         input_(std::move(input)),
         context_(context),
         updater_(relation, node.assignments, node.check_constraints, context),
-        index_writer_(relation, node.indexes, context) {}
+        index_writer_(relation, node.indexes, context),
+        reports_key_changes_(index_writer_.has_global_unique_index() ||
+                             can_relocate_rows(relation, node)) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
@@ -175,13 +196,16 @@ class UpdateOperator final : public Operator {
       const ShardId shard_id = get_scanned_shard(row);
       const std::string_view key = get_scanned_key(row);
       const auto step = [&] {
-        if (index_writer_.has_indexes()) index_writer_.record_old_row(key, row);
+        if (index_writer_.has_indexes() || reports_key_changes_)
+          index_writer_.record_old_row(key, row);
         updater_.compute_row(row);
       };
       co_await ComputationStep(context_, step);
       if (!updater_.update_row(shard_id, key, row))
         co_await updater_.change_key(shard_id, key, row);
       if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id, row);
+      if (reports_key_changes_)
+        co_await index_writer_.report_key_changes(shard_id, row, /*is_update=*/true);
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
@@ -194,6 +218,7 @@ class UpdateOperator final : public Operator {
   ExecutionContext& context_;
   RowUpdater updater_;
   IndexWriter index_writer_;
+  const bool reports_key_changes_;
 };
 
 class DeleteOperator final : public Operator {

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_errors.h"
 #include "sql/executor/index/index_entries.h"
 #include "sql/executor/operator.h"
 #include "types/key_codec.h"
@@ -29,9 +29,14 @@ class GlobalEntriesOperator final : public Operator {
     for (size_t count = 0;
          count < max_row_count && batch.get_row_count() < max_row_count && has_input(); ++count) {
       const auto operation = GlobalEntryOperation::decode_operation(input_);
+      if (first_error_.has_error() &&
+          (operation.ordinal < 0 || first_error_.precedes_row(operation.ordinal)))
+        continue;
       co_await (node_.takes_locks ? change_entry(operation, batch) : look_up_key(operation, batch));
     }
-    co_return has_input();
+    if (has_input()) co_return true;
+    first_error_.throw_if_failed();
+    co_return false;
   }
 
  private:
@@ -59,7 +64,7 @@ class GlobalEntriesOperator final : public Operator {
       has_more = co_await cursor->read_rows(kBatchRowCount, entries_);
       if (operation.kind == Kind::kVerify) {
         entry_count += entries_.get_row_count();
-        if (entry_count > 1) throw_unique_violation(operation);
+        if (entry_count > 1) throw make_violation_error(operation);
         continue;
       }
       for (size_t index = 0; index < entries_.get_row_count(); ++index) {
@@ -89,15 +94,15 @@ class GlobalEntriesOperator final : public Operator {
                                      encode_row_shard(operation.row_shard));
     } else if (!co_await access_.insert_row(shard_id, index_id_, key,
                                             encode_row_shard(operation.row_shard))) {
-      throw_unique_violation(operation);
+      first_error_.record_error(make_violation_error(operation));
     }
   }
 
-  [[noreturn]] void throw_unique_violation(const GlobalEntryOperation& operation) const {
+  [[nodiscard]] SqlError make_violation_error(const GlobalEntryOperation& operation) const {
     SqlError error = make_unique_violation_error(*node_.relation, node_.index, operation.values,
                                                  context_.functions);
-    if (operation.ordinal >= 0) attach_input_row_index(error, operation.ordinal);
-    throw error;
+    if (operation.ordinal >= 0) attach_row_ordinal(error, operation.ordinal);
+    return error;
   }
 
   const GlobalEntriesNode& node_;
@@ -107,6 +112,7 @@ class GlobalEntriesOperator final : public Operator {
   size_t next_shard_index_ = 0;
   std::string_view input_;
   RowBuffer entries_;
+  FirstRowError first_error_;
 };
 
 }  // namespace

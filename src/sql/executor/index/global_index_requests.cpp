@@ -9,6 +9,9 @@
 #include <tuple>
 #include <utility>
 
+#include "sql/executor/dml/pending_keys.h"
+#include "sql/executor/dml/row_errors.h"
+#include "sql/executor/index/unique_key_changes.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/fragment/fragment_codec.h"
@@ -25,13 +28,14 @@ constexpr size_t kTrailerSize = sizeof(uint32_t);
 
 class ChangeCollectingStream final : public ShardStream {
  public:
-  ChangeCollectingStream(std::unique_ptr<ShardStream> stream, ExecutionContext& context)
-      : stream_(std::move(stream)), context_(context) {}
+  ChangeCollectingStream(std::unique_ptr<ShardStream> stream, ExecutionContext& context,
+                         size_t max_pending_size)
+      : stream_(std::move(stream)), context_(context), max_pending_size_(max_pending_size) {}
 
   Task<bool> read_batch(std::string& batch) override {
     while (co_await stream_->read_batch(batch)) {
       take_global_entry_changes(batch, context_.global_entry_changes);
-      if (context_.global_entry_changes.size() >= kMaxPendingChangeSize) {
+      if (context_.global_entry_changes.size() >= max_pending_size_) {
         co_await write_global_entries(context_);
       }
       if (!batch.empty()) co_return true;
@@ -42,22 +46,8 @@ class ChangeCollectingStream final : public ShardStream {
  private:
   std::unique_ptr<ShardStream> stream_;
   ExecutionContext& context_;
+  size_t max_pending_size_;
 };
-
-// An UPDATE of one table visits its rows in key order, as it does on a single shard, so a row
-// cannot take the unique key of a later one. Without the deletion, the insertion gives 23505.
-void remove_late_deletions(std::vector<GlobalEntryOperation>& operations) {
-  absl::btree_map<std::string, std::string> row_keys_by_inserted_key;
-  for (const GlobalEntryOperation& operation : operations) {
-    if (operation.kind == Kind::kInsert && !operation.row_key.empty())
-      row_keys_by_inserted_key.emplace(operation.key, operation.row_key);
-  }
-  std::erase_if(operations, [&](const GlobalEntryOperation& operation) {
-    const auto inserted = row_keys_by_inserted_key.find(operation.key);
-    return operation.kind == Kind::kDelete && inserted != row_keys_by_inserted_key.end() &&
-           inserted->second < operation.row_key;
-  });
-}
 
 }  // namespace
 
@@ -91,8 +81,10 @@ void take_global_entry_changes(std::string& batch, std::string& changes) {
 }
 
 std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardStream> stream,
+                                                          bool has_ordered_rows,
                                                           ExecutionContext& context) {
-  return std::make_unique<ChangeCollectingStream>(std::move(stream), context);
+  return std::make_unique<ChangeCollectingStream>(
+      std::move(stream), context, has_ordered_rows ? SIZE_MAX : kMaxPendingChangeSize);
 }
 
 // One index at a time: two transactions that insert equal rows would otherwise deadlock, each with
@@ -102,21 +94,21 @@ Task<> write_global_entries(ExecutionContext& context) {
   absl::btree_map<RelationId, std::vector<GlobalEntryOperation>> operations_by_index;
   for (std::string_view input = changes; !input.empty();) {
     auto operation = GlobalEntryOperation::decode_operation(input);
-    if (operation.kind >= Kind::kRetryRow) {
+    if (operation.kind >= Kind::kFreeKey) {
+      context.unique_key_changes->add_change(operation);
+    } else if (operation.kind >= Kind::kRetryRow) {
       operation.encode_operation(context.upsert_operations);
     } else if (operation.kind == Kind::kVerify) {
-      operation.encode_operation(context.deferrable_keys);
+      context.pending_keys->add_deferrable_key(operation);
     } else {
       operations_by_index[operation.index_id].push_back(std::move(operation));
     }
   }
-  const StatementPlan& plan = *context.plan;
-  const bool has_key_order = plan.command == CommandKind::kUpdate && plan.ctes.empty() &&
-                             std::holds_alternative<GatherNode>(plan.root->operation);
-  for (auto& [index_id, operations] : operations_by_index) {
-    if (has_key_order) remove_late_deletions(operations);
+  for (auto& [index_id, operations] : operations_by_index)
     co_await run_global_operations(std::move(operations), context);
-  }
+  if (context.unique_key_changes->has_changes())
+    co_await context.unique_key_changes->enforce_budget();
+  if (context.pending_keys->should_spill()) co_await context.pending_keys->spill_keys();
 }
 
 Task<std::vector<GlobalEntryMatch>> run_global_operations(
@@ -127,7 +119,8 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
       {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
   // A row can take a key that another row of the statement has left.
   std::ranges::sort(operations, {}, [](const GlobalEntryOperation& operation) {
-    return std::tie(operation.kind, operation.ordinal, operation.key);
+    return std::tuple(operation.kind, get_row_position(operation.ordinal + 1),
+                      std::string_view(operation.key));
   });
   absl::btree_map<ShardId, std::string> data_by_shard;
   for (const GlobalEntryOperation& operation : std::exchange(operations, {})) {

@@ -21,8 +21,10 @@ void append_global_entry_changes(ExecutionContext& context, std::string& batch);
 // The inverse, which appends them to `changes`.
 void take_global_entry_changes(std::string& batch, std::string& changes);
 // Returns a stream with the batches of `stream` as they were before append_global_entry_changes.
-// It moves the changes to `context`, and writes them if they become many.
+// It moves the changes to `context`, and writes them if they become many. With `has_ordered_rows`,
+// the caller does that between its requests, because the batches are not in the rows' order.
 std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardStream> stream,
+                                                          bool has_ordered_rows,
                                                           ExecutionContext& context);
 // Writes ExecutionContext::global_entry_changes. Throws 23505.
 Task<> write_global_entries(ExecutionContext& context);

@@ -87,6 +87,10 @@ struct GlobalEntryOperation {
     // Only to the coordinator: ON CONFLICT has deleted the row `values`, which belongs to another
     // shard.
     kRelocateRow,
+    // Only to the coordinator, for UniqueKeyChanges: a row has lost or got the unique `key`.
+    // `index_id` is the table's id for its primary key, and `values` are text.
+    kFreeKey,
+    kTakeKey,
   };
 
   // Appends this operation to `output`.
@@ -101,11 +105,11 @@ struct GlobalEntryOperation {
   ShardId entry_shard = 0;
   std::string key;
   ShardId row_shard = 0;
-  // The index of the row in the statement's input, or of the key in a lookup. Otherwise -1.
+  // The row's ordinal (row_errors.h), or the index of the key in a lookup. Otherwise -1.
   int64_t ordinal = -1;
   // For kVerify and for an insertion into a unique index: the key values, for the error.
   Row values;
-  // For an update of a unique entry: the row's key before the update.
+  // For kFreeKey and kTakeKey: the row's key before the update.
   std::string row_key;
 };
 

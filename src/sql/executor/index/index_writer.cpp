@@ -1,5 +1,8 @@
 #include "sql/executor/index/index_writer.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/restrictions.h"
@@ -49,10 +52,8 @@ Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row)
     const bool is_inserted =
         new_entry_.is_present() && co_await insert_local_entry(index, shard_id, new_key_);
     if (has_same_key && is_deleted && is_inserted) continue;
-    if (is_deleted)
-      add_global_change(Kind::kDelete, index, shard_id, old_entry, /*ordinal=*/-1, old_key_);
-    if (is_inserted)
-      add_global_change(Kind::kInsert, index, shard_id, new_entry_, /*ordinal=*/-1, old_key_);
+    if (is_deleted) add_global_change(Kind::kDelete, index, shard_id, old_entry);
+    if (is_inserted) add_global_change(Kind::kInsert, index, shard_id, new_entry_);
   }
 }
 
@@ -62,6 +63,54 @@ Task<> IndexWriter::delete_entries(ShardId shard_id) {
     if (entry.is_present() && co_await delete_local_entry(indexes_[position], shard_id, entry)) {
       add_global_change(Kind::kDelete, indexes_[position], shard_id, entry);
     }
+  }
+}
+
+bool IndexWriter::has_global_unique_index() const {
+  return std::ranges::any_of(indexes_, [](const BoundIndex& index) {
+    return index.is_global && index.descriptor.has_unique_entries();
+  });
+}
+
+Task<> IndexWriter::report_key_changes(ShardId shard_id, std::span<const Value> row, bool is_update,
+                                       int64_t ordinal) {
+  const auto report_key = [&](Kind kind, RelationId index_id, const std::string& key, Row texts) {
+    GlobalEntryOperation{.kind = kind,
+                         .index_id = index_id,
+                         .key = key,
+                         .row_shard = shard_id,
+                         .ordinal = ordinal,
+                         .values = std::move(texts),
+                         .row_key = is_update ? old_key_ : ""}
+        .encode_operation(context_.global_entry_changes);
+  };
+  const auto format_text = [&](const Value& value, const DataType& type) {
+    return Value::from_string(format_value(value, type.id, context_.functions));
+  };
+  encode_primary_key(table_, row, new_key_);
+  if (!table_.primary_key.empty() && (!is_update || new_key_ != old_key_)) {
+    Row texts;
+    for (const uint32_t index : table_.primary_key)
+      texts.push_back(format_text(row[index], table_.columns[index].type));
+    if (is_update) report_key(Kind::kFreeKey, table_.id, old_key_, {});
+    report_key(Kind::kTakeKey, table_.id, new_key_, std::move(texts));
+  }
+  for (size_t position = 0; position < indexes_.size(); ++position) {
+    const BoundIndex& index = indexes_[position];
+    const IndexDescriptor& descriptor = index.descriptor;
+    if (index.is_primary_key() || !descriptor.has_unique_entries() || descriptor.is_delete_only())
+      continue;
+    const auto step = [&] { new_entry_.assign_row(index, row, /*row_key=*/"-", context_); };
+    co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
+    if (const IndexEntry& old_entry = old_entries_[position]; is_update && old_entry.is_unique()) {
+      if (old_entry.get_local_key() == new_entry_.get_local_key()) continue;
+      report_key(Kind::kFreeKey, descriptor.id, old_entry.get_local_key(), {});
+    }
+    if (!new_entry_.is_unique()) continue;
+    Row texts;
+    for (size_t number = 0; number < index.keys.size(); ++number)
+      texts.push_back(format_text(new_entry_.get_values()[number], index.keys[number]->type));
+    report_key(Kind::kTakeKey, descriptor.id, new_entry_.get_local_key(), std::move(texts));
   }
 }
 
@@ -125,8 +174,7 @@ GlobalEntryOperation IndexWriter::make_value_operation(Kind kind, const BoundInd
 }
 
 void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId shard_id,
-                                    const IndexEntry& entry, int64_t ordinal,
-                                    std::string_view row_key) {
+                                    const IndexEntry& entry, int64_t ordinal) {
   if (!entry.has_global_entry(index)) return;
   GlobalEntryOperation{
       .kind = kind,
@@ -135,8 +183,7 @@ void IndexWriter::add_global_change(Kind kind, const BoundIndex& index, ShardId 
       .key = entry.make_global_key(shard_id),
       .row_shard = shard_id,
       .ordinal = ordinal,
-      .values = kind == Kind::kInsert && entry.is_unique() ? entry.get_values() : Row(),
-      .row_key = std::string(entry.is_unique() ? row_key : "")}
+      .values = kind == Kind::kInsert && entry.is_unique() ? entry.get_values() : Row()}
       .encode_operation(context_.global_entry_changes);
 }
 

@@ -29,6 +29,11 @@ class IndexWriter {
   Task<> update_entries(ShardId shard_id, std::span<const Value> row);
   Task<> delete_entries(ShardId shard_id);
 
+  [[nodiscard]] bool has_global_unique_index() const;
+  // Reports the unique keys that differ between the recorded old row, if `is_update`, and `row`.
+  Task<> report_key_changes(ShardId shard_id, std::span<const Value> row, bool is_update,
+                            int64_t ordinal = -1);
+
  private:
   // Both return false if they change nothing, which happens only while the index is being built.
   Task<bool> delete_local_entry(const BoundIndex& index, ShardId shard_id, const IndexEntry& entry);
@@ -38,8 +43,7 @@ class IndexWriter {
                                                           const BoundIndex& index, ShardId shard_id,
                                                           const IndexEntry& entry) const;
   void add_global_change(GlobalEntryOperation::Kind kind, const BoundIndex& index, ShardId shard_id,
-                         const IndexEntry& entry, int64_t ordinal = -1,
-                         std::string_view row_key = {});
+                         const IndexEntry& entry, int64_t ordinal = -1);
 
   const RelationDescriptor& table_;
   const IndexList& indexes_;

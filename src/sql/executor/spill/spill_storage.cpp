@@ -1,5 +1,7 @@
 #include "sql/executor/spill/spill_storage.h"
 
+#include <xxhash.h>
+
 #include <system_error>
 #include <utility>
 
@@ -115,6 +117,14 @@ class DiskSpillStorage final : public SpillStorage {
 };
 
 }  // namespace
+
+Task<SpilledBlock> write_block(std::shared_ptr<SpillFile> file, std::string data) {
+  const XXH128_hash_t hash = XXH3_128bits(data.data(), data.size());
+  SpilledBlock block{
+      .file = std::move(file), .byte_count = data.size(), .hash = {hash.low64, hash.high64}};
+  block.offset = co_await block.file->append_data(std::move(data));
+  co_return block;
+}
 
 std::unique_ptr<SpillStorage> create_spill_storage(Runtime& runtime, size_t loop_index,
                                                    SharedMemoryPool& memory_pool) {

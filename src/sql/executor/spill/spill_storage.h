@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/runtime.h"
+#include "sql/plan/reference_changes.h"
 
 namespace tessera {
 
@@ -19,6 +20,11 @@ class SpillFile {
   virtual Task<uint64_t> append_data(std::string data) = 0;
   virtual Task<std::string> read_data(uint64_t offset, size_t byte_count) = 0;
 };
+
+Task<SpilledBlock> write_block(std::shared_ptr<SpillFile> file, std::string data);
+inline Task<std::string> read_block(const SpilledBlock& block) {
+  return block.file->read_data(block.offset, block.byte_count);
+}
 
 // The temp_file_limit that several files of one event loop share.
 struct SpillQuota {

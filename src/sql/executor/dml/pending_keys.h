@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/execution_context.h"
+#include "sql/executor/index/index_entries.h"
+
+namespace tessera {
+
+// Keys that await a check go to a temporary file once they take this much memory.
+inline constexpr size_t kMaxPendingKeySize = size_t{4} << 20;
+
+size_t get_memory_size(const ReferenceChange& change);
+// Moves the `values` of `change` to a new block of its `spilled_values`, and returns the bytes that
+// frees. Those of ON UPDATE CASCADE stay, because their order depends on all of them.
+Task<size_t> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file);
+// The inverse for one block.
+Task<absl::btree_set<std::string>> read_values(const SpilledBlock& block);
+
+// The keys of foreign keys and deferrable unique constraints that one statement has written, and
+// that are enforced when it ends.
+class PendingKeys {
+ public:
+  explicit PendingKeys(ExecutionContext& context) : context_(context), memory_(context) {}
+
+  void add_reference_changes(std::string_view encoded_changes);
+  // `operation` is a kVerify.
+  void add_deferrable_key(const GlobalEntryOperation& operation);
+  [[nodiscard]] bool should_spill() const {
+    return memory_.get_byte_count() > kept_byte_count_ + kMaxPendingKeySize &&
+           context_.spill_storage != nullptr;
+  }
+  Task<> spill_keys();
+  // Returns a stream that calls spill_keys as needed before it reads from `stream`.
+  std::unique_ptr<ShardStream> limit_memory(std::unique_ptr<ShardStream> stream);
+
+  [[nodiscard]] bool has_keys() const { return memory_.get_byte_count() > 0 || file_; }
+  // Gives all keys to the session.
+  Task<> enforce_keys();
+
+ private:
+  ExecutionContext& context_;
+  MemoryReservation memory_;
+  // What the last call of spill_keys has left in memory.
+  size_t kept_byte_count_ = 0;
+  std::shared_ptr<SpillFile> file_;
+  std::vector<ReferenceChange> reference_changes_;
+  // Encoded operations.
+  std::string deferrable_keys_;
+  std::vector<SpilledBlock> spilled_deferrable_keys_;
+};
+
+}  // namespace tessera

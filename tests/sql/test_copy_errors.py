@@ -1,0 +1,60 @@
+"""COPY of inputs with several invalid lines reports the same error as PostgreSQL."""
+
+import random
+
+import psycopg
+import pytest
+
+CREATE_TABLE = """
+    DROP TABLE IF EXISTS copied_rows;
+    CREATE TABLE copied_rows (id int PRIMARY KEY, code int {code_constraint},
+        amount int NOT NULL CHECK (amount > 0), note text, token float8 DEFAULT {token_default})"""
+COPY_ROWS = "COPY copied_rows (id, code, amount, note) FROM STDIN"
+# Each gets the line's own number and that of an earlier line.
+INVALID_LINES = [
+    "{earlier}\t{own}\t1\t", "{own}\t{earlier}\t1\t", "{own}\t{own}\t\\N\t", "{own}\t{own}\t0\t",
+    "{own}\t{own}\tmany\t", "{own}\t{own}", "{own}\t{own}\t1\ta\rb",
+]
+
+
+def generate_input(generator, line_count):
+    note = "n" * generator.choice([0, 100])
+    lines = [f"{number}\t{number}\t1\t{note}" for number in range(line_count)]
+    spread = min(generator.choice([10, 1500, line_count]), line_count - 1)
+    start = generator.randint(1, line_count - spread)
+    invalid_lines = INVALID_LINES[: generator.choice([2, len(INVALID_LINES)])]
+    for number in generator.sample(range(start, start + spread), 5):
+        earlier = generator.randrange(number)
+        lines[number] = generator.choice(invalid_lines).format(own=number, earlier=earlier)
+    # A duplicate of a line that has been replaced is valid, so the first line is repeated too.
+    return "\n".join([*lines, lines[0], ""])
+
+
+def get_copy_error(connection, text, truncates):
+    with pytest.raises(psycopg.Error) as failure, connection.transaction():
+        if truncates:
+            connection.execute("TRUNCATE copied_rows")
+        with connection.cursor().copy(COPY_ROWS) as copy:
+            copy.write(text)
+    diagnostic = failure.value.diag
+    return diagnostic.sqlstate, diagnostic.message_detail, diagnostic.context.split(":")[0]
+
+
+@pytest.mark.parametrize("is_distributed", [False, True])
+@pytest.mark.parametrize(
+    "code_constraint, token_default", [("", "0"), ("UNIQUE", "0"), ("UNIQUE", "floor(random())")]
+)
+def test_first_error(shared_cluster, postgres, is_distributed, code_constraint, token_default):
+    generator = random.Random(f"{is_distributed}{code_constraint}{token_default}")
+    definition = CREATE_TABLE.format(code_constraint=code_constraint, token_default=token_default)
+    with postgres.open_connection() as reference, shared_cluster.open_connection() as connection:
+        reference.execute(definition)
+        connection.execute(definition)
+        if is_distributed:
+            connection.execute("SELECT create_distributed_table('copied_rows', 'id')")
+        # The last two exceed one request, and the size from which an empty table is loaded.
+        for line_count, truncates in [*[(3000, False)] * 20, (80_000, False), (80_000, True)]:
+            text = generate_input(generator, line_count)
+            expected = get_copy_error(reference, text, truncates)
+            assert get_copy_error(connection, text, truncates) == expected
+        connection.execute("DROP TABLE copied_rows")
