@@ -32,6 +32,9 @@ class Replica {
   // will start above `timestamp`. Check it after reading and before responding. Cheap. If it
   // is false, a renewal is requested.
   virtual bool has_lease(Timestamp timestamp) = 0;
+  // True only if has_lease is true for every replica of this event loop that is between
+  // start_primary and stop_primary. It usually takes constant time, and requests no renewal.
+  virtual bool has_shared_lease(Timestamp /*timestamp*/) { return false; }
   // False if the disk of this primary is full, or if it has no majority without full disks. Entries
   // are still accepted then, but only those that free space should be appended.
   virtual bool has_disk_space() = 0;

@@ -69,6 +69,17 @@ class BufferedMvccStore final : public MvccStore {
     return version_reader_.find_tail_start(table, range, key_count);
   }
 
+  ShardMatches search_shards(const ShardSearch& search, std::span<const ShardId> shard_ids,
+                             Timestamp snapshot) override {
+    // The reads then report that the snapshot is too old.
+    if (snapshot < context_.horizon) return {};
+    return row_reader_.get_directories().search_shards(search, shard_ids, snapshot);
+  }
+
+  Task<> record_empty_read(TableShard table) override {
+    return row_reader_.get_directories().record_empty_read(table);
+  }
+
   void write_record(RecordSpace space, ShardId shard_id, std::string_view key,
                     std::optional<std::string_view> value) override {
     scratch_key_.assign(make_record_prefix(space, shard_id)).append(key);

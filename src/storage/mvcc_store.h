@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "common/key_range.h"
 #include "common/row_buffer.h"
+#include "common/shard_search.h"
 #include "runtime/runtime.h"
 
 namespace tessera {
@@ -81,6 +82,14 @@ class MvccStore {
   // its start. `range` is no single key, and `key_count` is at least 1.
   virtual Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
                                             size_t key_count) = 0;
+
+  // Finds those of `shard_ids`, which are ascending, that can have rows at `snapshot`. It uses only
+  // memory, and knows a shard only after enough calls of record_empty_read.
+  virtual ShardMatches search_shards(const ShardSearch& search, std::span<const ShardId> shard_ids,
+                                     Timestamp snapshot) = 0;
+  // Call it when a read of many shards has found no row on one of them, whose log has been
+  // replayed.
+  virtual Task<> record_empty_read(TableShard table) = 0;
 
   // An empty `value` deletes the record.
   virtual void write_record(RecordSpace space, ShardId shard_id, std::string_view key,

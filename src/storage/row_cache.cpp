@@ -19,18 +19,20 @@ bool is_before_end(std::string_view key, std::string_view end_key) {
 
 }  // namespace
 
-RowCache::RowCache(const EngineContext& context)
+RowCache::RowCache(const EngineContext& context, const size_t& reserved_size)
     : memory_pool_(context.memory_pool),
       loop_count_(context.runtime.get_loop_count()),
       block_cache_budget_(context.key_value_store.get_block_cache_budget()),
       max_capacity_(context.key_value_store.get_row_cache_budget() / loop_count_),
       page_size_(std::clamp(max_capacity_ / kMinPageCount, kMinPageSize, kMaxPageSize)),
-      horizon_(context.horizon) {}
+      horizon_(context.horizon),
+      reserved_size_(reserved_size) {}
 
 size_t RowCache::get_capacity() const {
   const size_t free_size = memory_pool_.get_unreserved_size();
-  return std::min(max_capacity_,
-                  (free_size - std::min(free_size, block_cache_budget_)) / loop_count_);
+  const size_t capacity =
+      std::min(max_capacity_, (free_size - std::min(free_size, block_cache_budget_)) / loop_count_);
+  return capacity - std::min(capacity, reserved_size_);
 }
 
 RowCache::PageIndex* RowCache::find_index(TableShard table) {

@@ -22,7 +22,8 @@ namespace tessera {
 // evicted by the CLOCK algorithm. See journal/storage-engine.md.
 class RowCache {
  public:
-  explicit RowCache(const EngineContext& context);
+  // `reserved_size`, which can change, is the part of the budget that others use.
+  RowCache(const EngineContext& context, const size_t& reserved_size);
 
   // Returns the page whose range contains `key`, or null.
   const CachePage* find_page(TableShard table, std::string_view key);
@@ -85,6 +86,7 @@ class RowCache {
   const size_t max_capacity_;
   const size_t page_size_;
   const std::atomic<Timestamp>& horizon_;
+  const size_t& reserved_size_;
   size_t byte_count_ = 0;
   // The next candidate for eviction is at the front.
   boost::intrusive::list<CachePage, boost::intrusive::constant_time_size<false>> clock_;

@@ -135,7 +135,9 @@ RowReader::RowReader(EngineContext& context, size_t loop_index, VersionReader& v
     : context_(context),
       loop_(context.runtime.get_loop(loop_index)),
       version_reader_(version_reader),
-      cache_(context) {}
+      directories_(version_reader, context.key_value_store.get_row_cache_budget() /
+                                       context.runtime.get_loop_count() / 2),
+      cache_(context, directories_.get_memory_size()) {}
 
 Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Timestamp snapshot) {
   const CachePage* page = cache_.find_page(table, key);
@@ -252,12 +254,14 @@ Task<> RowReader::fill_cache(TableShard table, KeyRange range, ScanLimits limits
 void RowReader::invalidate_table(TableShard table) {
   ++invalidation_count_;
   cache_.erase_table(table);
+  directories_.invalidate_table(table);
   deleted_ranges_.erase_table(table);
 }
 
 void RowReader::invalidate_shard(ShardId shard_id) {
   ++invalidation_count_;
   cache_.erase_shard(shard_id);
+  directories_.invalidate_shard(shard_id);
   deleted_ranges_.erase_shard(shard_id);
 }
 

@@ -6,6 +6,7 @@
 
 #include "storage/deleted_ranges.h"
 #include "storage/fill_pacer.h"
+#include "storage/key_directory_cache.h"
 #include "storage/row_cache.h"
 #include "storage/version_reader.h"
 
@@ -31,9 +32,11 @@ class RowReader {
                     std::optional<std::string_view> value) {
     cache_.write_version(table, key, commit_timestamp, value);
     deleted_ranges_.record_write(table, key);
+    directories_.record_write(table, key, commit_timestamp, /*is_deletion=*/!value);
   }
   void invalidate_table(TableShard table);
   void invalidate_shard(ShardId shard_id);
+  KeyDirectoryCache& get_directories() { return directories_; }
   // Frees the memory that transactions have taken from the cache.
   void shrink_cache() { cache_.evict_pages(); }
   void pace_fills() { fill_pacer_.start_pacing(loop_.get_time()); }
@@ -55,6 +58,7 @@ class RowReader {
   EngineContext& context_;
   EventLoop& loop_;
   VersionReader& version_reader_;
+  KeyDirectoryCache directories_;
   RowCache cache_;
   FillPacer fill_pacer_;
   DeletedRanges deleted_ranges_;

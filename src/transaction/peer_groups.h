@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <numeric>
@@ -19,15 +20,28 @@ class PeerGroups {
 
   // The reference is valid until the next call.
   Group& open_group(RpcPeer& peer) {
-    for (auto group = groups_.rbegin(); group != groups_.rend(); ++group) {
-      if (group->first == &peer) return group->second;
+    if (groups_.size() < kMinIndexedCount) {
+      for (auto& [known_peer, group] : groups_) {
+        if (known_peer == &peer) return group;
+      }
+    } else {
+      while (indexes_.size() < groups_.size()) {
+        const size_t index = indexes_.size();
+        indexes_.emplace(groups_[index].first, index);
+      }
+      if (const auto found = indexes_.find(&peer); found != indexes_.end())
+        return groups_[found->second].second;
     }
     return groups_.emplace_back(&peer, Group()).second;
   }
   Groups& get_groups() { return groups_; }
 
  private:
+  static constexpr size_t kMinIndexedCount = 6;
+
   Groups groups_;
+  // In `groups_`.
+  absl::flat_hash_map<RpcPeer*, size_t> indexes_;
 };
 
 inline std::vector<ShardId> list_all_shards(const ClusterView& view) {

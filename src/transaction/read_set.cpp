@@ -39,9 +39,9 @@ std::string ReadSet::encode_ranges() const {
   return message.SerializeAsString();
 }
 
-std::vector<RelationRanges> decode_read_ranges(const std::string& bytes) {
+std::vector<RelationRanges> decode_read_ranges(std::string_view bytes) {
   proto::ReadRanges message;
-  if (!message.ParseFromString(bytes)) {
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw SqlError(SqlState::kProtocolViolation, "malformed read ranges");
   }
   std::vector<RelationRanges> relations;

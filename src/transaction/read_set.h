@@ -30,7 +30,7 @@ struct RelationRanges {
 };
 
 // Decodes the result of ReadSet::encode_ranges.
-std::vector<RelationRanges> decode_read_ranges(const std::string& bytes);
+std::vector<RelationRanges> decode_read_ranges(std::string_view bytes);
 proto::ReadRange make_read_range(ShardId shard_id, RelationId relation_id, const KeyRange& range);
 
 }  // namespace tessera

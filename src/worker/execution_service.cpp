@@ -7,6 +7,7 @@
 #include "transaction/participant/access/savepoints.h"
 #include "transaction/participant/bulk/change_requests.h"
 #include "transaction/participant/bulk/load_access.h"
+#include "worker/request_admission.h"
 
 namespace tessera {
 namespace {
@@ -61,58 +62,10 @@ Timestamp ExecutionService::find_oldest_snapshot() {
   return oldest;
 }
 
-// A request is rejected as a whole before it changes anything, so the coordinator can resend it.
-RequestTargets ExecutionService::admit_request(const proto::ExecuteRequest& request,
-                                               RpcCaller caller) {
-  if (request.shards().empty()) {
-    throw SqlError(SqlState::kInternalError, "ExecuteRequest names no shard");
-  }
-  if (request.has_roll_back() && request.locking().savepoint_id() == 0) {
-    throw SqlError(SqlState::kProtocolViolation, "a rollback names no savepoint");
-  }
-  RequestTargets targets;
-  for (const auto& shard : request.shards()) {
-    auto primary = shards_.find_primary(shard.shard_id());
-    if (!primary || primary->get_epoch() != shard.epoch()) {
-      if (shard.prior_request_count() > 0 && !request.is_pipelined()) {
-        throw make_unavailable_error(shard.shard_id());
-      }
-      throw SqlError(SqlState::kNotPrimary, "shard {} has no primary of epoch {} here",
-                     shard.shard_id(), shard.epoch());
-    }
-    auto transaction = primary->get_locks().find_transaction(request.transaction_id());
-    if (request.is_pipelined() &&
-        shard.prior_request_count() > (transaction ? transaction->requests.accepted_count : 0)) {
-      throw SqlError(SqlState::kNotPrimary, "shard {} has refused an earlier request",
-                     shard.shard_id());
-    }
-    if (shard.prior_request_count() != (transaction ? transaction->requests.accepted_count : 0) ||
-        (transaction && !transaction->commit.is_active())) {
-      throw make_unavailable_error(shard.shard_id());
-    }
-    if (primary->is_draining() && request.has_locking() && !transaction) {
-      throw make_draining_error(shard.shard_id());
-    }
-    targets.push_back({std::move(primary), std::move(transaction)});
-  }
-  for (auto& [primary, transaction, is_stable] : targets) {
-    primary->load.count_request(request.has_locking());
-    if (!request.has_locking()) continue;
-    if (!transaction) {
-      transaction =
-          primary->get_locks().add_transaction(request.transaction_id(), caller.connection_id);
-      transaction->start_time = rpc_node_.get_loop().get_time();
-    }
-    ++transaction->requests.accepted_count;
-    ++transaction->requests.running_count;
-  }
-  return targets;
-}
-
 Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller caller) {
   RequestTargets targets;
   try {
-    targets = admit_request(request, caller);
+    targets = admit_request(shards_, request, caller.connection_id);
   } catch (const SqlError& error) {
     rpc_node_.send_error(caller, error);
     co_return;
@@ -143,7 +96,8 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   }
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
   if (request.has_locking()) {
-    for (const auto& [primary, transaction, is_stable] : execution.get_context().get_targets()) {
+    for (const RequestTarget& target : execution.get_context().get_targets()) {
+      const ShardTransactionPointer& transaction = target.transaction;
       --transaction->requests.running_count;
       if (transaction->undo_log) transaction->progress.notify_all();
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
@@ -151,7 +105,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       if (is_redirected ||
           (failure && stream.has_started_program && request.locking().savepoint_id() == 0)) {
         if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
-        primary->abort_transaction(*transaction);
+        target.primary->abort_transaction(*transaction);
       }
     }
   }
@@ -231,8 +185,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
       throw SqlError(SqlState::kProtocolViolation, "ExecuteRequest has no operation");
   }
 
-  absl::InlinedVector<std::string_view, 1> inputs;
-  for (const auto& shard : request.shards()) inputs.push_back(shard.input());
+  absl::InlinedVector<std::string_view, 1> inputs(request.inputs().begin(), request.inputs().end());
+  inputs.resize(request.shard_ids_size());
   stream.has_started_program = true;
   const auto load =
       request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;

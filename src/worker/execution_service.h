@@ -33,7 +33,6 @@ class ExecutionService {
   // A connection and an execution id.
   using StreamId = std::pair<ConnectionId, uint64_t>;
 
-  RequestTargets admit_request(const proto::ExecuteRequest& request, RpcCaller caller);
   Task<> serve_request(proto::ExecuteRequest request, RpcCaller caller);
   // Sends all batches but the last one, which it leaves in `response`.
   Task<> stream_batches(const proto::ExecuteRequest& request, Stream& stream,

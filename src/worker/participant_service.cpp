@@ -133,19 +133,18 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
-  std::vector<std::shared_ptr<ShardParticipant>> primaries;
+  const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
   for (const ShardId shard_id : request.shard_ids()) {
-    auto primary = shards_.find_primary(shard_id);
-    if (!primary) {
+    const PrimaryTable::Entry* entry = table->find_entry(shard_id);
+    if (entry == nullptr) {
       response.add_moved_shard_ids(shard_id);
       continue;
     }
-    primaries.push_back(std::move(primary));
-    if (request.is_announcement()) continue;
+    if (request.is_announcement() || environment.undecided_counts[shard_id] == 0) continue;
     for (auto& transaction :
-         primaries.back()->get_locks().find_undecided_in_relations(relation_ids)) {
+         entry->primary->get_locks().find_undecided_in_relations(relation_ids)) {
       undecided.emplace_back(shard_id, std::move(transaction));
     }
   }
@@ -161,7 +160,11 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
-  for (const auto& primary : primaries) co_await primary->wait_for_lease(request.min_timestamp());
+  if (table->has_leases(request.min_timestamp())) co_return response;
+  for (const ShardId shard_id : request.shard_ids()) {
+    if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
+      co_await entry->primary->wait_for_lease(request.min_timestamp());
+  }
   co_return response;
 }
 

@@ -4,6 +4,7 @@
 
 #include "replication/consensus/apply_queue.h"
 #include "replication/consensus/peer_link_set.h"
+#include "replication/consensus/shared_lease.h"
 #include "replication/consensus/timestamp_ceiling.h"
 #include "replication/log/log_memory_budget.h"
 #include "replication/log/log_writer.h"
@@ -28,6 +29,7 @@ struct ReplicaContext {
   const std::function<void()>& request_report;
   // Reused for every record, to avoid allocations.
   proto::LogRecord scratch_record{};
+  SharedLease shared_lease{};
 };
 
 }  // namespace tessera

@@ -40,6 +40,7 @@ void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_
 }
 
 void ShardPrimary::update_followers() {
+  context_.shared_lease.invalidate_bound();
   const MemberList members = log_.get_latest_members();
   majority_size_ = members.size() / 2 + 1;
   is_local_member_ = contains_node(members, context_.view.get_local_node_id());
@@ -231,13 +232,23 @@ bool ShardPrimary::is_addition_known(LogIndex local_index) const {
 }
 
 bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {
+  LeaseBound unused_bound;
+  return limit_to_lease(time, timestamp, unused_bound);
+}
+
+bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const {
+  size_t grant_count = 0;
+  const auto add_grant = [&](TimePoint expiry, Timestamp ceiling) {
+    if (expiry <= time || ceiling < timestamp) return;
+    ++grant_count;
+    bound.expiry = std::min(bound.expiry, expiry);
+    bound.ceiling = std::min(bound.ceiling, ceiling);
+  };
   // The local vote lasts until this primary is deposed.
-  size_t grant_count =
-      is_local_member_ && context_.log_writer.get_durable_ceiling() >= timestamp ? 1 : 0;
+  if (is_local_member_) add_grant(TimePoint::max(), context_.log_writer.get_durable_ceiling());
   for (const Follower& follower : followers_) {
-    if (follower.is_member && follower.is_attached && follower.link->get_lease_expiry() > time &&
-        follower.link->get_granted_ceiling() >= timestamp) {
-      ++grant_count;
+    if (follower.is_member && follower.is_attached) {
+      add_grant(follower.link->get_lease_expiry(), follower.link->get_granted_ceiling());
     }
   }
   return grant_count >= majority_size_;
@@ -299,6 +310,7 @@ void ShardPrimary::start_serving_if_ready() {
     context_.clock.observe_timestamp(bound.ceiling);
   }
   is_serving_ = true;
+  context_.shared_lease.add_member(*this);
   context_.ceiling.use_ceiling(context_.clock.generate_timestamp(), now);
   replica_.get_state_machine().start_primary(replica_.get_epoch());
   context_.request_report();
@@ -315,6 +327,7 @@ void ShardPrimary::await_lease_expiry(TimePoint expiry) {
 void ShardPrimary::stop_serving() {
   append_deferred_entries();
   cutover_.reset();
+  unlink();
   if (std::exchange(is_serving_, false)) replica_.get_state_machine().stop_primary();
 }
 

@@ -23,7 +23,7 @@ namespace tessera {
 // - Majorities are those of the latest membership in the log. A change adds or removes one member,
 //   and starts only while serving and after the previous change has committed. The majorities of
 //   successive memberships therefore intersect.
-class ShardPrimary {
+class ShardPrimary final : public SharedLease::Member {
  public:
   // append_membership must follow, for the first entry of the epoch.
   ShardPrimary(ReplicaContext& context, ShardReplica& replica, EarlierLeases earlier_leases);
@@ -53,12 +53,15 @@ class ShardPrimary {
   void handle_failure(const SentAppend& append);
 
   bool has_lease(Timestamp timestamp);
+  bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // See Replica::has_disk_space.
   [[nodiscard]] bool has_disk_space() const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_served() const { return has_served_; }
   // Returns a bound on the timestamps served in this and all earlier epochs.
-  [[nodiscard]] Timestamp get_served_timestamp() const { return served_timestamp_; }
+  [[nodiscard]] Timestamp get_served_timestamp() const {
+    return std::max(served_timestamp_, context_.shared_lease.get_served_timestamp());
+  }
   // True if `node_id` is neither a follower nor in the committed membership.
   [[nodiscard]] bool is_replica_removed(NodeId node_id) const;
   // True if `node_id` is a learner or the transfer target.

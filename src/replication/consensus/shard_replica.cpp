@@ -80,6 +80,12 @@ bool ShardReplica::has_lease(Timestamp timestamp) {
   return is_serving() && primary_->has_lease(timestamp);
 }
 
+bool ShardReplica::has_shared_lease(Timestamp timestamp) {
+  const TimePoint now = context_.event_loop.get_time();
+  context_.ceiling.use_ceiling(timestamp, now);
+  return context_.shared_lease.has_lease(now, timestamp);
+}
+
 LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
   entry.set_epoch(epoch_);
   log_.append_entry(std::move(entry));

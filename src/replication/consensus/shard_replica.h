@@ -36,6 +36,7 @@ class ShardReplica final : public Replica {
   LogIndex append_entry(std::string payload) override;
   void defer_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
+  bool has_shared_lease(Timestamp timestamp) override;
   bool has_disk_space() override;
   Duration get_write_delay() override;
   Duration reserve_write_slot() override;

@@ -11,14 +11,43 @@ namespace tessera {
 
 namespace {
 
+bool has_subquery(const ExpressionPtr& expression) {
+  return expression && (expression->contains_kind(ExpressionKind::kSubquery) ||
+                        expression->contains_kind(ExpressionKind::kVariable) ||
+                        expression->contains_kind(ExpressionKind::kInSubquery));
+}
+
 bool uses_subquery(const ColumnRestriction& restriction) {
-  const auto has_subquery = [](const ExpressionPtr& expression) {
-    return expression && (expression->contains_kind(ExpressionKind::kSubquery) ||
-                          expression->contains_kind(ExpressionKind::kVariable) ||
-                          expression->contains_kind(ExpressionKind::kInSubquery));
-  };
   return restriction.subquery_index || has_subquery(restriction.equal_array) ||
          std::ranges::any_of(restriction.equal_values, has_subquery);
+}
+
+// Adds the shards of the values between the bounds. Returns false unless the column is an integer,
+// and there are fewer such values than shards.
+bool add_range_shards(const ColumnRestriction& restriction, TypeId column_type,
+                      ExecutionContext& context, ShardList& shards) {
+  const auto evaluate_bound = [&](const ExpressionPtr& bound) -> std::optional<Value> {
+    if (!bound || has_subquery(bound)) return std::nullopt;
+    try {
+      return convert_value_exactly(evaluate_expression(*bound, {}, context), bound->type.id,
+                                   TypeId::kInt8);
+    } catch (const SqlError&) {
+      // The workers decide whether the statement fails.
+      return std::nullopt;
+    }
+  };
+  if (!is_integer_type(column_type)) return false;
+  const std::optional<Value> lower = evaluate_bound(restriction.lower_bound);
+  const std::optional<Value> upper = evaluate_bound(restriction.upper_bound);
+  if (!lower || !upper) return false;
+  const Int128 first = Int128{lower->get_integer()} + (restriction.is_lower_inclusive ? 0 : 1);
+  const Int128 last = Int128{upper->get_integer()} - (restriction.is_upper_inclusive ? 0 : 1);
+  if (last - first >= context.shard_count) return false;
+  for (Int128 value = first; value <= last; ++value) {
+    shards.push_back(
+        get_shard_for_value(Value::from_integer(static_cast<int64_t>(value)), context.shard_count));
+  }
+  return true;
 }
 
 }  // namespace
@@ -113,12 +142,15 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
         // Without subquery results, the call that has them decides.
         if (has_subquery_results && !is_never_true(scan.filter, context)) throw;
       }
-      std::ranges::sort(shards);
-      shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
-    } else {
+    } else if (restriction == nullptr ||
+               !add_range_shards(*restriction, relation.columns[column_index].type.id, context,
+                                 shards)) {
       shards.resize(context.shard_count);
       std::iota(shards.begin(), shards.end(), 0);
+      return shards;
     }
+    std::ranges::sort(shards);
+    shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
   }
   if (shards.empty()) shards.push_back(get_first_shard(relation));
   return shards;

@@ -14,6 +14,7 @@
 #include "common/key_range.h"
 #include "common/lock_mode.h"
 #include "common/row_buffer.h"
+#include "common/shard_search.h"
 #include "runtime/event_loop.h"
 #include "types/increment.h"
 
@@ -121,6 +122,9 @@ class ShardAccess {
   // transaction's earlier statements and without those of this one.
   virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                                  std::vector<KeyRange> ranges) = 0;
+
+  // Finds those of get_shards on which a cursor can return rows.
+  virtual ShardMatches search_shards(const ShardSearch& /*search*/) { return {}; }
 
   // Whether the transaction has inserted a key on the shard whose deletion its snapshot does not
   // have. Those are two rows, and a cursor returns both, the older one first.

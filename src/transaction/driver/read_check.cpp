@@ -2,6 +2,7 @@
 
 #include "runtime/task_group.h"
 #include "transaction/peer_groups.h"
+#include "transaction/request_shards.h"
 
 namespace tessera {
 namespace {
@@ -10,7 +11,7 @@ Task<> send_check(RpcPeer& peer, proto::ExecuteRequest request) {
   const auto result = co_await peer.call_method<proto::ExecuteResponse>(request);
   if (result.status == RpcStatus::kOk) co_return;
   if (result.error->sqlstate == SqlState::kSerializationFailure) throw SqlError(*result.error);
-  throw make_unreachable_error(request.shards(0).shard_id(), *result.error);
+  throw make_unreachable_error(request.shard_ids(0), *result.error);
 }
 
 }  // namespace
@@ -20,10 +21,9 @@ Task<> check_reads(DriverSession& session) {
   ClusterView& view = session.context.cluster_view;
   PeerGroups<proto::ExecuteRequest> requests;
   for (const auto& [shard_id, reads] : session.transaction.read_sets) {
-    auto& shard = *requests.open_group(view.get_primary_peer(shard_id)).add_shards();
-    shard.set_shard_id(shard_id);
-    shard.set_epoch(view.get_map().shards[shard_id].epoch);
-    shard.set_input(reads.encode_ranges());
+    add_request_shard(requests.open_group(view.get_primary_peer(shard_id)), shard_id,
+                      view.get_map().shards[shard_id].epoch, /*prior_request_count=*/0,
+                      reads.encode_ranges());
   }
   TaskGroup calls(session.context.loop);
   for (auto& [peer, request] : requests.get_groups()) {

@@ -7,6 +7,7 @@
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
+#include "transaction/request_shards.h"
 
 namespace tessera {
 namespace {
@@ -121,7 +122,8 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
   // A lock group outlives its other members.
   const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1 ||
                                  (session_.lock_group && session_.lock_group->members.size() > 1);
-  std::ranges::sort(shards, {}, &ShardInput::shard_id);
+  if (!std::ranges::is_sorted(shards, {}, &ShardInput::shard_id))
+    std::ranges::sort(shards, {}, &ShardInput::shard_id);
 
   PeerGroups<CallPointer> groups;
   for (ShardInput& input : shards) {
@@ -133,11 +135,8 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
                                .epoch = view.get_map().shards[input.shard_id].epoch};
     CallPointer& call = groups.open_group(*participant.peer);
     if (!call) call = std::make_shared<Call>(*participant.peer, this);
-    auto& shard = *call->request.add_shards();
-    shard.set_shard_id(input.shard_id);
-    shard.set_epoch(participant.epoch);
-    shard.set_prior_request_count(participant.request_count);
-    if (!input.data.empty()) shard.set_input(std::move(input.data));
+    add_request_shard(call->request, input.shard_id, participant.epoch, participant.request_count,
+                      std::move(input.data));
     if (request_.takes_locks) {
       ++participant.request_count;
       participant.last_command_id = std::max(participant.last_command_id, command_id_);
@@ -250,17 +249,17 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
   if (call.is_refused && request_.takes_locks &&
       transaction_number_ == session_.transaction_number) {
     auto& participants = session_.transaction.participants;
-    for (const auto& shard : call.request.shards()) {
-      if (--participants.at(shard.shard_id()).request_count == 0) {
-        participants.erase(shard.shard_id());
+    for (const ShardId shard_id : call.request.shard_ids()) {
+      if (--participants.at(shard_id).request_count == 0) {
+        participants.erase(shard_id);
       }
     }
   }
   // A rollback that fails leaves the shard to the rollback of an enclosing savepoint.
   if (is_rollback_ && result.status == RpcStatus::kOk &&
       transaction_number_ == session_.transaction_number) {
-    for (const auto& shard : call.request.shards()) {
-      session_.transaction.participants.at(shard.shard_id()).last_command_id = savepoint_id_ - 1;
+    for (const ShardId shard_id : call.request.shard_ids()) {
+      session_.transaction.participants.at(shard_id).last_command_id = savepoint_id_ - 1;
     }
   }
   if (request_.operation == ShardOperation::kWatchTransaction)
@@ -314,7 +313,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
     if (response.is_speculative()) {
-      session_.transaction.speculative_shard_ids.push_back(call->request.shards(0).shard_id());
+      session_.transaction.speculative_shard_ids.push_back(call->request.shard_ids(0));
     }
     for (const TransactionId id : response.predecessor_ids()) {
       auto& known_ids = session_.transaction.predecessor_ids;
@@ -345,11 +344,11 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
 }
 
 void RequestStream::record_failed_reads(const Call& call) {
-  for (const auto& shard : call.request.shards()) {
-    ReadSet& reads = session_.transaction.read_sets[shard.shard_id()];
-    reads.add_range(make_read_range(shard.shard_id(), request_.relation.relation_id, {}));
+  for (const ShardId shard_id : call.request.shard_ids()) {
+    ReadSet& reads = session_.transaction.read_sets[shard_id];
+    reads.add_range(make_read_range(shard_id, request_.relation.relation_id, {}));
     for (const RelationVersion& relation : request_.joined_relations) {
-      reads.add_range(make_read_range(shard.shard_id(), relation.relation_id, {}));
+      reads.add_range(make_read_range(shard_id, relation.relation_id, {}));
     }
   }
 }
@@ -360,23 +359,24 @@ bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
   if (status == RpcStatus::kRemoteError) return true;
   if (request_.takes_locks && !call.is_refused) return false;
   // Any other locking request to one of the shards depends on the unreachable primary.
-  return std::ranges::none_of(call.request.shards(), [&](const auto& shard) {
-    return session_.transaction.participants.contains(shard.shard_id());
+  return std::ranges::none_of(call.request.shard_ids(), [&](ShardId shard_id) {
+    return session_.transaction.participants.contains(shard_id);
   });
 }
 
 bool RequestStream::record_lost_read(const Call& call) {
   const ClusterMap& map = session_.context.cluster_view.get_map();
-  for (const auto& shard : call.request.shards()) {
-    if (map.shards[shard.shard_id()].epoch == shard.epoch()) continue;
-    if (std::ranges::count(failed_shard_ids_, shard.shard_id()) > 0) return true;
-    failed_shard_ids_.push_back(shard.shard_id());
+  for (int index = 0; index < call.request.shard_ids_size(); ++index) {
+    const ShardId shard_id = call.request.shard_ids(index);
+    if (map.shards[shard_id].epoch == call.request.epochs(index)) continue;
+    if (std::ranges::count(failed_shard_ids_, shard_id) > 0) return true;
+    failed_shard_ids_.push_back(shard_id);
   }
   return false;
 }
 
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
-  const ShardId first_shard_id = call.request.shards(0).shard_id();
+  const ShardId first_shard_id = call.request.shard_ids(0);
   if (call.request.run_program().commits() && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
@@ -402,8 +402,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw make_unreachable_error(first_shard_id, error);
   }
   std::vector<ShardInput> shards;
-  for (auto& shard : *call.request.mutable_shards()) {
-    shards.push_back({shard.shard_id(), std::move(*shard.mutable_input())});
+  for (const ShardId shard_id : call.request.shard_ids()) {
+    shards.push_back({shard_id, std::string(get_shard_input(call.request, shards.size()))});
   }
   send_calls(std::move(shards));
 }

@@ -8,7 +8,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
       : shards_(shards), replica_(replica), state_(shards.environment_, shard_id) {}
   StateMachine(const StateMachine&) = delete;
   StateMachine& operator=(const StateMachine&) = delete;
-  ~StateMachine() override { shards_.primaries_.erase(state_.get_shard_id()); }
+  ~StateMachine() override { shards_.set_primary(state_.get_shard_id(), nullptr); }
 
   void apply_entry(LogIndex index, Epoch /*epoch*/, std::string_view payload) override {
     state_.apply_entry(payload);
@@ -30,14 +30,14 @@ class ShardSet::StateMachine final : public ShardStateMachine {
 
   void start_primary(Epoch epoch) override {
     primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
-    shards_.primaries_[state_.get_shard_id()] = primary_;
+    shards_.set_primary(state_.get_shard_id(), primary_);
     shards_.environment_.store.pace_cache_fills();
     primary_->get_spill_merger().release_inherited_spills();
     if (!state_.get_prepared_transactions().empty()) shards_.recovery_queue_.notify_all();
   }
 
   void stop_primary() override {
-    shards_.primaries_.erase(state_.get_shard_id());
+    shards_.set_primary(state_.get_shard_id(), nullptr);
     std::erase_if(stopped_primaries_, [](const auto& primary) { return primary.expired(); });
     stopped_primaries_.push_back(primary_);
     std::exchange(primary_, nullptr)->stop_primary();
@@ -81,6 +81,22 @@ class ShardSet::StateMachine final : public ShardStateMachine {
 std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_id,
                                                                   Replica& replica) {
   return std::make_unique<StateMachine>(*this, shard_id, replica);
+}
+
+void ShardSet::set_primary(ShardId shard_id, std::shared_ptr<ShardParticipant> primary) {
+  if (primary) {
+    primaries_[shard_id] = std::move(primary);
+  } else {
+    primaries_.erase(shard_id);
+  }
+  ++environment_.shard_generation;
+  primary_table_.reset();
+}
+
+std::shared_ptr<PrimaryTable> ShardSet::get_primary_table() {
+  if (!primary_table_ || !primary_table_->is_current())
+    primary_table_ = std::make_shared<PrimaryTable>(environment_, primaries_);
+  return primary_table_;
 }
 
 std::shared_ptr<ShardParticipant> ShardSet::find_primary(ShardId shard_id) const {

@@ -1,17 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <memory>
 
-#include "transaction/participant/commit/shard_participant.h"
+#include "transaction/participant/primary_table.h"
 
 namespace tessera {
 
 // The shard replicas of one worker event loop, as replication creates, promotes and removes them.
 class ShardSet {
  public:
-  using Primaries = absl::btree_map<ShardId, std::shared_ptr<ShardParticipant>>;
+  using Primaries = PrimaryTable::Primaries;
 
   ShardSet(EventLoop& loop, MvccStore& store, HybridClock& clock)
       : environment_{.loop = loop, .store = store, .clock = clock} {}
@@ -23,6 +21,8 @@ class ShardSet {
   [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
   // Returns null unless this loop is the shard's primary.
   [[nodiscard]] std::shared_ptr<ShardParticipant> find_primary(ShardId shard_id) const;
+  // Returns a current table. It keeps its primaries alive, and so their rows after a move.
+  std::shared_ptr<PrimaryTable> get_primary_table();
   // Notified when prepared transactions have lost their coordinator's connection.
   WaitQueue& get_recovery_queue() { return recovery_queue_; }
   // The highest id block of any transaction that a replica has applied.
@@ -31,8 +31,12 @@ class ShardSet {
  private:
   class StateMachine;
 
+  // A null `primary` removes the shard.
+  void set_primary(ShardId shard_id, std::shared_ptr<ShardParticipant> primary);
+
   ShardEnvironment environment_;
   Primaries primaries_;
+  std::shared_ptr<PrimaryTable> primary_table_;
   WaitQueue recovery_queue_;
   uint64_t max_id_block_ = 0;
 };

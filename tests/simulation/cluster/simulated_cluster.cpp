@@ -90,6 +90,7 @@ void SimulatedCluster::add_worker() {
   options.node.zone = std::to_string(workers.size() % shape.zone_count);
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
+  if (shape.row_cache_budget) node.key_value_store.set_row_cache_budget(*shape.row_cache_budget);
   node.process.start_role([&node, options](SimulatedProcess& process) {
     auto role = std::make_shared<Worker>(process, node.key_value_store, options);
     node.role = role.get();

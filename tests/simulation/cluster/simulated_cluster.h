@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct ClusterShape {
   Duration decision_retention = 24h;
   size_t retained_entry_bytes = size_t{512} << 20;
   Duration replacement_delay = 5min;
+  // Of each worker. By default it is random, and often too small for a KeyDirectory.
+  std::optional<size_t> row_cache_budget;
   SpillOptions spill;
   SimulatorOptions simulator;
 };

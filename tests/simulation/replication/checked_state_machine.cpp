@@ -104,7 +104,11 @@ void CheckedStateMachine::defer_entry(std::string payload) {
 
 bool CheckedStateMachine::serve_read() {
   const Timestamp timestamp = clock_.generate_timestamp();
-  if (!replica_.has_lease(timestamp)) return false;
+  if (is_primary() && replica_.has_shared_lease(timestamp)) {
+    EXPECT_TRUE(replica_.has_lease(0)) << "the shared lease outlasts that of shard " << shard_id_;
+  } else if (!replica_.has_lease(timestamp)) {
+    return false;
+  }
   EXPECT_EQ(primary_epoch_, history_.started_epoch) << "a deposed primary has a lease";
   history_.served_timestamp = std::max(history_.served_timestamp, timestamp);
   return true;

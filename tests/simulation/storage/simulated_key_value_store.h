@@ -37,6 +37,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
     return is_overloaded_ || has_backlog_;
   }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
+  void set_row_cache_budget(size_t byte_count) { row_cache_budget_ = byte_count; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }

@@ -29,6 +29,7 @@ class ModelChecker {
       check_row(table_id, table);
     } else if (selector < 75) {
       check_scan(table_id, table, generate_range());
+      check_shard_search(table_id, table, generate_range());
     } else if (selector < 80) {
       check_records(shard_id, generate_range());
     } else if (selector < 87) {
@@ -164,6 +165,19 @@ class ModelChecker {
       if (range.contains_key(key) && version.value) expected.emplace_back(key, *version.value);
     }
     RC_ASSERT(fixture_.scan_rows(table_id, range, snapshot, 1 + random_() % 20) == expected);
+  }
+  void check_shard_search(TableShard table_id, const Table& table, const KeyRange& range) {
+    MvccStore& store = fixture_.get_store();
+    for (size_t count = random_() % 16; count > 0; --count)
+      fixture_.run_task(store.record_empty_read(table_id));
+    const Timestamp snapshot = random_() % 2 == 0 ? clock_ : generate_snapshot();
+    const ShardMatches matches =
+        store.search_shards({table_id.relation_id, {&range, 1}, random_() % 2 == 0, random_() % 20},
+                            {&table_id.shard_id, 1}, snapshot);
+    if (!matches.is_complete || !matches.indexes.empty()) return;
+    for (const auto& [key, versions] : table.rows) {
+      RC_ASSERT(!range.contains_key(key) || !get_visible_version(versions, snapshot).value);
+    }
   }
   void check_records(ShardId shard_id, const KeyRange& range) {
     for (const RecordSpace space : {RecordSpace::kShardState, RecordSpace::kReplicaState}) {

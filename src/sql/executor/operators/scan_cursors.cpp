@@ -1,6 +1,7 @@
 #include "sql/executor/operators/scan_cursors.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "sql/executor/computation_step.h"
@@ -20,6 +21,9 @@ constexpr uint64_t kMaxTrackedKeyCount = 16384;
 // of those costs at least as much as scanning kScannedRowsPerEmptyBatch rows.
 constexpr size_t kMinEmptyBatchCount = 8;
 constexpr size_t kScannedRowsPerEmptyBatch = 512;
+// With more keys than this for each shard, nearly all shards have one.
+constexpr size_t kMaxSearchedKeysPerShard = 2;
+constexpr size_t kMaxSearchedRangeCount = 1024;
 
 // Without the key set of a join, reading the table is faster than reading all of an index.
 bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
@@ -214,25 +218,70 @@ std::unique_ptr<RowCursor> ScanCursors::open_shard_cursor(size_t shard_index) {
   return open_range_cursor(shard_index);
 }
 
+RelationId ScanCursors::get_read_relation_id() const {
+  return reads_index_ ? scan_.index->index.descriptor.id : scan_.relation->id;
+}
+
+std::optional<size_t> ScanCursors::take_next_shard() {
+  while (next_position_ == shard_order_.size() && !is_order_complete_) extend_shard_order();
+  if (next_position_ == shard_order_.size()) return std::nullopt;
+  return shard_order_[next_position_++];
+}
+
+// A scan with a row limit starts with the shards that have the first keys. Their rows then bound
+// the ranges of the second search.
+void ScanCursors::extend_shard_order() {
+  const size_t shard_count = context_.access->get_shards().size();
+  is_order_complete_ = true;
+  if (shard_count == 1) return shard_order_.push_back(0);
+  const size_t max_key_count = kMaxSearchedKeysPerShard * shard_count;
+  const bool needs_first_keys =
+      shard_order_.empty() && scan_.is_ordered && shard_row_limit_ < max_key_count;
+  ShardMatches matches;
+  if (!scan_.reads_input_keys && scan_.input_use == ScanNode::InputUse::kNone &&
+      !key_ranges_.has_range_shards() &&
+      key_ranges_.get_ranges().size() <= kMaxSearchedRangeCount) {
+    std::vector<KeyRange> ranges(key_ranges_.get_ranges().begin(), key_ranges_.get_ranges().end());
+    apply_row_limit(ranges);
+    matches = context_.access->search_shards({get_read_relation_id(), ranges, scan_.is_backward,
+                                              needs_first_keys ? shard_row_limit_ : max_key_count});
+  }
+  if (matches.is_complete) {
+    std::ranges::sort(matches.indexes);
+  } else if (needs_first_keys && !matches.indexes.empty()) {
+    is_order_complete_ = false;
+  } else {
+    matches.indexes.resize(shard_count);
+    std::iota(matches.indexes.begin(), matches.indexes.end(), 0);
+  }
+  std::vector<bool> is_listed(shard_count);
+  for (const size_t index : shard_order_) is_listed[index] = true;
+  for (const size_t index : matches.indexes) {
+    if (!is_listed[index]) shard_order_.push_back(index);
+    is_listed[index] = true;
+  }
+}
+
+void ScanCursors::apply_row_limit(std::vector<KeyRange>& ranges) const {
+  if (first_keys_.size() != shard_row_limit_) return;
+  const std::string& bound = first_keys_.top();
+  for (KeyRange& range : ranges) {
+    if (range.is_single_key || !range.contains_key(bound)) continue;
+    (scan_.is_backward ? range.start : range.end) = bound;
+  }
+  std::erase_if(ranges, [&](const KeyRange& range) {
+    return scan_.is_backward ? range.start < bound : range.start >= bound;
+  });
+}
+
 std::unique_ptr<RowCursor> ScanCursors::open_range_cursor(size_t shard_index) {
   std::vector<KeyRange> ranges = take_ranges(shard_index);
-  if (first_keys_.size() == shard_row_limit_) {
-    const std::string& bound = first_keys_.top();
-    for (KeyRange& range : ranges) {
-      if (range.is_single_key || !range.contains_key(bound)) continue;
-      (scan_.is_backward ? range.start : range.end) = bound;
-    }
-    std::erase_if(ranges, [&](const KeyRange& range) {
-      return scan_.is_backward ? range.start < bound : range.start >= bound;
-    });
-  }
+  apply_row_limit(ranges);
   if (ranges.empty()) return nullptr;
   ShardAccess& access = *context_.access;
   const ShardId shard_id = access.get_shards()[shard_index];
-  const RelationId table_id = scan_.relation->id;
-  auto cursor = open_directed_cursor(access, shard_id,
-                                     reads_index_ ? scan_.index->index.descriptor.id : table_id,
-                                     std::move(ranges), scan_.is_backward);
+  auto cursor = open_directed_cursor(access, shard_id, get_read_relation_id(), std::move(ranges),
+                                     scan_.is_backward);
   if (!reads_index_) return cursor;
   return std::make_unique<IndexCursor>(scan_, shard_id, std::move(cursor), context_);
 }

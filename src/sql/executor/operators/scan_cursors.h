@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <queue>
 #include <string>
 #include <string_view>
@@ -19,7 +20,14 @@ class ScanCursors {
 
   // The most rows that the scan may output for one shard.
   [[nodiscard]] uint64_t get_shard_row_limit() const { return shard_row_limit_; }
-  // `shard_index` is in ShardAccess::get_shards. Returns null if the shard has no row for the scan.
+  // Returns the index in ShardAccess::get_shards of the next shard to read, or nothing at the end.
+  // It omits shards that are known to have no row for the scan. Call it on the event loop.
+  std::optional<size_t> take_next_shard();
+  // False implies that take_next_shard returns nothing.
+  [[nodiscard]] bool has_more_shards() const {
+    return !is_order_complete_ || next_position_ < shard_order_.size();
+  }
+  // Returns null if the shard has no row for the scan.
   std::unique_ptr<RowCursor> open_shard_cursor(size_t shard_index);
   // Call it for each row that a scan with ScanNode::shard_row_limit outputs. Once it has output
   // that many, later cursors skip the rows that all of those precede.
@@ -34,6 +42,10 @@ class ScanCursors {
     bool is_backward;
   };
 
+  [[nodiscard]] RelationId get_read_relation_id() const;
+  void extend_shard_order();
+  // Removes the keys that follow all of `first_keys_`, once there are enough of those.
+  void apply_row_limit(std::vector<KeyRange>& ranges) const;
   std::vector<KeyRange> take_ranges(size_t shard_index);
   std::unique_ptr<RowCursor> open_range_cursor(size_t shard_index);
 
@@ -44,6 +56,10 @@ class ScanCursors {
   uint64_t shard_row_limit_;
   // The keys or index entries of the first output rows in the scan's order, the last on top.
   std::priority_queue<std::string, std::vector<std::string>, ScanOrder> first_keys_;
+  // The results of take_next_shard, as far as they are known.
+  absl::InlinedVector<size_t, 1> shard_order_;
+  size_t next_position_ = 0;
+  bool is_order_complete_ = false;
   // Cleared by the first shard that is too large to read instead of its index.
   bool has_small_shards_ = true;
 };

@@ -35,7 +35,7 @@ class ScanOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (!cursors_) co_await ComputationStep(context_, [&] { cursors_.emplace(node_, context_); });
-    if (next_shard_index_ > 0) {
+    if (std::exchange(has_started_, true)) {
       batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
       co_await context_.yield_if_needed();
     }
@@ -61,7 +61,7 @@ class ScanOperator final : public Operator {
       next_index_ = stored_rows_.get_row_count();
     }
     co_return next_index_ < stored_rows_.get_row_count() || cursor_ || !input_keys_.empty() ||
-        next_shard_index_ < shards_.size();
+        cursors_->has_more_shards();
   }
 
  private:
@@ -80,14 +80,14 @@ class ScanOperator final : public Operator {
         }
         break;
       }
-      if (next_shard_index_ == shards_.size()) return false;
-      shard_id_ = shards_[next_shard_index_];
+      const std::optional<size_t> shard_index = cursors_->take_next_shard();
+      if (!shard_index) return false;
+      shard_id_ = shards_[*shard_index];
       if (node_.reads_input_keys) {
-        input_keys_ = context_.inputs[next_shard_index_];
+        input_keys_ = context_.inputs[*shard_index];
       } else {
-        cursor_ = cursors_->open_shard_cursor(next_shard_index_);
+        cursor_ = cursors_->open_shard_cursor(*shard_index);
       }
-      ++next_shard_index_;
     }
     remaining_row_count_ = cursors_->get_shard_row_limit();
     if (node_.shard_row_limit) fetch_row_count_ = 0;
@@ -123,7 +123,7 @@ class ScanOperator final : public Operator {
   boost::optional<ScanCursors> cursors_;
   // The rows that the current cursor may still output.
   uint64_t remaining_row_count_ = 0;
-  size_t next_shard_index_ = 0;
+  bool has_started_ = false;
   ShardId shard_id_ = 0;
   // For ScanNode::reads_input_keys: the current shard's remaining input.
   std::string_view input_keys_;

@@ -7,7 +7,7 @@ namespace tessera {
 Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
   const RequestTarget& target = context.get_targets().front();
   target.transaction->locks.group_id = context.request.locking().lock_group_id();
-  const std::string_view input = context.request.shards(0).input();
+  const std::string_view input = get_shard_input(context.request, 0);
   if (input.size() < 2 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
     throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
   }
@@ -22,8 +22,7 @@ void inherit_advisory_locks(RequestContext& context) {
     context.check_target(target);
     ShardTransaction& new_holder = *target.transaction;
     new_holder.locks.group_id = context.request.locking().lock_group_id();
-    for (std::string_view input = context.request.shards(static_cast<int>(index)).input();
-         !input.empty();) {
+    for (std::string_view input = get_shard_input(context.request, index); !input.empty();) {
       const auto holder_id = static_cast<TransactionId>(decode_value(input).get_integer());
       const ShardTransactionPointer holder =
           target.primary->get_locks().find_transaction(holder_id);

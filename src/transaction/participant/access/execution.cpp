@@ -12,6 +12,7 @@ Task<> Execution::open_relation() {
   // A given snapshot can be too old to wait for them, and would still see the transaction's writes.
   if (context_.get_snapshot() != 0) co_await provisional_.confirm_provisional_versions();
   for (const RequestTarget& target : context_.get_targets()) {
+    if (target.is_stable) continue;
     context_.check_target(target);
     if (!context_.request.predecessor_ids().empty())
       co_await provisional_.wait_for_preparations(target);

@@ -39,6 +39,9 @@ class Execution final : public ShardAccess {
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override {
     return reader_.fix_snapshot(shard_id, relation_id);
   }
+  ShardMatches search_shards(const ShardSearch& search) override {
+    return reader_.search_shards(search);
+  }
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            LockPolicy policy) override {

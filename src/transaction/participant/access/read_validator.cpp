@@ -104,8 +104,7 @@ void ReadValidator::report_reads(proto::ExecuteResponse& response) {
 Task<> ReadValidator::validate_reads() {
   for (size_t index = 0; index < context_.get_targets().size(); ++index) {
     const RequestTarget& target = context_.get_targets()[index];
-    co_await protect_reads(
-        target, decode_read_ranges(context_.request.shards(static_cast<int>(index)).input()));
+    co_await protect_reads(target, decode_read_ranges(get_shard_input(context_.request, index)));
     co_await compare_reads(target, target.transaction->reads.ranges);
   }
 }
@@ -117,7 +116,7 @@ Task<> ReadValidator::check_reads() {
     // The newest versions need the primary.
     target.is_stable = false;
     context_.check_target(target);
-    const auto reads = decode_read_ranges(context_.request.shards(static_cast<int>(index)).input());
+    const auto reads = decode_read_ranges(get_shard_input(context_.request, index));
     for (const auto& [relation_id, ranges] : reads) {
       co_await context_.wait_until_ended(
           target, target.primary->find_undecided_writers(relation_id, ranges, kMaxTimestamp,

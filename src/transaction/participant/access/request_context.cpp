@@ -21,19 +21,20 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
     : environment(shard_environment),
       request(execute_request),
       targets_(std::move(targets)),
+      shard_generation_(environment.shard_generation),
       snapshot_(request.snapshot()),
       commit_wait_timeout_(request.locking().lock_timeout_nanoseconds()),
       time_slice_(environment.loop,
                   request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
-  for (const auto& shard : request.shards()) shard_ids_.push_back(shard.shard_id());
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
 }
 
 RequestTarget& RequestContext::get_target(ShardId shard_id) {
-  const auto found = std::ranges::lower_bound(shard_ids_, shard_id);
-  TESSERA_CHECK(found != shard_ids_.end() && *found == shard_id, "shard {} is not in the request",
+  const std::span<const ShardId> shard_ids = get_shard_ids();
+  const auto found = std::ranges::lower_bound(shard_ids, shard_id);
+  TESSERA_CHECK(found != shard_ids.end() && *found == shard_id, "shard {} is not in the request",
                 shard_id);
-  return targets_[found - shard_ids_.begin()];
+  return targets_[found - shard_ids.begin()];
 }
 
 void RequestContext::cancel_execution() {

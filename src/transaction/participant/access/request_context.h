@@ -7,6 +7,7 @@
 
 #include "sql/plan/shard_access.h"
 #include "transaction/participant/commit/shard_participant.h"
+#include "transaction/request_shards.h"
 #include "transaction/time_slice.h"
 
 namespace tessera {
@@ -19,6 +20,11 @@ struct RequestTarget {
   // Only without `transaction`: the lease has covered the snapshot, and the store has every
   // version at or below it that this request reads. The primary is no longer needed.
   bool is_stable = false;
+  // Only for a read of several shards: there is neither `transaction` nor a spill, so once the
+  // target is stable, the store has all of its rows.
+  bool has_only_stored_rows = false;
+  // Such a read counts toward the shard's load only if it opens a cursor there.
+  bool is_load_counted = true;
 };
 using RequestTargets = absl::InlinedVector<RequestTarget, 1>;
 
@@ -31,8 +37,14 @@ class RequestContext {
                  RequestTargets targets);
 
   RequestTargets& get_targets() { return targets_; }
-  [[nodiscard]] std::span<const ShardId> get_shard_ids() const { return shard_ids_; }
+  [[nodiscard]] std::span<const ShardId> get_shard_ids() const {
+    return {request.shard_ids().data(), targets_.size()};
+  }
   RequestTarget& get_target(ShardId shard_id);
+  // Whether ShardEnvironment::shard_generation has changed since the request arrived.
+  [[nodiscard]] bool have_shards_changed() const {
+    return shard_generation_ != environment.shard_generation;
+  }
 
   // Returns 0 until a snapshot has been given or taken.
   [[nodiscard]] Timestamp get_snapshot() const { return snapshot_; }
@@ -82,7 +94,7 @@ class RequestContext {
 
  private:
   RequestTargets targets_;
-  absl::InlinedVector<ShardId, 1> shard_ids_;
+  uint64_t shard_generation_;
   Timestamp snapshot_;
   // 0 is no timeout.
   Duration commit_wait_timeout_;

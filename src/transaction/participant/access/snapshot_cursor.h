@@ -37,6 +37,7 @@ class SnapshotCursor final : public RowCursor {
   std::vector<KeyRange> ranges_;
   size_t range_index_ = 0;
   bool is_stable_ = false;
+  bool has_found_row_ = false;
 };
 
 }  // namespace tessera

@@ -8,8 +8,27 @@ namespace tessera {
 
 std::unique_ptr<RowCursor> SnapshotReader::open_cursor(ShardId shard_id, RelationId relation_id,
                                                        std::vector<KeyRange> ranges) {
-  return std::make_unique<SnapshotCursor>(*this, context_.get_target(shard_id), relation_id,
-                                          std::move(ranges));
+  RequestTarget& target = context_.get_target(shard_id);
+  if (!std::exchange(target.is_load_counted, true))
+    target.primary->load.count_request(/*takes_locks=*/false);
+  return std::make_unique<SnapshotCursor>(*this, target, relation_id, std::move(ranges));
+}
+
+// A SERIALIZABLE transaction must record the ranges of every shard, which its cursors do. A shard
+// that has stopped can have its rows outside the store.
+ShardMatches SnapshotReader::search_shards(const ShardSearch& search) {
+  const RequestTargets& targets = context_.get_targets();
+  if (context_.request.reports_reads() || context_.have_shards_changed() ||
+      std::ranges::none_of(targets, &RequestTarget::has_only_stored_rows)) {
+    return {};
+  }
+  ShardMatches matches = context_.environment.store.search_shards(search, context_.get_shard_ids(),
+                                                                  context_.get_snapshot());
+  for (size_t index = 0; index < targets.size() && matches.is_complete; ++index) {
+    if (!targets[index].has_only_stored_rows || !targets[index].is_stable)
+      matches.indexes.push_back(index);
+  }
+  return matches;
 }
 
 // A cursor waits only for the prepared writers of its own ranges before it takes the snapshot. A
@@ -39,7 +58,7 @@ Task<> SnapshotReader::stabilize_targets() {
   for (const auto& relation : context_.request.joined_relations())
     relation_ids.push_back(relation.id());
   for (RequestTarget& target : context_.get_targets()) {
-    if (target.transaction) continue;
+    if (target.transaction || target.is_stable) continue;
     context_.check_target(target);
     auto undecided = target.primary->get_locks().find_undecided_in_relations(relation_ids);
     std::erase_if(undecided, [&](const auto& other) {

@@ -20,6 +20,7 @@ class SnapshotReader {
   std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                          std::vector<KeyRange> ranges);
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id);
+  ShardMatches search_shards(const ShardSearch& search);
   void ignore_pending_increments();
   // Stabilizes all targets of a read before it starts, because it can reach one after that has
   // moved.

@@ -22,7 +22,7 @@ Task<std::string> take_changed_keys(RequestContext& context) {
     throw SqlError(SqlState::kProtocolViolation, "changes of relation {} are not tracked",
                    table_id);
   }
-  co_return tracker->second.take_keys(context.request.shards(0).input(), context.get_snapshot());
+  co_return tracker->second.take_keys(get_shard_input(context.request, 0), context.get_snapshot());
 }
 
 }  // namespace tessera

@@ -81,6 +81,9 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
       replica_(replica),
       shard_id_(state.get_shard_id()),
       epoch_(epoch) {
+  if (shard_id_ >= environment.undecided_counts.size())
+    environment.undecided_counts.resize(shard_id_ + 1);
+  environment.undecided_counts[shard_id_] = 0;
   key_changes_.mark_incomplete(state.get_key_change_timestamp());
   // In log order, so that each transaction follows its predecessors.
   absl::btree_multimap<Timestamp, TransactionId> ids;
@@ -94,6 +97,7 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
 void ShardParticipant::restore_prepared(TransactionId id,
                                         const ShardState::PreparedTransaction& prepared) {
   ShardTransaction& transaction = *locks_.add_transaction(id, /*connection_id=*/0);
+  count_undecided(transaction);
   transaction.commit.restore_prepared(prepared.prepare_timestamp, prepared.write_sets.size(),
                                       environment_.loop.get_time());
   transaction.writes.record_write(0);
@@ -130,6 +134,10 @@ void ShardParticipant::restore_prepared(TransactionId id,
           {.relation_id = lock.relation_id(), .lock = &relation_lock});
     }
   }
+}
+
+void ShardParticipant::count_undecided(const ShardTransaction& transaction) {
+  if (transaction.commit.is_active()) ++environment_.undecided_counts[shard_id_];
 }
 
 void ShardParticipant::stop_primary() {
@@ -260,6 +268,7 @@ void ShardParticipant::check_commit_barrier(ShardTransaction& transaction) {
 // primary, which takes it for prepared, learns that it aborted.
 Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
                                               const proto::CommitVote* vote) {
+  count_undecided(transaction);
   transaction.commit.start_preparing();
   transaction.progress.notify_all();
   Timestamp timestamp = 0;
@@ -308,6 +317,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   check_commit_barrier(*transaction);
 
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
+  count_undecided(*transaction);
   transaction->commit.start_committing(commit_timestamp);
   if (!is_chunked) {
     record_commit(*transaction, commit_timestamp);
@@ -419,6 +429,7 @@ void ShardParticipant::disconnect_transaction(ShardTransaction& transaction) {
 
 void ShardParticipant::end_transaction(ShardTransaction& transaction,
                                        std::optional<TransactionOutcome> outcome) {
+  if (transaction.commit.is_undecided()) --environment_.undecided_counts[shard_id_];
   if (outcome) {
     transaction.commit.end_with_outcome(*outcome);
   } else {

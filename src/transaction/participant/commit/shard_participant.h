@@ -106,6 +106,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
 
   // True if nothing that has been read so far, at `timestamp` or below, can be outdated.
   bool has_lease(Timestamp timestamp) { return !is_stopped_ && replica_.has_lease(timestamp); }
+  // True only if has_lease is true for every primary of this loop. Requires that it has not
+  // stopped.
+  bool has_shared_lease(Timestamp timestamp) { return replica_.has_shared_lease(timestamp); }
   // Waits for has_lease. Throws 40001 if the primary stops first.
   Task<> wait_for_lease(Timestamp timestamp);
 
@@ -148,6 +151,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   static constexpr Duration kLeasePollInterval = 1ms;
 
   void restore_prepared(TransactionId id, const ShardState::PreparedTransaction& prepared);
+  // Call it before each transition that can end the phase kActive, other than to kEnded.
+  void count_undecided(const ShardTransaction& transaction);
   // Throws 40001 unless the transaction is open here and has no running request.
   ShardTransactionPointer get_idle_transaction(TransactionId id);
   // Like get_idle_transaction, once the transaction can be logged.

@@ -54,12 +54,15 @@ void ShardState::apply_entry(std::string_view payload) {
     case proto::ShardEntry::SPILL:
       environment_.clock.observe_timestamp(entry.timestamp());
       spills_.add_rows(entry);
+      ++environment_.shard_generation;
       break;
     case proto::ShardEntry::MERGE_SPILL:
       spills_.merge_rows(entry.spill());
+      ++environment_.shard_generation;
       break;
     case proto::ShardEntry::DROP_SPILL:
       spills_.drop_spill(entry.spill().spill_id());
+      ++environment_.shard_generation;
       break;
     default:
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
@@ -167,6 +170,7 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
   }
   for (const proto::RelationLock& lock : write_set.relations()) {
     if (!lock.has_new_version()) continue;
+    ++environment_.shard_generation;
     unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());

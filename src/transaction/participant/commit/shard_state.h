@@ -41,6 +41,10 @@ struct ShardEnvironment {
   // The spills that are being merged in the background.
   size_t merge_count = 0;
   WaitQueue merge_finished;
+  // Increases when a primary starts or stops, and when a shard's relations or spills change.
+  uint64_t shard_generation = 0;
+  // Indexed by ShardId: the number of undecided transactions on its primary.
+  std::vector<uint32_t> undecided_counts;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation

@@ -111,8 +111,8 @@ bool SpeculativeWriter::try_add_increment(const RequestTarget& target, RowTable:
 Task<> SpeculativeWriter::withdraw_increments() {
   const RequestTarget* first_target = nullptr;
   RowTable::iterator first_row;
-  for (const auto& shard : context_.request.shards()) {
-    const RequestTarget& target = context_.get_target(shard.shard_id());
+  for (size_t index = 0; index < context_.get_targets().size(); ++index) {
+    const RequestTarget& target = context_.get_targets()[index];
     context_.check_target(target);
     absl::btree_map<uint32_t, RowTable::iterator> rows_by_command;
     for (const auto row : target.transaction->locks.rows) {
@@ -122,7 +122,7 @@ Task<> SpeculativeWriter::withdraw_increments() {
       }
     }
     for (const auto& [command_id, row] : rows_by_command) {
-      if (first_target == nullptr && !shard.input().empty()) {
+      if (first_target == nullptr && !get_shard_input(context_.request, index).empty()) {
         first_target = &target;
         first_row = row;
       } else {

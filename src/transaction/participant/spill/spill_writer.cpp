@@ -86,6 +86,8 @@ bool SpillWriter::is_spill_due(const RequestTarget& target) const {
 }
 
 bool SpillWriter::should_spill() const {
+  if (!context_.request.has_locking() && context_.request.prior_request_counts().empty())
+    return false;
   return std::ranges::any_of(context_.get_targets(), [this](const RequestTarget& target) {
     return target.transaction && (target.transaction->spill_gate.is_closed || is_spill_due(target));
   });

@@ -1,0 +1,104 @@
+#include "worker/request_admission.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+RequestTarget find_target(ShardSet& shards, const proto::ExecuteRequest& request, int index) {
+  const ShardId shard_id = request.shard_ids(index);
+  const uint32_t prior_request_count = get_prior_request_count(request, index);
+  auto primary = shards.find_primary(shard_id);
+  if (!primary || primary->get_epoch() != request.epochs(index)) {
+    if (prior_request_count > 0 && !request.is_pipelined()) throw make_unavailable_error(shard_id);
+    throw SqlError(SqlState::kNotPrimary, "shard {} has no primary of epoch {} here", shard_id,
+                   request.epochs(index));
+  }
+  auto transaction = primary->get_locks().find_transaction(request.transaction_id());
+  const uint32_t accepted_count = transaction ? transaction->requests.accepted_count : 0;
+  if (request.is_pipelined() && prior_request_count > accepted_count) {
+    throw SqlError(SqlState::kNotPrimary, "shard {} has refused an earlier request", shard_id);
+  }
+  if (prior_request_count != accepted_count || (transaction && !transaction->commit.is_active())) {
+    throw make_unavailable_error(shard_id);
+  }
+  if (primary->is_draining() && request.has_locking() && !transaction) {
+    throw make_draining_error(shard_id);
+  }
+  return {std::move(primary), std::move(transaction)};
+}
+
+// A predecessor can still prepare below the snapshot.
+bool is_multi_shard_read(const proto::ExecuteRequest& request) {
+  return request.shard_ids_size() > 1 && request.has_run_program() && !request.has_locking() &&
+         request.snapshot() != 0 && request.predecessor_ids().empty();
+}
+
+// A shard without undecided transactions is stable at once if the checks of
+// Execution::open_relation hold for all primaries of the loop.
+RequestTargets find_read_targets(ShardSet& shards, const proto::ExecuteRequest& request) {
+  const std::shared_ptr<PrimaryTable> table = shards.get_primary_table();
+  const Timestamp snapshot = request.snapshot();
+  const bool are_all_readable =
+      table->has_relation({request.relation_id(), request.relation_version()}, snapshot) &&
+      std::ranges::all_of(request.joined_relations(),
+                          [&](const auto& relation) {
+                            return table->has_relation({relation.id(), relation.version()},
+                                                       snapshot);
+                          }) &&
+      table->has_leases(snapshot);
+  // One reference count then serves all targets, but retains the other primaries too.
+  const bool shares_table =
+      std::cmp_greater(2 * request.shard_ids_size(), table->get_primary_count());
+  const std::vector<uint32_t>& undecided_counts = shards.get_environment().undecided_counts;
+  RequestTargets targets;
+  targets.reserve(request.shard_ids_size());
+  for (int index = 0; index < request.shard_ids_size(); ++index) {
+    const ShardId shard_id = request.shard_ids(index);
+    const PrimaryTable::Entry* entry = table->find_entry(shard_id);
+    if (entry == nullptr || entry->epoch != request.epochs(index) ||
+        get_prior_request_count(request, index) > 0) {
+      targets.push_back(find_target(shards, request, index));
+      continue;
+    }
+    targets.push_back(
+        {.primary = shares_table ? std::shared_ptr<ShardParticipant>(table, entry->primary.get())
+                                 : entry->primary,
+         .is_stable = are_all_readable && undecided_counts[shard_id] == 0,
+         .has_only_stored_rows = !entry->has_spills,
+         .is_load_counted = false});
+  }
+  return targets;
+}
+
+}  // namespace
+
+RequestTargets admit_request(ShardSet& shards, const proto::ExecuteRequest& request,
+                             ConnectionId connection_id) {
+  if (request.shard_ids().empty() || request.epochs_size() != request.shard_ids_size()) {
+    throw SqlError(SqlState::kInternalError, "ExecuteRequest has {} shard_ids and {} epochs",
+                   request.shard_ids_size(), request.epochs_size());
+  }
+  if (request.has_roll_back() && request.locking().savepoint_id() == 0) {
+    throw SqlError(SqlState::kProtocolViolation, "a rollback names no savepoint");
+  }
+  if (is_multi_shard_read(request)) return find_read_targets(shards, request);
+  RequestTargets targets;
+  for (int index = 0; index < request.shard_ids_size(); ++index)
+    targets.push_back(find_target(shards, request, index));
+  for (RequestTarget& target : targets) {
+    target.primary->load.count_request(request.has_locking());
+    if (!request.has_locking()) continue;
+    ShardTransactionPointer& transaction = target.transaction;
+    if (!transaction) {
+      transaction =
+          target.primary->get_locks().add_transaction(request.transaction_id(), connection_id);
+      transaction->start_time = shards.get_environment().loop.get_time();
+    }
+    ++transaction->requests.accepted_count;
+    ++transaction->requests.running_count;
+  }
+  return targets;
+}
+
+}  // namespace tessera

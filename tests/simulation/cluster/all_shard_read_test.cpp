@@ -1,0 +1,193 @@
+// Reads of many shards check them together, and skip those without keys in their ranges.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+using Account = ScenarioCluster::Account;
+
+std::string make_lookup(int balance) {
+  return fmt::format("SELECT count(*) FROM accounts WHERE balance = {}", balance);
+}
+
+class AllShardRead : public testing::Test {
+ protected:
+  explicit AllShardRead(SpillOptions spill = {})
+      : cluster_({.spare_worker_count = 1,
+                  .shard_count = 32,
+                  .row_cache_budget = 1 << 20,
+                  .spill = spill}) {}
+
+  void SetUp() override {
+    ASSERT_EQ(run_writer("CREATE INDEX ON accounts (balance)"), "");
+    build_directories();
+  }
+  void TearDown() override {
+    cluster_.heal_cluster();
+    EXPECT_EQ(find_leaks(cluster_, cluster_.monitor), std::vector<std::string>());
+  }
+
+  void build_directories() {
+    for (int count = 0; count < 20; ++count) ASSERT_EQ(run_reader(make_lookup(-1)), "0");
+  }
+  std::string run_writer(const std::string& text) { return cluster_.run_query(writer_, text); }
+  std::string run_reader(const std::string& text) { return cluster_.run_query(reader_, text); }
+  // Returns the number of shards on which `query` opens cursors.
+  std::string count_visited_shards(const std::string& query, const std::string& expected_result) {
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(run_reader(query), expected_result);
+    // The rates of earlier reads decay.
+    cluster_.simulator.run_for(30s);
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(run_reader(query), expected_result);
+    return run_reader(
+        "SELECT count(*) FROM tessera_shards WHERE reads_per_second > 2 AND shard_id <> 0");
+  }
+  void move_shard(const Account& account, const SimulatedProcess& target) {
+    ASSERT_EQ(cluster_.run_with_retries(fmt::format("SELECT tessera_move_shard({}, '{}')",
+                                                    account.shard_id, target.get_name())),
+              "");
+  }
+
+  ScenarioCluster cluster_;
+  SqlClient& writer_ = open_client(cluster_, 0);
+  SqlClient& reader_ = open_client(cluster_, 1);
+  // Shard 0 also has the catalog.
+  const Account& home_ = *std::ranges::find_if(cluster_.accounts, &Account::shard_id);
+  const Account& remote_ = cluster_.find_remote_account(home_);
+};
+
+TEST_F(AllShardRead, LookupVisitsOnlyTheShardWithTheKey) {
+  ASSERT_EQ(run_writer(make_deposit(home_)), "");
+  EXPECT_EQ(count_visited_shards(make_lookup(1), "1"), "1");
+}
+
+TEST_F(AllShardRead, FirstRowsComeFromFewShards) {
+  ASSERT_EQ(run_writer("UPDATE accounts SET balance = id"), "");
+  const std::string query =
+      "SELECT sum(id) FROM (SELECT id FROM accounts ORDER BY balance {} LIMIT 2) AS first_rows";
+  // Each of the three workers finds its own first two rows.
+  EXPECT_LE(std::stoi(count_visited_shards(fmt::format(fmt::runtime(query), "DESC"), "125")), 6);
+  EXPECT_LE(std::stoi(count_visited_shards(fmt::format(fmt::runtime(query), "ASC"), "1")), 6);
+}
+
+TEST_F(AllShardRead, ShortRangeOfTheDistributionColumnNamesOnlyItsShards) {
+  const auto shard_count = std::make_shared<int>();
+  cluster_.tap.add_listener([shard_count](const TappedFrame& frame) {
+    if (const auto request = frame.parse_request<proto::ExecuteRequest>())
+      *shard_count += request->shard_ids_size();
+  });
+  EXPECT_EQ(run_reader("SELECT sum(id) FROM accounts WHERE id > 9 AND id <= 12"), "33");
+  EXPECT_LE(*shard_count, 3);
+  EXPECT_EQ(run_reader("SELECT sum(id) FROM accounts WHERE id >= 9 AND id < 12.5"), "42");
+  EXPECT_EQ(run_reader("SELECT count(*) FROM accounts WHERE id BETWEEN 9 AND 8"), "0");
+  EXPECT_EQ(run_reader("SELECT count(*) FROM accounts WHERE id BETWEEN -9223372036854775807 AND "
+                       "9223372036854775807"),
+            "64");
+}
+
+TEST_F(AllShardRead, OldSnapshotFindsADeletedKey) {
+  ASSERT_EQ(run_writer(make_deposit(home_)), "");
+  ASSERT_EQ(run_reader("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+  ASSERT_EQ(run_writer(make_deposit(home_)), "");
+  EXPECT_EQ(run_reader(make_lookup(1)), "1");
+  EXPECT_EQ(run_reader(make_lookup(2)), "0");
+  EXPECT_EQ(run_reader("COMMIT;" + make_lookup(2)), "1");
+}
+
+TEST_F(AllShardRead, TransactionFindsItsOwnWrites) {
+  ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(remote_)), "");
+  EXPECT_EQ(run_writer(make_lookup(1)), "2");
+  EXPECT_EQ(run_reader(make_lookup(1)), "0");
+  ASSERT_EQ(run_writer("ROLLBACK"), "");
+}
+
+// Trap 2.
+TEST_F(AllShardRead, FindsAnAcknowledgedCommitThatIsStillPrepared) {
+  ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(remote_)), "");
+  cluster_.tap.add_listener([this](const TappedFrame& frame) {
+    if (frame.is_request<proto::FinishRequest>() && &frame.target == remote_.primary)
+      cluster_.tap.stall_frame(500ms);
+  });
+  ASSERT_EQ(run_writer("COMMIT"), "");
+  EXPECT_EQ(run_reader(make_lookup(1)), "2");
+}
+
+// Trap 1.
+TEST_F(AllShardRead, NeverFindsPartOfACommit) {
+  for (int balance = 1; balance <= 100; ++balance) {
+    const auto reply = ScenarioCluster::start_query(
+        writer_, "BEGIN;" + make_deposit(home_) + make_deposit(remote_) + "COMMIT");
+    cluster_.simulator.run_for(balance * 20us);
+    while (!reply->has_value()) ASSERT_NE(run_reader(make_lookup(balance)), "1");
+    ASSERT_EQ(run_reader(make_lookup(balance)), "2");
+  }
+}
+
+// Trap 4. The reader's coordinator keeps the map in which the isolated worker is the primary.
+TEST_F(AllShardRead, DeposedPrimaryDoesNotReportAMissingKey) {
+  SimulatedProcess& coordinator = cluster_.coordinators[1].process;
+  for (SimulatedProcess* process : cluster_.list_processes()) {
+    if (process != home_.primary && process != &coordinator)
+      cluster_.simulator.partition_processes(*process, *home_.primary);
+  }
+  for (SimulatedProcess* controller : cluster_.controllers)
+    cluster_.simulator.partition_processes(*controller, coordinator);
+  std::string result;
+  for (int count = 0; count < 5; ++count) {
+    result = run_writer(make_deposit(home_));
+    if (result.empty()) break;
+  }
+  ASSERT_EQ(result, "");
+  EXPECT_NE(run_reader(make_lookup(1)), "0");
+  cluster_.heal_cluster();
+  EXPECT_EQ(cluster_.run_with_retries(make_lookup(1)), "1");
+}
+
+// Trap 9.
+TEST_F(AllShardRead, FindsAKeyThatWasWrittenWhileTheShardWasElsewhere) {
+  move_shard(home_, cluster_.workers[3].process);
+  cluster_.simulator.run_for(5s);
+  ASSERT_EQ(cluster_.run_with_retries(make_deposit(home_)), "");
+  move_shard(home_, *home_.primary);
+  EXPECT_EQ(cluster_.run_with_retries(make_lookup(1)), "1");
+}
+
+TEST_F(AllShardRead, StalePlanIsRejectedAlthoughNoShardHasTheKey) {
+  const std::string query = "SELECT count(*) FROM accounts WHERE balance = -1 AND note = ''";
+  ASSERT_EQ(run_reader(query), "0");
+  // The reader's coordinator learns of the change only from the shards.
+  for (SimulatedProcess* controller : cluster_.controllers)
+    cluster_.simulator.partition_processes(*controller, cluster_.coordinators[1].process);
+  ASSERT_EQ(run_writer("ALTER TABLE accounts DROP COLUMN note"), "");
+  cluster_.simulator.run_for(10ms);
+  EXPECT_EQ(run_reader(query), "error 42703");
+}
+
+TEST_F(AllShardRead, SerializableLookupConflictsWithAWriteToAShardWithoutTheKey) {
+  const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
+  ASSERT_EQ(run_reader(begin + make_lookup(1)), "0");
+  ASSERT_EQ(run_writer(begin + make_lookup(1)), "0");
+  ASSERT_EQ(run_reader(make_deposit(remote_)), "");
+  ASSERT_EQ(run_writer(make_deposit(home_) + "COMMIT"), "");
+  EXPECT_EQ(run_reader("COMMIT"), "error 40001");
+}
+
+class AllShardReadOfSpills : public AllShardRead {
+ protected:
+  AllShardReadOfSpills() : AllShardRead({.shard_memory_size = 1, .batch_row_count = 2}) {}
+};
+
+TEST_F(AllShardReadOfSpills, FindsACommitBeforeItsMerge) {
+  ASSERT_EQ(run_writer("BEGIN; UPDATE accounts SET balance = 1"), "");
+  // An overloaded store pauses the merge.
+  for (auto& worker : cluster_.workers) worker.key_value_store.set_overloaded(true);
+  ASSERT_EQ(run_writer("COMMIT"), "");
+  EXPECT_EQ(run_reader(make_lookup(1)), "64");
+  for (auto& worker : cluster_.workers) worker.key_value_store.set_overloaded(false);
+}
+
+}  // namespace
+}  // namespace tessera
