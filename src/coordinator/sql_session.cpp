@@ -37,8 +37,8 @@ std::vector<DataType> resolve_parameter_types(std::span<const uint32_t> type_oid
   std::vector<DataType> types;
   for (const uint32_t oid : type_oids) {
     // The context of a parameter determines which enum it is.
-    const std::optional<TypeId> type =
-        oid == 0 || oid >= kFirstUserTypeOid ? TypeId::kUnknown : find_type_by_oid(oid);
+    std::optional<TypeId> type = find_type_by_oid(oid);
+    if (!type && (oid == 0 || oid >= kFirstUserTypeOid)) type = TypeId::kUnknown;
     if (!type || type == TypeId::kAny) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "type with OID {} of parameter ${} is not supported", oid, types.size() + 1);

@@ -11,6 +11,7 @@
 #include "types/interval.h"
 #include "types/jsonb.h"
 #include "types/key_codec.h"
+#include "types/letter_case.h"
 #include "types/numeric.h"
 #include "types/utf8.h"
 
@@ -48,6 +49,9 @@ int detail::compare_non_integer_values(const Value& left, const Value& right) {
     case ValueKind::kPaddedString:
       return remove_trailing_spaces(left.get_string())
           .compare(remove_trailing_spaces(right.get_string()));
+    case ValueKind::kCaselessString:
+      return convert_to_lowercase(left.get_string())
+          .compare(convert_to_lowercase(right.get_string()));
     case ValueKind::kInterval:
       return compare_numbers(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
@@ -81,6 +85,7 @@ uint64_t hash_value(const Value& value) {
       }
       break;
     case ValueKind::kFloat:
+    case ValueKind::kCaselessString:
     case ValueKind::kArray:
     case ValueKind::kJsonb:
     case ValueKind::kInterval:

@@ -73,6 +73,7 @@ constexpr TypeInfo kBaseTypes[] = {
     make_type(kCidr, 651, "cidr", "cidr", -1, Category::kNetwork, Kind::kString),
     make_type(kJsonPath, 4073, "jsonpath", "jsonpath", -1, Category::kUser, Kind::kString),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
+    make_type(kCitext, 9001, "citext", "citext", -1, Category::kString, Kind::kCaselessString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
     make_type(kXid, 1011, "xid", "xid", 4, Category::kUser, Kind::kInteger),
@@ -107,6 +108,11 @@ constexpr TypeInfo kBaseTypes[] = {
     make_pseudo_type(kInternalType, "internal", 8),
 };
 
+constexpr uint32_t kBuiltinOidLimit = 10000;
+// Drivers refuse an unknown type whose OID is below 16384. The sum with the TypeId of an
+// extension's type is just below the OIDs that the system catalogs derive.
+constexpr uint32_t kExtensionOidOffset = (1U << 30) - kBuiltinOidLimit;
+
 struct BuiltinTypes {
   BuiltinTypes() : types(std::begin(kBaseTypes), std::end(kBaseTypes)) {
     for (const TypeInfo& element : kBaseTypes) {
@@ -120,8 +126,10 @@ struct BuiltinTypes {
            .value_kind = Kind::kArray,
            .element_type = element.id});
     }
-    for (size_t index = 0; index < types.size(); ++index)
+    for (size_t index = 0; index < types.size(); ++index) {
       numbers_by_oid.at(types[index].oid) = index + 1;
+      if (types[index].id >= kCitext) types[index].oid += kExtensionOidOffset;
+    }
   }
 
   [[nodiscard]] const TypeInfo* find_type(uint32_t oid) const {
@@ -132,7 +140,7 @@ struct BuiltinTypes {
   std::vector<TypeInfo> types;
   std::deque<std::string> names;
   // An index in `types` plus one, or 0.
-  std::array<uint8_t, static_cast<size_t>(kAnyCompatibleArray) + 1> numbers_by_oid{};
+  std::array<uint8_t, kBuiltinOidLimit> numbers_by_oid{};
 };
 
 const BuiltinTypes& get_builtin_types() {
@@ -282,6 +290,7 @@ void require_comparable_type(TypeId id) {
 }
 
 std::optional<TypeId> find_type_by_oid(uint32_t oid) {
+  if (oid >= kExtensionOidOffset + static_cast<uint32_t>(kCitext)) oid -= kExtensionOidOffset;
   const TypeInfo* type = get_builtin_types().find_type(oid);
   return type == nullptr || (is_signature_type(*type) && type->id != kAny)
              ? std::nullopt

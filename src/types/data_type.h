@@ -73,6 +73,8 @@ enum class TypeId : uint32_t {
   kRegrole = 4096,
   kRegcollation = 4191,
   kXid8 = 5069,
+  // The types of extensions. Clients see other OIDs: see get_type_oid.
+  kCitext = 9000,
 
   // Only in function signatures. kAny accepts an argument of any type, and kRecord any record.
   kRecord = 2249,
@@ -182,7 +184,7 @@ std::span<const TypeInfo> get_all_types();
 const TypeInfo& get_type_info(TypeId id);
 inline ValueKind get_value_kind(TypeId id) { return get_type_info(id).value_kind; }
 inline uint32_t get_type_oid(TypeId id) {
-  return is_defined_type(id) ? get_type_info(id).oid : static_cast<uint32_t>(id);
+  return id >= TypeId::kCitext ? get_type_info(id).oid : static_cast<uint32_t>(id);
 }
 // Returns kNone unless `id` is an array type.
 inline TypeId get_element_type(TypeId id) { return get_type_info(id).element_type; }

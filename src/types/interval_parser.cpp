@@ -1,3 +1,4 @@
+#include <absl/strings/charconv.h>
 #include <array>
 #include <cmath>
 #include <utility>
@@ -55,6 +56,17 @@ class IntervalParser {
   Quantity consume_quantity(int sign) {
     const int64_t whole = input_.starts_with('.') ? 0 : consume_number();
     return {sign * whole, sign * consume_fraction(input_)};
+  }
+
+  // As in PostgreSQL, the number has the syntax and the precision of a double.
+  Quantity consume_iso_quantity() {
+    constexpr double kMaxMagnitude = 1e15;
+    double number = 0;
+    const auto [end, error] = absl::from_chars(input_.begin(), input_.end(), number);
+    if (error != std::errc() || absl::ascii_isalpha(input_[0])) throw_syntax_error();
+    if (!(std::abs(number) <= kMaxMagnitude)) throw_field_overflow();
+    input_.remove_prefix(end - input_.begin());
+    return {static_cast<int64_t>(number), number - std::trunc(number)};
   }
 
   void skip_separators() {
@@ -185,12 +197,9 @@ class IntervalParser {
   void parse_iso_part(std::string_view designators, std::span<const TimeUnit> units,
                       char separator) {
     const auto is_at_end = [&] { return input_.empty() || input_[0] == 't'; };
-    const auto consume_signed_quantity = [&] {
-      return consume_quantity(consume_character(input_, '-') ? -1 : 1);
-    };
     for (bool is_first = true; !is_at_end(); is_first = false) {
       const std::string_view digits = input_.substr(0, input_.find_first_not_of("0123456789"));
-      const Quantity quantity = consume_signed_quantity();
+      const Quantity quantity = consume_iso_quantity();
       if (is_first && (is_at_end() || input_[0] == separator)) {
         // The alternative format can omit its separators: P00010203T040506.
         if (digits.size() == (separator == '-' ? 8 : 6)) {
@@ -202,7 +211,7 @@ class IntervalParser {
         }
         add_quantity(quantity, units[0]);
         for (size_t index = 1; index < 3 && consume_character(input_, separator); ++index) {
-          add_quantity(consume_signed_quantity(), units[index]);
+          add_quantity(consume_iso_quantity(), units[index]);
         }
         return;
       }

@@ -6,6 +6,7 @@
 #include "types/byte_order.h"
 #include "types/interval.h"
 #include "types/jsonb.h"
+#include "types/letter_case.h"
 #include "types/numeric.h"
 #include "types/utf8.h"
 
@@ -143,6 +144,9 @@ void append_key_value(const Value& value, std::string& key, bool is_descending) 
       break;
     case ValueKind::kPaddedString:
       append_string(remove_trailing_spaces(value.get_string()), key);
+      break;
+    case ValueKind::kCaselessString:
+      append_string(convert_to_lowercase(value.get_string()), key);
       break;
     case ValueKind::kInterval: {
       const Int128 span = get_interval_span(value.get_interval());

@@ -19,13 +19,14 @@ enum Tag : uint8_t {
   kTrueTag = 2,
   kFloatTag = 3,
   kIntervalTag = 4,
-  // These five have a varint size.
+  // These six have a varint size.
   kStringTag = 5,
   kPaddedStringTag = 6,
   // The payload is the form, a 2-byte scale, and an integer's bytes or the magnitude.
   kNumericTag = 7,
   kArrayTag = 8,
   kJsonbTag = 9,
+  kCaselessStringTag = 10,
   // Plus the size, 1 to 8, of a little-endian two's complement integer.
   kIntegerTag = 0x10,
   // Plus the integer, 0 to 63.
@@ -98,7 +99,7 @@ inline std::string_view read_payload(uint8_t tag, std::string_view& input) {
   if (tag > kIntegerTag && tag <= kIntegerTag + 8) return read_bytes(input, tag - kIntegerTag);
   if (tag == kFloatTag) return read_bytes(input, sizeof(double));
   if (tag == kIntervalTag) return read_bytes(input, sizeof(Interval));
-  if (tag <= kJsonbTag) return read_bytes(input, read_varint(input));
+  if (tag <= kCaselessStringTag) return read_bytes(input, read_varint(input));
   throw_corruption("unknown value tag");
 }
 
@@ -154,6 +155,8 @@ inline Value read_value(std::string_view& input) {
       return Value::from_interval(decode_object<Interval>(payload));
     case kPaddedStringTag:
       return Value::from_padded_string(payload);
+    case kCaselessStringTag:
+      return Value::from_parts(ValueKind::kCaselessString, payload);
     case kArrayTag:
       return Value::from_parts(ValueKind::kArray, payload);
     case kJsonbTag:
@@ -216,6 +219,8 @@ void encode_value(const Value& value, std::string& output) {
       return append_sized_bytes(kArrayTag, value.get_string(), output);
     case ValueKind::kJsonb:
       return append_sized_bytes(kJsonbTag, value.get_string(), output);
+    case ValueKind::kCaselessString:
+      return append_sized_bytes(kCaselessStringTag, value.get_string(), output);
     case ValueKind::kPaddedString:
       return append_sized_bytes(kPaddedStringTag, value.get_string(), output);
   }

@@ -30,6 +30,8 @@ enum class ValueKind : uint8_t {
   kArray = 8,
   // See types/jsonb.h.
   kJsonb = 9,
+  // citext: a string that is compared in lowercase.
+  kCaselessString = 10,
 };
 
 struct Interval {
@@ -90,7 +92,7 @@ class Value {
   static Value from_padded_string(std::string_view bytes) {
     return from_bytes(make_header(ValueKind::kPaddedString), bytes);
   }
-  // Concatenates `prefix` and `suffix` to the bytes of a kString, kArray or kJsonb value.
+  // Concatenates `prefix` and `suffix` to the bytes of a string, an array or a jsonb value.
   static Value from_parts(ValueKind kind, std::string_view prefix, std::string_view suffix = {});
   static Value from_interval(Interval interval) {
     Value value(make_header(ValueKind::kInterval), 0);

@@ -183,6 +183,8 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
       return make_name(text);
     case kBpchar:
       return Value::from_padded_string(text);
+    case kCitext:
+      return Value::from_parts(ValueKind::kCaselessString, text);
     case kVoid:
       return Value::from_string("");
     case kText:
@@ -355,6 +357,7 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kText:
     case kVarchar:
     case kBpchar:
+    case kCitext:
     case kName:
       output += value.get_string();
       return;
@@ -397,6 +400,7 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
     case ValueKind::kNull:
     case ValueKind::kString:
     case ValueKind::kPaddedString:
+    case ValueKind::kCaselessString:
       if (is_oid_alias_type(type_id)) return append_big_endian(get_alias_oid(value), 4, output);
       if (type_id == kInet || type_id == kCidr)
         return append_address_binary(value, type_id, output);

@@ -15,6 +15,7 @@ COMMANDS = {
     "sequelize": ["node", CLIENTS_DIRECTORY / "node/sequelize_workload.js"],
     "typeorm": ["node", CLIENTS_DIRECTORY / "node/typeorm_workload.js"],
     "drizzle": ["node", CLIENTS_DIRECTORY / "node/drizzle_workload.js"],
+    "prisma": ["node", CLIENTS_DIRECTORY / "node/prisma_workload.js"],
     "active_record": ["ruby", CLIENTS_DIRECTORY / "ruby/active_record_workload.rb"],
 }
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from client_database import ClientDatabase, assert_equal_output
-from shop_schema import load_shop_schema
+from shop_schema import CLIENTS_DIRECTORY, load_shop_schema
 
 CONTENT_QUERIES = """
 SELECT * FROM customers ORDER BY id;
@@ -19,9 +19,9 @@ INSERT INTO orders (customer_id) VALUES (1) RETURNING id > 60, invoice_number > 
 """
 
 
-def dump_schema(database: ClientDatabase) -> str:
+def dump_schema(database: ClientDatabase, *options: str) -> str:
     """Omits comments, psql's commands, and the queries of views, whose layout differs."""
-    script = database.run_program("pg_dump", "--schema-only")
+    script = database.run_program("pg_dump", "--schema-only", "--no-security-labels", *options)
     script = re.sub(r"(CREATE VIEW \S+ AS)[^;]*", r"\1", script)
     return "\n".join(line for line in script.splitlines() if line and line[0] not in "-\\")
 
@@ -30,7 +30,9 @@ def copy_database(
     source: ClientDatabase, target: ClientDatabase, dump_format: str, path: Path
 ) -> None:
     options = ["--jobs=3"] if dump_format == "directory" else []
-    source.run_program("pg_dump", f"--format={dump_format}", f"--file={path}", *options)
+    source.run_program(
+        "pg_dump", "--no-security-labels", f"--format={dump_format}", f"--file={path}", *options
+    )
     if dump_format == "plain":
         target.run_psql(path.read_text())
     else:
@@ -57,12 +59,26 @@ def test_restored_database_equals_source(
     )
 
 
+def test_restores_script_of_newer_client(
+    database: ClientDatabase, postgres_database: ClientDatabase
+) -> None:
+    """The file is the output of pg_restore 18 for shop_schema.sql, without comments and rows."""
+    load_shop_schema(postgres_database)
+    database.run_psql((CLIENTS_DIRECTORY / "shop_schema_dump_18.sql").read_text())
+    expected_schema = dump_schema(postgres_database, "--no-owner", "--no-privileges")
+    assert_equal_output(expected_schema, dump_schema(database, "--no-owner", "--no-privileges"))
+
+
 def test_restores_own_dump_with_distribution(database: ClientDatabase, tmp_path: Path) -> None:
-    """Follows the recipe in docs/guide/clients.md."""
     load_shop_schema(database)
+    database.run_psql(
+        "CREATE TABLE stock (id int PRIMARY KEY, available int);"
+        "ALTER TABLE stock ALTER available SET (escrow = true);"
+        "SELECT create_reference_table('stock');"
+    )
     distribution_query = "SELECT command FROM tessera_tables WHERE command IS NOT NULL ORDER BY 1"
     commands = database.fetch_rows(distribution_query)
-    assert len(commands) == (3 if database.is_distributed else 0)
+    assert len(commands) == (4 if database.is_distributed else 1)
     expected_schema = dump_schema(database)
     expected_rows = database.fetch_rows("SELECT * FROM customer_totals ORDER BY id")
     path = tmp_path / "dump"
@@ -70,12 +86,11 @@ def test_restores_own_dump_with_distribution(database: ClientDatabase, tmp_path:
     restore = ["pg_restore", "--exit-on-error", "--dbname", database.get_parameters()["dbname"]]
 
     database.recreate_database()
-    database.run_program(*restore, "--section=pre-data", path)
-    database.run_psql("".join(f"{command};\n" for (command,) in commands))
-    database.run_program(*restore, "--section=data", "--section=post-data", path)
+    database.run_program(*restore, path)
     assert database.fetch_rows(distribution_query) == commands
     assert dump_schema(database) == expected_schema
     assert database.fetch_rows("SELECT * FROM customer_totals ORDER BY id") == expected_rows
 
     database.run_program(*restore, "--clean", "--if-exists", "--single-transaction", path)
+    assert database.fetch_rows(distribution_query) == commands
     assert dump_schema(database) == expected_schema

@@ -37,12 +37,6 @@ SqlConnection::Rows list_tables(SqlConnection& connection) {
       kUserRelationCondition));
 }
 
-std::string join_commands(const SqlConnection::Rows& rows) {
-  std::string script;
-  for (const auto& row : rows) script += row[0] + ";\n";
-  return script;
-}
-
 // Sequences are not transactional, so their values are at least those that the snapshot has used.
 std::string dump_sequence_values(SqlConnection& connection) {
   std::string script;
@@ -82,8 +76,6 @@ void save_schema(SqlConnection& connection, const std::string& snapshot_id,
   database.definitions =
       directory.add_file(run_client_program({"pg_restore", "--file=-", "--section=pre-data",
                                              "--create", archive_path}) +
-                         join_commands(connection.run_query(
-                             "SELECT command FROM tessera_tables WHERE command IS NOT NULL")) +
                          print_entries(index_entries));
   database.completion =
       directory.add_file(print_entries(other_entries) + dump_sequence_values(connection));

@@ -86,6 +86,9 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CommentStatement& statement) {
     co_await check_ownership(statement.object);
   }
+  Task<> operator()(const ast::LabelStatement& statement) {
+    co_await check_ownership(statement.object);
+  }
   Task<> operator()(const ast::CreateSchemaStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kSchema);
   }

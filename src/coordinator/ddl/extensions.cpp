@@ -41,19 +41,27 @@ Task<> create_extension(SessionContext& session, std::string name, std::string s
 }
 
 Task<> check_extension_is_unused(SessionContext& session, std::string name, bool is_cascading) {
+  const bool has_type = name == format_type_name(TypeId::kCitext);
+  const auto has_citext_type = [](const ColumnDescriptor& column) {
+    return !column.is_dropped && (column.type.id == TypeId::kCitext ||
+                                  get_element_type(column.type.id) == TypeId::kCitext);
+  };
   // pgcrypto's gen_random_uuid is hidden by PostgreSQL's own.
   const RE2 call(fmt::format(R"re("({})"\()re",
                              absl::StrReplaceAll(std::string(find_extension(name)->function_names),
                                                  {{"gen_random_uuid ", ""}, {" ", "|"}})),
                  RE2::Latin1);
   for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
-    if (!RE2::PartialMatch(encode_relation_descriptor(*entry), call)) continue;
+    if (has_type ? std::ranges::none_of(entry->columns, has_citext_type)
+                 : !RE2::PartialMatch(encode_relation_descriptor(*entry), call)) {
+      continue;
+    }
     throw(is_cascading
               ? SqlError(SqlState::kFeatureNotSupported,
                          "dropping the objects that use extension {} is not supported", name)
               : SqlError(SqlState::kDependentObjectsStillExist,
                          "cannot drop extension {} because other objects depend on it", name))
-        .with_detail(fmt::format("The definition of {} calls one of its functions.",
+        .with_detail(fmt::format("The definition of {} uses its type or one of its functions.",
                                  describe_entry(*entry)));
   }
 }

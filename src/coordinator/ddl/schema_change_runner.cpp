@@ -14,6 +14,7 @@
 #include "coordinator/ddl/namespaces.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/rename.h"
+#include "coordinator/ddl/table_labels.h"
 #include "coordinator/ddl/views.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
@@ -58,6 +59,9 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CommentStatement& statement) {
     return run_command("COMMENT", store_comment(session_, statement));
+  }
+  Task<std::string> operator()(const ast::LabelStatement& statement) {
+    return run_command("SECURITY LABEL", apply_label(session_, statement));
   }
   Task<std::string> operator()(const ast::AccessChangeStatement& statement) {
     return std::visit(*this, statement.change->node);

@@ -99,6 +99,15 @@ std::string CatalogReader::format_type(DataType type) const {
   }
   // "character" would mean a length of 1.
   if (type == TypeId::kBpchar) return "bpchar";
+  if (type == TypeId::kCitext) {
+    // PostgreSQL has this type in the schema of its extension.
+    for (const auto& [oid, schema] : snapshot_->schemas) {
+      if (schema.descriptor != nullptr && schema.descriptor->options.contains("citext") &&
+          std::ranges::count(search_path_, schema.name) == 0) {
+        return format_with_schema(schema, "citext");
+      }
+    }
+  }
   const TypeObject* object = find_object(snapshot_->types, get_type_oid(type.id));
   if (object == nullptr || object->descriptor == nullptr) return format_type_name(type);
   return is_visible(*object) ? quote_identifier(object->name)

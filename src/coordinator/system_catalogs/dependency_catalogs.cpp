@@ -2,6 +2,7 @@
 
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "sql/binder/view_binder.h"
+#include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
@@ -157,6 +158,33 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
+template <bool kHasNames>
+void write_labels(const CatalogReader& catalog, SystemRows& rows) {
+  using enum ast::LabelStatement::Property;
+  for (const auto& [oid, table] : catalog.get_objects().relations) {
+    if (table.kind != RelationObject::Kind::kTable || table.is_system()) continue;
+    const RelationDescriptor* entry = table.descriptor;
+    const auto add_label = [&](size_t column_number, ast::LabelStatement::Property property) {
+      rows.add_values({oid, kRelationCatalogOid, column_number});
+      rows.set_fields({{"provider", ast::kLabelProvider},
+                       {"label", ast::kLabels[static_cast<size_t>(property)]}});
+      if (!kHasNames) return;
+      std::string name = catalog.format_relation(table);
+      if (column_number != 0) name += '.' + entry->columns[column_number - 1].name;
+      rows.set_fields({{"objtype", column_number == 0 ? "table" : "column"},
+                       {"objnamespace", table.schema->oid},
+                       {"objname", name}});
+    };
+    if (entry->placement.is_reference) add_label(0, kReferenceTable);
+    if (entry->is_hash_distributed())
+      add_label(entry->placement.distribution_column + 1, kDistributionColumn);
+    for (size_t index = 0; index < entry->columns.size(); ++index) {
+      const ColumnDescriptor& column = entry->columns[index];
+      if (column.is_escrow && !column.is_dropped) add_label(index + 1, kEscrowColumn);
+    }
+  }
+}
+
 }  // namespace
 
 void add_dependency_catalogs(SystemTableList& list) {
@@ -167,6 +195,14 @@ void add_dependency_catalogs(SystemTableList& list) {
       write_dependencies);
   list.add_catalog(2609, "pg_description",
                    "objoid oid, classoid oid, objsubid int4, description text", write_descriptions);
+  list.add_catalog(3596, "pg_seclabel",
+                   "objoid oid, classoid oid, objsubid int4, provider text, label text",
+                   write_labels<false>);
+  list.add_view(
+      kSystemSchemaName, "pg_seclabels",
+      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "
+      "provider text, label text",
+      write_labels<true>);
 }
 
 }  // namespace tessera

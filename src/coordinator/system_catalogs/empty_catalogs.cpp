@@ -70,8 +70,6 @@ void add_empty_catalogs(SystemTableList& list) {
       3541, "pg_range",
       "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
       "rngcanonical regproc, rngsubdiff regproc");
-  list.add_catalog(3596, "pg_seclabel",
-                   "objoid oid, classoid oid, objsubid int4, provider text, label text");
   list.add_catalog(1214, "pg_shdepend",
                    "dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, "
                    "deptype char");
@@ -121,10 +119,6 @@ void add_empty_catalogs(SystemTableList& list) {
                 "pubname name, schemaname name, tablename name, attnames _name, rowfilter text");
   list.add_view(kSystemSchemaName, "pg_rules",
                 "schemaname name, tablename name, rulename name, definition text");
-  list.add_view(
-      kSystemSchemaName, "pg_seclabels",
-      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "
-      "provider text, label text");
   list.add_view(kSystemSchemaName, "pg_user_mappings",
                 "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions _text");
   list.add_view(

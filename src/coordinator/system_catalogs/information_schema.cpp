@@ -125,12 +125,13 @@ void set_column_type(const CatalogReader& catalog, DataType type, SystemRows& ro
   const TypeInfo& info = get_type_info(type.id);
   const TypeObject* object = find_object(catalog.get_objects().types, info.oid);
   const bool has_typmod = type.typmod != kNoTypmod;
-  rows.set_fields({{"data_type", is_array_type(type.id)  ? "ARRAY"
-                                 : is_enum_type(type.id) ? "USER-DEFINED"
-                                                         : info.display_name},
-                   {"udt_catalog", catalog.get_database_name()},
-                   {"udt_schema", object == nullptr ? kSystemSchemaName : object->schema->name},
-                   {"udt_name", object == nullptr ? info.name : object->name}});
+  rows.set_fields(
+      {{"data_type", is_array_type(type.id)                                ? "ARRAY"
+                     : is_enum_type(type.id) || type.id == TypeId::kCitext ? "USER-DEFINED"
+                                                                           : info.display_name},
+       {"udt_catalog", catalog.get_database_name()},
+       {"udt_schema", object == nullptr ? kSystemSchemaName : object->schema->name},
+       {"udt_name", object == nullptr ? info.name : object->name}});
   if (has_ascii_letters(type.collation)) {
     rows.set_fields({{"collation_catalog", catalog.get_database_name()},
                      {"collation_schema", kSystemSchemaName},

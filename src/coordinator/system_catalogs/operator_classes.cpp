@@ -23,7 +23,7 @@ const std::vector<OperatorClass>& get_operator_classes() {
       const bool is_varchar = type.id == kVarchar;
       classes.push_back(
           {fmt::format("{}_ops", type.name), is_varchar ? kText : type.id, !is_varchar});
-      if (is_varchar || type.id == kText || type.id == kBpchar)
+      if (is_varchar || type.id == kText || type.id == kBpchar || type.id == kCitext)
         classes.push_back({fmt::format("{}_pattern_ops", type.name), classes.back().type, false});
     }
     return classes;
@@ -51,7 +51,7 @@ void write_operator_classes(const CatalogReader& /*catalog*/, SystemRows& rows) 
   for (const auto& [name, type, is_default] : get_operator_classes()) {
     rows.add_row({{"oid", oid++},
                   {"opcname", name},
-                  {"opcintype", static_cast<uint32_t>(type)},
+                  {"opcintype", get_type_oid(type)},
                   {"opcdefault", is_default}});
   }
 }

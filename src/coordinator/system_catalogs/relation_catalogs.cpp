@@ -7,6 +7,9 @@
 namespace tessera {
 namespace {
 
+// The sums lie between the allocated OIDs and the derived ones.
+constexpr uint32_t kRowTypeOidOffset = 1U << 29;
+
 using Kind = RelationObject::Kind;
 
 constexpr uint32_t kHeapMethodOid = 2;
@@ -54,6 +57,8 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
     rows.set_fields({{"relnatts", relation.has_rows() ? relation.count_columns() : 3},
                      {"relacl", format_acl(descriptor, catalog.get_roles())},
                      {"reloptions", format_options(descriptor)}});
+    // Clients test it to find the relations with columns. pg_type has no such row.
+    if (relation.has_rows()) rows.set_fields({{"reltype", oid + kRowTypeOidOffset}});
     if (relation.kind != Kind::kTable) continue;
     rows.set_fields({{"relam", kHeapMethodOid},
                      {"relhasindex", relation.has_indexes()},

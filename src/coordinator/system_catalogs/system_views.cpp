@@ -92,7 +92,7 @@ Task<> write_sequences(SessionContext& session, SystemRows& rows) {
   }
 }
 
-// Returns the statements that give `table` the properties that pg_dump does not know.
+// Returns the statements that give `table` the properties that PostgreSQL does not have.
 std::vector<std::string> list_distribution_commands(const RelationObject& table) {
   const RelationDescriptor& descriptor = *table.descriptor;
   const std::string name = format_with_schema(*table.schema, table.name);

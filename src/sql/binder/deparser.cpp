@@ -1,4 +1,5 @@
 #include "sql/binder/deparser.h"
+#include "sql/parser/extension_list.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -147,6 +148,21 @@ class Deparser {
     return fmt::format("{}", fmt::join(texts, ", "));
   }
 
+  // Returns the schema and a dot if the overloads for `type` are those of an extension whose
+  // schema is not in the search path. PostgreSQL would otherwise choose those for text.
+  [[nodiscard]] std::string get_overload_qualifier(TypeId type) const {
+    if (type != TypeId::kCitext) return {};
+    const std::string name = options_.format_type(type);
+    return name.substr(0, name.rfind('.') + 1);
+  }
+
+  [[nodiscard]] std::string format_operator(std::string_view symbol, TypeId left_type) const {
+    const std::string qualifier = get_overload_qualifier(left_type);
+    return qualifier.empty() || !is_extension_object(symbol)
+               ? std::string(symbol)
+               : fmt::format("OPERATOR({}{})", qualifier, symbol);
+  }
+
   Term print_operator(std::string_view symbol, const ast::Expression& left,
                       const ast::Expression& right, std::string_view keyword = {}) {
     const auto types =
@@ -154,10 +170,10 @@ class Deparser {
     const Form form = symbol == "+" || symbol == "-"                    ? Form::kSum
                       : symbol == "*" || symbol == "/" || symbol == "%" ? Form::kProduct
                                                                         : Form::kOperator;
-    return {
-        fmt::format("{} {} {}", enclose(print_as(left, types[0]), form, /*is_first=*/true),
-                    keyword.empty() ? symbol : keyword, enclose(print_as(right, types[1]), form)),
-        form};
+    return {fmt::format("{} {} {}", enclose(print_as(left, types[0]), form, /*is_first=*/true),
+                        keyword.empty() ? format_operator(symbol, types[0]) : keyword,
+                        enclose(print_as(right, types[1]), form)),
+            form};
   }
 
   [[nodiscard]] Term join_terms(Form form, const std::vector<Term>& terms) const {
@@ -200,10 +216,10 @@ class Deparser {
       array = fmt::format("{}::{}[]", options_.is_pretty ? array : '(' + array + ')',
                           options_.format_type(operand_types[1]));
     }
-    return {
-        fmt::format("{} {} {} ({})", enclose(print_as(value, operand_types[0]), Form::kOperator),
-                    symbol, list.is_negated ? "ALL" : "ANY", array),
-        Form::kArrayOperator};
+    return {fmt::format(
+                "{} {} {} ({})", enclose(print_as(value, operand_types[0]), Form::kOperator),
+                format_operator(symbol, operand_types[0]), list.is_negated ? "ALL" : "ANY", array),
+            Form::kArrayOperator};
   }
 
   Term print_call(const ast::Expression& call) {
@@ -219,7 +235,9 @@ class Deparser {
     }
     const auto types =
         resolve_function(call.text, list_argument_types(call.arguments)).argument_types;
-    return {fmt::format("{}({})", name, print_list(call.arguments, types))};
+    const std::string qualifier =
+        types.empty() || !is_extension_object(call.text) ? "" : get_overload_qualifier(types[0]);
+    return {fmt::format("{}{}({})", qualifier, name, print_list(call.arguments, types))};
   }
 
   // For the forms whose operands get no types. The casts within them still have the usual syntax.
@@ -241,7 +259,8 @@ class Deparser {
                          array_type == TypeId::kUnknown ? array_type : get_element_type(array_type))
             .argument_types;
     return {fmt::format("{} {} {} ({})", enclose(print_as(value, types[0]), Form::kOperator),
-                        comparison.text, comparison.integer != 0 ? "ALL" : "ANY",
+                        format_operator(comparison.text, types[0]),
+                        comparison.integer != 0 ? "ALL" : "ANY",
                         enclose(print_as(array, get_array_type(types[1])), Form::kOperator)),
             Form::kArrayOperator};
   }

@@ -231,7 +231,7 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   const ResolvedFunction equality =
       resolve_operator("=", operands[0]->type.id, operands[1]->type.id);
   builder_.coerce_arguments(operands, equality.argument_types);
-  const DataType type = operands[0]->type;
+  const DataType type = inherit_collation(operands[0]->type, operands[1]->type);
   const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);
   ExpressionPtr result = make_expression(
       ExpressionKind::kCase, type,

@@ -57,13 +57,15 @@ void validate_key_type(DataType type, const IndexKey& key) {
   const auto is_string = [](TypeId id) {
     return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kBpchar;
   };
-  if (!class_type || (is_pattern_class && !is_string(*class_type)) ||
+  if (!class_type ||
+      (is_pattern_class && !is_string(*class_type) && class_type != TypeId::kCitext) ||
       operator_class != fmt::format("{}{}_ops", type_name, is_pattern_class ? "_pattern" : "")) {
     throw SqlError(SqlState::kUndefinedObject, R"(operator class "{}" does not exist)",
                    operator_class);
   }
   // PostgreSQL then compares the values as those of the other type.
   if (*class_type != type.id && ((class_type == TypeId::kBpchar && is_string(type.id)) ||
+                                 (type.id == TypeId::kCitext && is_string(*class_type)) ||
                                  (class_type == TypeId::kOid && type.id == TypeId::kInt4))) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    R"(operator class "{}" for data type {} is not supported)", operator_class,

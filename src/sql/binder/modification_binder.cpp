@@ -5,6 +5,7 @@
 #include "sql/binder/conflict_target.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
+#include "sql/binder/returned_xmax.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
@@ -310,7 +311,9 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   if (insert.on_conflict) {
     on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict);
   }
+  if (!target.is_view()) scope.add_system_column("xmax", make_xmax_column(*relation));
   SelectList returning = bind_returning(state, scope, insert.returning);
+  validate_xmax_uses(*relation, returning.outputs);
   BoundInsert bound{relation, std::move(rows), stored->checks, std::move(returning.outputs),
                     std::move(on_conflict)};
   resolve_returned_sequence_values(state, bound);

@@ -79,6 +79,16 @@ void Scope::add_derived_table(std::string_view alias, std::span<const ResultColu
   finish_relation({alias}, column_offset, column_aliases);
 }
 
+void Scope::add_system_column(std::string_view name, ExpressionPtr value) {
+  const Relation& relation = relations_.back();
+  columns_.push_back({.relation_name = relation.name,
+                      .name = name,
+                      .type = value->type,
+                      .merged_value = std::move(value),
+                      .is_hidden = true,
+                      .schema = relation.schema});
+}
+
 void Scope::add_row_identity() {
   relations_.back().presence_marker = make_column(column_count_, TypeId::kInt4);
   column_count_ += 2;

@@ -147,6 +147,8 @@ class Scope {
   // Adds a view whose columns are `values` over the next `column_count` columns.
   void add_computed_view(const RelationDescriptor& view, std::string_view alias,
                          ExpressionList values, uint32_t column_count, ColumnAccess access);
+  // Gives the last relation the system column `name`.
+  void add_system_column(std::string_view name, ExpressionPtr value);
   // Numbers the shard and key columns of the last table, which have no names.
   void add_row_identity();
   // Numbers a nameless last column of the last relation as its `presence_marker`.

@@ -286,9 +286,9 @@ void register_aggregates(RegistryBuilder& builder) {
   add_aggregate<Count>(builder, "count", {}, kInt8, {kInt8});
   add_aggregate<Count>(builder, "count", {kAny}, kInt8, {kInt8});
   add_sums_and_averages(builder);
-  for (const TypeId type :
-       {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTimestamp,
-        kTimestamptz, kInterval, kOid, kXid8, kTime, kTimetz, kInet, kAnyArray, kAnyEnum}) {
+  for (const TypeId type : {kInt2,   kInt4,   kInt8,      kNumeric,     kFloat4,   kFloat8, kText,
+                            kBpchar, kDate,   kTimestamp, kTimestamptz, kInterval, kOid,    kXid8,
+                            kTime,   kTimetz, kInet,      kCitext,      kAnyArray, kAnyEnum}) {
     add_reduction<select_extreme<std::less<>>>(builder, "min", type);
     add_reduction<select_extreme<std::greater<>>>(builder, "max", type);
   }

@@ -3,9 +3,9 @@
 #include <bit>
 
 #include "common/sql_error.h"
-#include "sql/functions/letter_case.h"
 #include "sql/functions/registry_builder.h"
 #include "types/bytea.h"
+#include "types/letter_case.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 

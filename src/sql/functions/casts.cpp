@@ -158,6 +158,11 @@ Conversion make_text_conversion(TypeId source, TypeId target, CastContext contex
 }
 
 Conversion make_string_conversion(TypeId source, TypeId target) {
+  if (source == kBpchar && target == kCitext) return {kAssignment, convert_padded_string};
+  if (source == kCitext || target == kCitext) {
+    return {source == kCitext && is_plain_string_type(target) ? kImplicit : kAssignment,
+            convert_through_text};
+  }
   const CastContext context = source == kName && target != kText ? kAssignment : kImplicit;
   if (source == kBpchar) return {context, convert_padded_string};
   return {context, is_plain_string_type(target) ? nullptr : convert_through_text};

@@ -1,9 +1,9 @@
 #include "common/sql_error.h"
 #include "runtime/computation.h"
 #include "sql/functions/internal_functions.h"
-#include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
+#include "types/letter_case.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 

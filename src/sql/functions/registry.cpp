@@ -56,6 +56,7 @@ const RegistryBuilder& get_registry() {
     register_number_formatting(builder);
     register_regression_aggregates(builder);
     register_regular_expression_functions(builder);
+    register_citext_functions(builder);
     register_text_formatting(builder);
     register_time_functions(builder);
     register_hash_functions(builder);

@@ -167,6 +167,8 @@ void register_network_functions(RegistryBuilder& builder);
 void register_number_formatting(RegistryBuilder& builder);
 void register_regression_aggregates(RegistryBuilder& builder);
 void register_regular_expression_functions(RegistryBuilder& builder);
+// Must follow the text operators, whose implementations it reuses.
+void register_citext_functions(RegistryBuilder& builder);
 void register_text_formatting(RegistryBuilder& builder);
 void register_time_functions(RegistryBuilder& builder);
 void register_hash_functions(RegistryBuilder& builder);

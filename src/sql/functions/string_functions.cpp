@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "sql/functions/internal_functions.h"
-#include "sql/functions/letter_case.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
 #include "sql/functions/substring_search.h"
+#include "types/letter_case.h"
 #include "types/text_scanning.h"
 #include "types/utf8.h"
 

@@ -105,6 +105,17 @@ struct CommentStatement {
   std::string text;
 };
 
+// SECURITY LABEL, with which pg_dump saves the properties that PostgreSQL does not have.
+struct LabelStatement {
+  enum class Property : uint8_t { kReferenceTable, kDistributionColumn, kEscrowColumn };
+  ObjectName object;
+  std::string column_name;
+  Property property = Property::kReferenceTable;
+};
+inline constexpr std::string_view kLabelProvider = "tessera";
+// Indexed by Property.
+inline constexpr std::string_view kLabels[] = {"reference", "distribution", "escrow"};
+
 struct AccessChange;
 
 // See ast_access_control.h.
@@ -176,7 +187,7 @@ struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
-               AlterEnumStatement, CreateTableAsStatement, ExtensionStatement>
+               AlterEnumStatement, CreateTableAsStatement, ExtensionStatement, LabelStatement>
       node;
 };
 

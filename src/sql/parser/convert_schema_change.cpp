@@ -86,6 +86,35 @@ Change convert_set_owner(const AlterOwnerStmt& node) {
       {{.kind = ast::AlterAction::Kind::kSetOwner, .name = convert_role(*node.newowner)}}}}};
 }
 
+// Sets the table of the qualified name of a column or constraint, and returns its last part.
+std::string convert_member_name(const Node* name, ast::TableName& table) {
+  const auto parts = get_cells(name);
+  if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
+  table = convert_qualified_name(parts.first(parts.size() - 1));
+  return std::string(get_string(parts.back()));
+}
+
+Change convert_label(const SecLabelStmt& node) {
+  if (node.provider != nullptr && node.provider != ast::kLabelProvider)
+    throw_unsupported(fmt::format(R"(security label provider "{}")", node.provider), -1);
+  const bool is_column = node.objtype == OBJECT_COLUMN;
+  if (node.label == nullptr || (!is_column && node.objtype != OBJECT_TABLE)) return std::nullopt;
+  const auto* label = std::ranges::find(ast::kLabels, node.label);
+  if (label == std::end(ast::kLabels) || is_column == (label == std::begin(ast::kLabels))) {
+    throw SqlError(SqlState::kInvalidName, R"(invalid security label "{}")", node.label)
+        .with_hint(
+            "A table can have the label 'reference', and a column 'distribution' or 'escrow'.");
+  }
+  ast::LabelStatement statement{
+      .property = static_cast<ast::LabelStatement::Property>(label - std::begin(ast::kLabels))};
+  if (is_column) {
+    statement.column_name = convert_member_name(node.object, statement.object.name);
+  } else {
+    statement.object.name = convert_object_name(node.object);
+  }
+  return {{std::move(statement)}};
+}
+
 Change convert_comment(const CommentStmt& node) {
   ast::CommentStatement statement{.text = copy_optional_string(node.comment)};
   if (node.objtype == OBJECT_EXTENSION) {
@@ -94,11 +123,8 @@ Change convert_comment(const CommentStmt& node) {
                                      .comment = statement.text}}};
   }
   if (node.objtype == OBJECT_COLUMN || node.objtype == OBJECT_TABCONSTRAINT) {
-    const auto parts = get_cells(node.object);
-    if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
-    statement.object.name = convert_qualified_name(parts.first(parts.size() - 1));
     (node.objtype == OBJECT_COLUMN ? statement.column_name : statement.constraint_name) =
-        get_string(parts.back());
+        convert_member_name(node.object, statement.object.name);
     return {{std::move(statement)}};
   }
   const std::optional<ObjectKind> kind = convert_object_kind(node.objtype);
@@ -185,6 +211,8 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_enum(cast_node<AlterEnumStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(node));
+    case T_SecLabelStmt:
+      return convert_label(cast_node<SecLabelStmt>(node));
     case T_CreateSchemaStmt:
       return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
     case T_CreateExtensionStmt:

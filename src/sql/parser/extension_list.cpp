@@ -8,6 +8,13 @@ namespace tessera {
 namespace {
 
 constexpr Extension kExtensions[] = {
+    {.name = "citext",
+     .version = "1.6",
+     .overloaded_names =
+         "citext citext_ops citext_pattern_ops = <> < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ "
+         "!~~* max min regexp_match regexp_matches regexp_replace "
+         "regexp_split_to_array regexp_split_to_table replace split_part strpos "
+         "translate"},
     {"pgcrypto", "1.3",
      "armor crypt dearmor decrypt decrypt_iv digest encrypt encrypt_iv gen_random_bytes "
      "gen_random_uuid gen_salt hmac pgp_armor_headers pgp_key_id pgp_pub_decrypt "
@@ -16,6 +23,13 @@ constexpr Extension kExtensions[] = {
     {"uuid-ossp", "1.1",
      "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 uuid_generate_v5 "
      "uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500"}};
+
+bool is_listed(std::string_view name, std::string_view Extension::* names) {
+  const std::string word = fmt::format(" {} ", name);
+  return std::ranges::any_of(kExtensions, [&](const Extension& extension) {
+    return fmt::format(" {} ", extension.*names).find(word) != std::string::npos;
+  });
+}
 
 }  // namespace
 
@@ -27,10 +41,11 @@ const Extension* find_extension(std::string_view name) {
 }
 
 bool is_extension_function(std::string_view name) {
-  const std::string word = fmt::format(" {} ", name);
-  return std::ranges::any_of(kExtensions, [&](const Extension& extension) {
-    return fmt::format(" {} ", extension.function_names).find(word) != std::string::npos;
-  });
+  return is_listed(name, &Extension::function_names);
+}
+
+bool is_extension_object(std::string_view name) {
+  return is_extension_function(name) || is_listed(name, &Extension::overloaded_names);
 }
 
 }  // namespace tessera

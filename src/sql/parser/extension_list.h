@@ -5,17 +5,21 @@
 
 namespace tessera {
 
-// One of PostgreSQL's extensions that CREATE EXTENSION accepts. Its functions are built in.
+// One of PostgreSQL's extensions that CREATE EXTENSION accepts. Its objects are built in.
 struct Extension {
   std::string_view name;
   std::string_view version;
   // Separated by spaces. It also lists those that are not implemented.
-  std::string_view function_names;
+  std::string_view function_names{};
+  // The same for functions, operators and operator classes that it adds for its type.
+  std::string_view overloaded_names{};
 };
 
 std::span<const Extension> get_extensions();
 // Returns null if there is none.
 const Extension* find_extension(std::string_view name);
 bool is_extension_function(std::string_view name);
+// Whether a statement can qualify the built-in object `name` with an extension's schema.
+bool is_extension_object(std::string_view name);
 
 }  // namespace tessera

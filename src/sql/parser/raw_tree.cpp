@@ -19,8 +19,7 @@ std::string get_builtin_name(const List* qualified_name, int location) {
   const auto parts = get_cells(qualified_name);
   if (parts.size() > 2) throw_unsupported("a database-qualified name", location);
   if (parts.size() == 2 && get_string(parts[0]) != "pg_catalog" &&
-      get_string(parts[0]) != "information_schema" &&
-      !is_extension_function(get_string(parts[1]))) {
+      get_string(parts[0]) != "information_schema" && !is_extension_object(get_string(parts[1]))) {
     throw_unsupported(
         fmt::format("\"{}\" in schema \"{}\"", get_string(parts[1]), get_string(parts[0])),
         location);
@@ -48,7 +47,7 @@ ast::TypeName Converter::convert_type_name(const TypeName& type) {
                      .position = type.location + 1,
                      .is_array = type.arrayBounds != nullptr};
   if (const std::string_view schema = parts.size() == 2 ? get_string(parts[0]) : "";
-      schema != "pg_catalog") {
+      schema != "pg_catalog" && name.name != "citext") {
     name.schema = schema;
     referenced_tables_.push_back({name.schema, name.name, name.position, true});
   }

@@ -311,7 +311,8 @@ struct Fragment {
 };
 
 // Created by create_statement_plan as the fragment of a RoutedInsert. Inserts the rows of the
-// request's inputs. `returning` sees one more column: the ordinal that the row was sent with. A row
+// request's inputs. `returning` sees two more columns: the ordinal that the row was sent with, and
+// an xid that is 1 if ON CONFLICT updated a row and otherwise 0. A row
 // with a complemented ordinal is never inserted: if it has no conflict, it is reported as
 // kRetryRow.
 struct InsertNode {

@@ -32,7 +32,7 @@ class InsertOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_shard_index_ > 0) co_await context_.yield_if_needed();
     ShardAccess& access = *context_.access;
-    batch.reset_rows(relation_.columns.size() + 1);
+    batch.reset_rows(relation_.columns.size() + 2);
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
       // half of an update that moves a row, which has been counted and returned. A row's given key
@@ -42,6 +42,7 @@ class InsertOperator final : public Operator {
       const bool has_given_key = sent_ordinal.get_kind() == ValueKind::kString;
       ordinal_ = is_relocated || has_given_key ? 0 : sent_ordinal.get_integer();
       can_insert_ = ordinal_ >= 0;
+      is_updated_ = false;
       if (!can_insert_) ordinal_ = ~ordinal_;
       if (first_error_.precedes_row(ordinal_) || (first_error_.has_error() && is_relocated)) {
         input_ = {};
@@ -83,7 +84,9 @@ class InsertOperator final : public Operator {
       if (is_relocated) continue;
       ++context_.affected_row_count;
       if (!node_.returning.empty()) {
-        *std::ranges::move(row_, batch.append_row().begin()).out = Value::from_integer(ordinal_);
+        const auto last_columns = std::ranges::move(row_, batch.append_row().begin()).out;
+        last_columns[0] = Value::from_integer(ordinal_);
+        last_columns[1] = Value::from_integer(is_updated_);
       }
     }
     if (has_input_row()) co_return true;
@@ -145,6 +148,7 @@ class InsertOperator final : public Operator {
       co_await index_writer_.report_key_changes(shard_id_, row, /*is_update=*/true, ordinal_);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
+    is_updated_ = true;
     if (get_row_shard(relation_, row_, context_.shard_count) != shard_id_) {
       GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRelocateRow, .values = row_}
           .encode_operation(context_.global_entry_changes);
@@ -174,6 +178,7 @@ class InsertOperator final : public Operator {
   Row row_;
   int64_t ordinal_ = 0;
   bool can_insert_ = true;
+  bool is_updated_ = false;
   std::string key_;
 };
 

@@ -1,4 +1,4 @@
-#include "sql/functions/letter_case.h"
+#include "types/letter_case.h"
 
 #include <utf8proc.h>
 
