@@ -88,6 +88,7 @@ def test_default_collation_is_kept_beside_c(shared_cluster):
     with shared_cluster.open_connection() as connection:
         assert connection.execute("""
             SELECT upper((pair).f1), upper((pair).f2), upper('é'::text::name),
-                   coalesce(pair, ROW('a'::text, 'b'::text))::text
+                   coalesce(pair, ROW('a'::text, 'b'::text))::text,
+                   upper(nullif((pair).f2, 'x' COLLATE "C")), 'É'::citext = 'é'
             FROM (SELECT ROW('é' COLLATE "C", 'é'::text) AS pair OFFSET 0) AS source
-        """).fetchall() == [("é", "É", "É", "(é,é)")]
+        """).fetchall() == [("é", "É", "É", "(é,é)", "é", True)]

@@ -99,6 +99,8 @@ void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
 
 void apply_column_option(const ast::Option& option, bool is_reset, uint32_t column_index,
                          RelationDescriptor& relation) {
+  // PostgreSQL 15.20 keeps a column's version in this option, which pg_dump 17 and 18 copy.
+  if (option.name == "pg_attver") return;
   ColumnDescriptor& column = relation.columns[column_index];
   column.is_escrow = parse_escrow_option(option, is_reset);
   if (!column.is_escrow) return;

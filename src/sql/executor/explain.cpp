@@ -422,7 +422,9 @@ class NodeDescriber {
 
   std::string describe_write(std::string_view command, const RelationDescriptor& relation,
                              const ExpressionList& returning) {
-    columns_ = format_expressions(returning, list_scan_columns(relation));
+    Texts names = list_scan_columns(relation);
+    if (command.ends_with("Insert")) names.back() = "xmax";
+    columns_ = format_expressions(returning, names);
     add_property("Returning", columns_);
     return fmt::format("{} on {}", command, relation.name);
   }

@@ -1,5 +1,5 @@
 // Creates and changes a schema with `prisma db push`, and uses the ORM.
-// With a driver adapter, Prisma runs the WebAssembly builds of its engines and downloads none.
+// With a driver adapter, Prisma runs the WebAssembly builds of its engines.
 const { execFileSync } = require('child_process');
 const fs = require('fs');
 const os = require('os');
@@ -10,7 +10,8 @@ const { Client } = require('pg');
 const CONFIGURATION = `
 const { PrismaPg } = require('@prisma/adapter-pg');
 // The adapter lacks the catalog types "char" and name, with PostgreSQL too, so it gets text.
-const { prototype } = require(require.resolve('pg', { paths: [require.resolve('@prisma/adapter-pg')] })).Result;
+const { prototype } = require(
+  require.resolve('pg/lib/result', { paths: [require.resolve('@prisma/adapter-pg')] }));
 const { addFields } = prototype;
 prototype.addFields = function (fields) {
   for (const field of fields) if ([18, 19].includes(field.dataTypeID)) field.dataTypeID = 25;
@@ -59,7 +60,13 @@ function runPrisma(directory, ...parameters) {
   return execFileSync(process.execPath, [require.resolve('prisma/build/index.js'), ...parameters], {
     cwd: directory,
     encoding: 'utf8',
-    env: { ...process.env, CHECKPOINT_DISABLE: '1' },
+    // The paths of existing files keep Prisma from downloading the native engines, which it does not run.
+    env: {
+      ...process.env,
+      CHECKPOINT_DISABLE: '1',
+      PRISMA_QUERY_ENGINE_LIBRARY: __filename,
+      PRISMA_SCHEMA_ENGINE_BINARY: __filename,
+    },
   });
 }
 
@@ -100,7 +107,7 @@ async function main(directory) {
   fs.writeFileSync(path.join(directory, 'prisma.config.js'), CONFIGURATION);
   const extraFields = 'settings Json @default("{}")\n labels String[]';
   for (const fields of ['', extraFields, extraFields]) pushSchema(directory, fields);
-  runPrisma(directory, 'generate');
+  runPrisma(directory, 'generate', '--no-hints');
   const { PrismaClient } = require(path.join(directory, 'client'));
   const adapter = new PrismaPg({ connectionString: process.env.DATABASE_URL });
   const prisma = new PrismaClient({ adapter });

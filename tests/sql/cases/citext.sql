@@ -7,10 +7,10 @@ CREATE TABLE members (email public.citext PRIMARY KEY, nickname citext UNIQUE, n
 SELECT create_distributed_table('members', 'email') \g /dev/null
 CREATE TABLE logins (id int PRIMARY KEY, email citext REFERENCES members ON UPDATE CASCADE);
 SELECT create_distributed_table('logins', 'id') \g /dev/null
-INSERT INTO members VALUES ('Ann@Example.org', 'Ännchen', 'ann@example.org', '{Red,GREEN}'),
+INSERT INTO members VALUES ('Ann@Example.org', 'Annie', 'ann@example.org', '{Red,GREEN}'),
   ('bob@example.org', 'BOB', 'bob@example.org', NULL), ('Cy@example.org', NULL, NULL, '{red}');
 INSERT INTO members VALUES ('ANN@example.ORG');
-INSERT INTO members VALUES ('other@example.org', 'äNNCHEN');
+INSERT INTO members VALUES ('other@example.org', 'aNNIE');
 INSERT INTO members VALUES ('other@example.org', 'ROOT');
 INSERT INTO members VALUES ('BOB@example.org', 'Bobby') ON CONFLICT (email) DO UPDATE SET nickname = excluded.nickname RETURNING *;
 INSERT INTO logins VALUES (1, 'ann@EXAMPLE.org'), (2, 'ANN@example.org'), (3, 'cy@example.org');
@@ -39,7 +39,7 @@ SELECT strpos(email, 'EXAMPLE'), replace(email, 'EXAMPLE.', '-'), split_part(ema
 SELECT regexp_matches('aA'::citext, 'a', 'g');
 SELECT regexp_split_to_table('1x2X3'::citext, 'x');
 SELECT true::citext, 12::citext, '12'::citext::int, 'a '::char(3)::citext = 'a', 'Abc'::citext::varchar(2), 'a'::citext::name;
-UPDATE members SET email = 'ANN@EXAMPLE.ORG' WHERE nickname = 'ännchen' RETURNING email;
+UPDATE members SET email = 'ANN@EXAMPLE.ORG' WHERE nickname = 'annie' RETURNING email;
 UPDATE members SET email = 'Cyd@example.org' WHERE email = 'CY@example.org';
 SELECT * FROM logins ORDER BY id;
 ALTER TABLE members ALTER note TYPE citext;

@@ -32,4 +32,3 @@ INSERT INTO "names_é" VALUES (1, 'é', '{é}');
 SELECT upper(label), upper(labels[1]), upper('é'::name) FROM "names_é";
 SELECT upper(relname), relname ~ ANY ('{^names}') FROM pg_class WHERE oid = '"names_é"'::regclass;
 DROP TABLE words, word_copies, word_likes, "names_é" CASCADE;
-SELECT upper(nullif('é'::text, 'x' COLLATE "C")), upper(nullif('é'::text, 'x'));
