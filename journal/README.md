@@ -77,6 +77,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [catalog](catalog.md), [pg-catalog](pg-catalog.md) | Shards check descriptor versions, and system catalogs are computed. |
 | [stored-expressions](stored-expressions.md) | Views and defaults are text with ids in place of names. |
 | [access-control](access-control.md) | Roles and privileges are catalog data. |
+| [client-idioms](client-idioms.md) | citext is a kind of value, and a dump has the distribution as labels. |
 | [statement-statistics](statement-statistics.md), [web-console](web-console.md) | Each loop counts for itself, and the console only runs SQL. |
 
 ## Testing

@@ -1,6 +1,6 @@
 // Creates and changes a schema with `prisma db push`, and uses the ORM.
 // With a driver adapter, Prisma runs the WebAssembly builds of its engines.
-const { execFileSync } = require('child_process');
+const { spawn } = require('child_process');
 const fs = require('fs');
 const os = require('os');
 const path = require('path');
@@ -21,7 +21,7 @@ module.exports = {
   experimental: { adapter: true },
   engine: 'js',
   schema: 'schema.prisma',
-  adapter: async () => new PrismaPg({ connectionString: process.env.DATABASE_URL, allowExitOnIdle: true }),
+  adapter: async () => new PrismaPg({ connectionString: process.env.DATABASE_URL }),
 };`;
 
 function formatSchema(extraFields) {
@@ -56,10 +56,11 @@ model Ticket {
 }`;
 }
 
-function runPrisma(directory, ...parameters) {
-  return execFileSync(process.execPath, [require.resolve('prisma/build/index.js'), ...parameters], {
+// Returns the match of `resultPattern` in the output. The command lingers after its result, so this ends it.
+async function runPrisma(directory, parameters, resultPattern) {
+  const child = spawn(process.execPath, [require.resolve('prisma/build/index.js'), ...parameters], {
     cwd: directory,
-    encoding: 'utf8',
+    stdio: ['ignore', 'pipe', 'inherit'],
     // The paths of existing files keep Prisma from downloading the native engines, which it does not run.
     env: {
       ...process.env,
@@ -68,11 +69,21 @@ function runPrisma(directory, ...parameters) {
       PRISMA_SCHEMA_ENGINE_BINARY: __filename,
     },
   });
+  let output = '';
+  for await (const chunk of child.stdout) {
+    output += chunk;
+    const match = output.match(resultPattern);
+    if (match) {
+      child.kill('SIGKILL');
+      return match[0];
+    }
+  }
+  throw new Error(`prisma ${parameters.join(' ')} failed: ${output}`);
 }
 
-function pushSchema(directory, extraFields) {
+async function pushSchema(directory, extraFields) {
   fs.writeFileSync(path.join(directory, 'schema.prisma'), formatSchema(extraFields));
-  console.log(runPrisma(directory, 'db', 'push', '--skip-generate').match(/(now|already) in sync/)[0]);
+  console.log(await runPrisma(directory, ['db', 'push', '--skip-generate'], /(now|already) in sync/));
 }
 
 async function useClient(prisma) {
@@ -106,8 +117,8 @@ async function main(directory) {
   fs.symlinkSync(path.join(__dirname, 'node_modules'), path.join(directory, 'node_modules'));
   fs.writeFileSync(path.join(directory, 'prisma.config.js'), CONFIGURATION);
   const extraFields = 'settings Json @default("{}")\n labels String[]';
-  for (const fields of ['', extraFields, extraFields]) pushSchema(directory, fields);
-  runPrisma(directory, 'generate', '--no-hints');
+  for (const fields of ['', extraFields, extraFields]) await pushSchema(directory, fields);
+  await runPrisma(directory, ['generate'], /Generated Prisma Client/);
   const { PrismaClient } = require(path.join(directory, 'client'));
   const adapter = new PrismaPg({ connectionString: process.env.DATABASE_URL });
   const prisma = new PrismaClient({ adapter });
