@@ -12,6 +12,7 @@ transactions/s and the p99 in ms. This also draws docs/latency.svg:
 import argparse
 import io
 import json
+import re
 import signal
 import subprocess
 import time
@@ -119,6 +120,11 @@ class EventBenchmark:
                       if "is the leader" in self.cluster.read_log(node["name"]))
         self.cluster.kill_nodes(WORKER, leader)
 
+    def kill_worker_and_etcd_leader(self) -> None:
+        terms = [(int(term), node["name"]) for node in self.cluster.get_nodes("etcd") for term in
+                 re.findall(r"became leader at term (\d+)", self.cluster.read_log(node["name"]))]
+        self.cluster.kill_nodes(WORKER, max(terms)[1])
+
     def measure_event(self, name: str) -> Any:
         """Prints a row of the table, and returns the timeline."""
         self.run_client(str(TESSERA_BINARY), "bench", "load", "--escrow",
@@ -146,6 +152,7 @@ EVENTS: dict[str, Callable[[EventBenchmark], object]] = {
     "none": lambda benchmark: None,
     "kill": lambda benchmark: benchmark.cluster.kill_nodes(WORKER),
     "kill_with_leader": EventBenchmark.kill_worker_and_leader,
+    "kill_with_etcd_leader": EventBenchmark.kill_worker_and_etcd_leader,
     "pause": EventBenchmark.pause_worker,
     "isolate": EventBenchmark.partition_worker,
     "cut_from_coordinators": lambda benchmark: benchmark.partition_worker("coordinator"),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <optional>
+#include <set>
 #include <stdexcept>
 
 #include "controller/abandonment.h"
@@ -118,6 +119,7 @@ class Controller::Service {
       if (const NodeId worker_id = monitor_.record_disconnect(connection_id))
         request_probes(worker_id);
       large_delta_times_.erase(connection_id);
+      rejected_connection_ids_.erase(connection_id);
     });
     loop_.spawn_task(run_terms());
     loop_.spawn_task(run_monitor());
@@ -153,6 +155,9 @@ class Controller::Service {
       if (state_.version < previous_version) monitor_ = {};
       monitor_.forget_stops();
       has_state_ = true;
+      for (const ConnectionId connection_id : std::exchange(rejected_connection_ids_, {})) {
+        rpc_node_.send_to_connection(connection_id, proto::PeerProbeRequest());
+      }
       co_await reconcile_state();
       spdlog::warn("a write of {} to the metadata store failed", options_.name);
     }
@@ -265,8 +270,9 @@ class Controller::Service {
     proto::NodeHeartbeatResponse response;
     if (!is_leader()) {
       if (get_node_role(heartbeat.node()) == NodeRole::kWorker) {
-        election_.record_rejected_worker(heartbeat.node().id(), heartbeat.worker_count());
+        election_.record_rejected_worker(heartbeat);
       }
+      rejected_connection_ids_.insert(connection_id);
       return response;
     }
     response.set_is_leader(true);
@@ -326,6 +332,8 @@ class Controller::Service {
   FailureDetector failure_detector_;
   WaitQueue suspicion_reported_;
   std::map<ConnectionId, TimePoint> large_delta_times_;
+  // These nodes are asked to repeat their heartbeats once this controller leads.
+  std::set<ConnectionId> rejected_connection_ids_;
   Timestamp horizon_ = 0;
   bool is_change_requested_ = false;
   WaitQueue change_requested_;

@@ -68,7 +68,7 @@ std::map<NodeId, FailureDetector::Evidence> FailureDetector::collect_evidence(
       if (worker.incarnation() != suspicion.incarnation() || !monitor.is_alive(worker)) continue;
       if (!suspicion.is_late() && monitor.get_connection(worker) != 0) continue;
       Evidence& evidence = evidence_by_worker[worker.id()];
-      evidence.is_unreachable |= suspicion.is_unreachable();
+      if (suspicion.is_unreachable()) ++evidence.unreachable_count;
       if (!suspicion.is_late()) continue;
       accused.push_back(&evidence);
       if (!monitor.is_suspected(worker)) ++unconfirmed_count;
@@ -153,7 +153,8 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
       episode.has_responded = false;
       evaluation.probe_target_ids.push_back(worker_id);
     }
-    if (evidence.is_unreachable && monitor.record_exit_if_disconnected(worker)) {
+    if ((evidence.unreachable_count > 0 && monitor.record_exit_if_disconnected(worker)) ||
+        (evidence.unreachable_count > 1 && monitor.record_absence_if_silent(worker))) {
       evaluation.has_new_failure = true;
     } else if (confirm_suspicion(evidence, live_coordinator_count, episode, now)) {
       // A new leader would otherwise wait for the first heartbeat of a worker that has failed.

@@ -33,7 +33,8 @@ class FailureDetector {
   struct Evidence {
     size_t observer_count = 0;
     size_t coordinator_count = 0;
-    bool is_unreachable = false;
+    // The observers that cannot connect to it.
+    size_t unreachable_count = 0;
   };
   // A period in which some observer suspects the worker.
   struct Episode {

@@ -14,7 +14,8 @@ constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
 constexpr Duration kRejectionLifetime = 400ms;
-// A standby replaces a leader that most workers have not reached for this long.
+// A standby replaces a leader that has not responded to most workers for this long, and at once one
+// that they cannot connect to.
 constexpr Duration kPreemptionDelay = 400ms;
 // But not a younger one than this, which is longer than the workers take to find it.
 constexpr Duration kMinTermDuration = 2s;
@@ -36,11 +37,14 @@ Task<bool> LeaderElection::acquire_leadership() {
   TimePoint term_start_time = loop_.get_time();
   TimePoint last_unneeded_time = loop_.get_time();
   bool is_continuous = true;
-  for (;; co_await loop_.sleep_for(kRetryInterval)) {
+  while (true) {
     const TimePoint read_time = loop_.get_time();
     std::optional<MetadataRecords> records = co_await store_.read_records(key_);
     if (!records.has_value() || !is_needed_by_majority()) last_unneeded_time = loop_.get_time();
-    if (!records.has_value()) continue;
+    if (!records.has_value()) {
+      co_await loop_.sleep_for(kRetryInterval);
+      continue;
+    }
     const std::string& value = (*records)[key_];
     if (observed_value != value) {
       observed_value = value;
@@ -59,28 +63,36 @@ Task<bool> LeaderElection::acquire_leadership() {
     // A restarted leader replaces its predecessor at once. It does so only once, so that two
     // processes with one name do not keep deposing each other.
     const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
+    const bool has_leader_failed = read_time - last_unneeded_time >= kPreemptionDelay ||
+                                   is_majority(unreachable_leader_times_);
     if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration ||
-        (read_time - last_unneeded_time >= kPreemptionDelay &&
-         read_time - term_start_time >= kMinTermDuration)) {
+        (has_leader_failed && read_time - term_start_time >= kMinTermDuration)) {
       expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
-    } else if (!is_needed_by_majority()) {
-      co_await majority_reached_.wait_for_notification(
-          loop_, loop_.get_time() + kStandbyPollInterval - kRetryInterval);
-      last_unneeded_time = loop_.get_time();
+      co_await loop_.sleep_for(kRetryInterval);
+      continue;
     }
+    const bool is_needed = is_needed_by_majority();
+    co_await majority_reached_.wait_for_notification(
+        loop_, loop_.get_time() + (is_needed ? kRetryInterval : kStandbyPollInterval));
+    if (!is_needed) last_unneeded_time = loop_.get_time();
   }
 }
 
-void LeaderElection::record_rejected_worker(NodeId worker_id, size_t worker_count) {
-  if (worker_count == 0) return;
-  rejection_times_[worker_id] = loop_.get_time();
-  worker_count_ = worker_count;
-  if (is_needed_by_majority()) majority_reached_.notify_all();
+void LeaderElection::record_rejected_worker(const proto::NodeHeartbeatRequest& heartbeat) {
+  if (heartbeat.worker_count() == 0) return;
+  worker_count_ = heartbeat.worker_count();
+  const auto add_worker = [&](WorkerTimes& times) {
+    const bool was_majority = is_majority(times);
+    times[heartbeat.node().id()] = loop_.get_time();
+    if (!was_majority && is_majority(times)) majority_reached_.notify_all();
+  };
+  add_worker(rejection_times_);
+  if (heartbeat.is_leader_unreachable()) add_worker(unreachable_leader_times_);
 }
 
-bool LeaderElection::is_needed_by_majority() const {
-  const size_t count = std::ranges::count_if(rejection_times_, [this](const auto& entry) {
+bool LeaderElection::is_majority(const WorkerTimes& times) const {
+  const size_t count = std::ranges::count_if(times, [this](const auto& entry) {
     return loop_.get_time() - entry.second < kRejectionLifetime;
   });
   return count > worker_count_ / 2;

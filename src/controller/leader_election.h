@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "metadata/heartbeat.pb.h"
 #include "metadata/metadata_store.h"
 #include "runtime/wait_queue.h"
 
@@ -22,7 +23,7 @@ class LeaderElection {
   Task<bool> acquire_leadership();
   // For a heartbeat that this process could not answer as the leader. Workers send those only while
   // no leader answers them, so a standby that hears from most of them replaces a running leader.
-  void record_rejected_worker(NodeId worker_id, size_t worker_count);
+  void record_rejected_worker(const proto::NodeHeartbeatRequest& heartbeat);
   // Writes `values` and renews the lease. After false, call acquire_leadership and read the state
   // again: the write may have been applied.
   Task<bool> write_as_leader(MetadataRecords values);
@@ -32,7 +33,11 @@ class LeaderElection {
   [[nodiscard]] bool needs_renewal() const;
 
  private:
-  [[nodiscard]] bool is_needed_by_majority() const;
+  using WorkerTimes = std::map<NodeId, TimePoint>;
+
+  // True if most workers have a recent entry in `times`.
+  [[nodiscard]] bool is_majority(const WorkerTimes& times) const;
+  [[nodiscard]] bool is_needed_by_majority() const { return is_majority(rejection_times_); }
 
   EventLoop& loop_;
   MetadataStore& store_;
@@ -42,7 +47,9 @@ class LeaderElection {
   std::string expected_value_;
   uint64_t write_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();
-  std::map<NodeId, TimePoint> rejection_times_;
+  WorkerTimes rejection_times_;
+  // Of the rejected workers that cannot connect to their last leader.
+  WorkerTimes unreachable_leader_times_;
   size_t worker_count_ = 0;
   WaitQueue majority_reached_;
 };

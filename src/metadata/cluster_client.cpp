@@ -187,6 +187,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_worker_count(worker_count_);
     request_.set_has_progress(std::exchange(has_progress_, false));
     request_.set_is_stopping(is_stopping_);
+    request_.set_is_leader_unreachable(is_leader_unreachable_);
     request_.set_final_log_id(final_log_id_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
@@ -232,12 +233,18 @@ class HeartbeatClient final : public ClusterClient {
               [this, index](const RpcResult<proto::NodeHeartbeatResponse>& result) {
                 if (result.status == RpcStatus::kOk && result.response.is_leader()) {
                   receive_response(index, result.response);
-                } else if (leader_index_ == index) {
-                  leader_index_.reset();
-                  wake_sender();
+                } else if (last_leader_index_ == index) {
+                  record_leader_failure(result.status);
                 }
               });
     }
+  }
+
+  void record_leader_failure(RpcStatus status) {
+    const bool was_unreachable =
+        std::exchange(is_leader_unreachable_, status == RpcStatus::kNotDelivered);
+    if (leader_index_ || (is_leader_unreachable_ && !was_unreachable)) wake_sender();
+    leader_index_.reset();
   }
 
   [[nodiscard]] bool is_coordinator() const { return !map_file_.has_value(); }
@@ -287,7 +294,8 @@ class HeartbeatClient final : public ClusterClient {
                                  response.rejection_reason());
       return;
     }
-    leader_index_ = controller_index;
+    leader_index_ = last_leader_index_ = controller_index;
+    is_leader_unreachable_ = false;
     leader_response_time_ = loop_.get_time();
     if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
@@ -426,6 +434,9 @@ class HeartbeatClient final : public ClusterClient {
   WaitQueue map_received_;
 
   std::optional<size_t> leader_index_;
+  // It outlasts a failure of that leader.
+  std::optional<size_t> last_leader_index_;
+  bool is_leader_unreachable_ = false;
   TimePoint leader_response_time_;
   TimePoint missing_leader_log_time_;
   proto::NodeHeartbeatRequest request_;
