@@ -169,3 +169,26 @@ During the warm-up, on a new cluster, some transactions took up to 4.4 s. I did 
 first suspect is the queue that forms on the hottest rows before they start to speculate.
 
 `bench/results/fleet` has the scaling figures and the timeline.
+
+## Idle traffic of the controller
+
+In the simulation, the leader of an idle cluster sent 5 responses per second to each node. The connections to
+both controllers also had keepalives. A coordinator was already flat once it had closed its unused connections.
+
+| Option | Assessment |
+|---|---|
+| Aggregate heartbeats through a tree of workers | Flat under load too, but a failed parent hides its children, and every report gains hops |
+| Each idle node chooses a longer interval | In a partly busy cluster, a failover would choose among replicas with old reports |
+| The leader grants a longer interval while all nodes are idle | Chosen. Under any load, nothing changes |
+
+The monitor already counted its time in ticks, so omitting ticks scales every timeout at once. Two cases needed more. A new
+leader waits one long interval for the first reports, and the leader asks a node whose connection has closed to reconnect.
+Heartbeats now have a connection without keepalives.
+
+| Workers | Messages per second from the controllers | From two coordinators |
+|---|---|---|
+| 40 | 210 | 21 |
+| 120 | 214 | 15 |
+
+The interval stops growing at 5 s, for 1,000 nodes. TCP's own keepalives, one per 30 s on each probe connection, are not
+simulated and remain linear. A worker that fails silently in an idle cluster of 1,000 is noticed after 20 s, or 1.5 s after the first request.

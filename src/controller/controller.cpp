@@ -11,6 +11,7 @@
 #include "controller/cluster_state.h"
 #include "controller/failure_detector.h"
 #include "controller/handover.h"
+#include "controller/heartbeat_pacer.h"
 #include "controller/leader_election.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
@@ -30,6 +31,8 @@ constexpr size_t kMaxNodeRecordSize = 400;
 constexpr int kLargeDeltaRecordCount = 256;
 constexpr Duration kLargeDeltaTimeout = 2s;
 constexpr Duration kSuspicionEvaluationInterval = 10ms;
+// A paused process would let the deltas queue up without limit.
+constexpr Duration kMaxReceiverHeartbeatAge = 3s;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state,
@@ -116,8 +119,10 @@ class Controller::Service {
               caller, is_leader() ? monitor_.build_status(state_) : proto::ClusterStatusResponse());
         });
     rpc_node_.add_disconnect_handler([this](ConnectionId connection_id) {
-      if (const NodeId worker_id = monitor_.record_disconnect(connection_id))
-        request_probes(worker_id);
+      const NodeId node_id = monitor_.record_disconnect(connection_id);
+      if (const auto node = state_.nodes.find(node_id); node != state_.nodes.end()) {
+        handle_disconnect(node->second);
+      }
       large_delta_times_.erase(connection_id);
       rejected_connection_ids_.erase(connection_id);
     });
@@ -138,6 +143,7 @@ class Controller::Service {
         has_state_ = false;
         monitor_ = {};
         failure_detector_ = {};
+        heartbeat_pacer_ = {};
         horizon_ = 0;
       }
       // These requests can be arbitrarily old. A client that still waits repeats its own.
@@ -152,7 +158,11 @@ class Controller::Service {
         co_return;
       }
       // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
-      if (state_.version < previous_version) monitor_ = {};
+      if (state_.version < previous_version) {
+        record_activity();
+        monitor_ = {};
+      }
+      heartbeat_pacer_.set_node_count(state_.nodes.size());
       monitor_.forget_stops();
       has_state_ = true;
       for (const ConnectionId connection_id : std::exchange(rejected_connection_ids_, {})) {
@@ -204,11 +214,16 @@ class Controller::Service {
   // `state` is durable. A node that misses the delta gets it in its next heartbeat response.
   void publish_state(ClusterState state) {
     const uint64_t previous_version = std::exchange(state_, std::move(state)).version;
+    record_activity();
+    heartbeat_pacer_.set_node_count(state_.nodes.size());
     const proto::ClusterMapDelta delta = build_map_delta(state_, previous_version);
     std::optional<proto::ClusterMapDelta> whole_map;
     for (const auto& [id, node] : state_.nodes) {
       const ConnectionId connection_id = monitor_.get_connection(node);
-      if (connection_id == 0 || node.is_removed() || is_abandoned_process(node)) continue;
+      if (connection_id == 0 || node.is_removed() || is_abandoned_process(node) ||
+          monitor_.get_heartbeat_age(node) > kMaxReceiverHeartbeatAge) {
+        continue;
+      }
       const bool is_new = node.incarnation() == state_.version;
       if (is_new && !whole_map) whole_map = build_map_delta(state_, 0);
       const proto::ClusterMapDelta& message = is_new ? *whole_map : delta;
@@ -232,6 +247,8 @@ class Controller::Service {
     while (true) {
       co_await loop_.sleep_for(kMonitorTickInterval);
       if (!is_leader()) continue;
+      if (!is_cluster_settled(state_, monitor_)) record_activity();
+      if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
       monitor_.advance_tick();
       horizon_ = monitor_.compute_garbage_collection_horizon(state_);
     }
@@ -249,6 +266,22 @@ class Controller::Service {
       for (const NodeId worker_id : evaluation.probe_target_ids) request_probes(worker_id);
       if (evaluation.has_new_failure) request_change();
     }
+  }
+
+  void record_activity() {
+    if (!heartbeat_pacer_.record_activity()) return;
+    for (const auto& [id, node] : state_.nodes) {
+      rpc_node_.send_to_connection(monitor_.get_connection(node), proto::PeerProbeRequest());
+    }
+  }
+
+  void handle_disconnect(const proto::ClusterNodeRecord& node) {
+    // The node would otherwise reconnect only after its longer interval.
+    if (heartbeat_pacer_.is_idle()) {
+      rpc_node_.get_peer(node.rpc_address(), kHeartbeatLoopIndex)
+          .send_message(proto::PeerProbeRequest());
+    }
+    if (get_node_role(node) == NodeRole::kWorker) request_probes(node.id());
   }
 
   // Idle nodes do not probe by themselves, or only rarely.
@@ -297,6 +330,9 @@ class Controller::Service {
       response.set_needs_newest_map(true);
       return response;
     }
+    if (heartbeat.has_idle_interval()) heartbeat_pacer_.record_inherited_idleness();
+    if (!is_idle_heartbeat(heartbeat)) record_activity();
+    response.set_interval_nanoseconds(heartbeat_pacer_.get_interval().count());
     monitor_.record_heartbeat(heartbeat, connection_id);
     failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
@@ -330,6 +366,7 @@ class Controller::Service {
   bool has_state_ = false;
   NodeMonitor monitor_;
   FailureDetector failure_detector_;
+  HeartbeatPacer heartbeat_pacer_;
   WaitQueue suspicion_reported_;
   std::map<ConnectionId, TimePoint> large_delta_times_;
   // These nodes are asked to repeat their heartbeats once this controller leads.

@@ -60,13 +60,13 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
 }
 
 NodeId NodeMonitor::record_disconnect(ConnectionId connection_id) {
-  NodeId worker_id = 0;
+  NodeId node_id = 0;
   for (auto& [id, status] : statuses_) {
     if (status.connection_id != connection_id) continue;
     status.connection_id = 0;
-    if (get_node_role(status.heartbeat.node()) == NodeRole::kWorker) worker_id = id;
+    node_id = id;
   }
-  return worker_id;
+  return node_id;
 }
 
 bool NodeMonitor::record_exit_if_disconnected(const proto::ClusterNodeRecord& node) {

@@ -28,7 +28,7 @@ class NodeMonitor {
   void advance_tick() { time_ += kMonitorTickInterval; }
   // `heartbeat` is from the process that is recorded for the node, or is about to replace it.
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat, ConnectionId connection_id);
-  // Returns the worker that used the connection, or 0.
+  // Returns the node that used the connection, or 0.
   NodeId record_disconnect(ConnectionId connection_id);
   // If the connection of `node` has closed, returns true and makes is_alive false until its next
   // heartbeat.

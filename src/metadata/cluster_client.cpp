@@ -166,7 +166,12 @@ class HeartbeatClient final : public ClusterClient {
       has_running_statement_ = std::exchange(has_reported_statement_, false);
       if (std::exchange(is_active_, false)) prober_.mark_active();
       *request_.mutable_peer_health() = peer_health_;
-      send_request();
+      if (loop_.get_time() < idle_deadline_ && is_idle_heartbeat(request_)) {
+        // An omitted heartbeat lacks no response.
+        leader_response_time_ = loop_.get_time();
+      } else {
+        send_request();
+      }
       while (!is_heartbeat_requested_ &&
              co_await progress_.wait_for_notification(loop_, next_heartbeat_time)) {
       }
@@ -188,6 +193,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_has_progress(std::exchange(has_progress_, false));
     request_.set_is_stopping(is_stopping_);
     request_.set_is_leader_unreachable(is_leader_unreachable_);
+    request_.set_has_idle_interval(has_idle_interval_);
     request_.set_final_log_id(final_log_id_);
     request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
@@ -215,6 +221,7 @@ class HeartbeatClient final : public ClusterClient {
 
   void send_request() {
     const TimePoint now = loop_.get_time();
+    idle_deadline_ = TimePoint::min();
     if (now - leader_response_time_ > kLeaderResponseTimeout) {
       leader_index_.reset();
       if (is_coordinator() && !map_->shards.empty()) request_map_from_worker();
@@ -227,7 +234,7 @@ class HeartbeatClient final : public ClusterClient {
     }
     for (size_t index = 0; index < controller_addresses_.size(); ++index) {
       if (leader_index_.has_value() && index != *leader_index_) continue;
-      rpc_node_.get_peer(controller_addresses_[index], 0)
+      rpc_node_.get_peer(controller_addresses_[index], kHeartbeatLoopIndex)
           .start_call<proto::NodeHeartbeatResponse>(
               request_, kHeartbeatTimeout,
               [this, index](const RpcResult<proto::NodeHeartbeatResponse>& result) {
@@ -285,6 +292,7 @@ class HeartbeatClient final : public ClusterClient {
 
   void wake_sender() {
     is_heartbeat_requested_ = true;
+    idle_deadline_ = TimePoint::min();
     progress_.notify_all();
   }
 
@@ -297,6 +305,12 @@ class HeartbeatClient final : public ClusterClient {
     leader_index_ = last_leader_index_ = controller_index;
     is_leader_unreachable_ = false;
     leader_response_time_ = loop_.get_time();
+    const Duration interval(response.interval_nanoseconds());
+    has_idle_interval_ = interval > kHeartbeatInterval;
+    if (!is_heartbeat_requested_) {
+      idle_deadline_ = has_idle_interval_ ? loop_.get_time() + interval - kHeartbeatInterval / 2
+                                          : TimePoint::min();
+    }
     if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
     max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
@@ -438,6 +452,9 @@ class HeartbeatClient final : public ClusterClient {
   std::optional<size_t> last_leader_index_;
   bool is_leader_unreachable_ = false;
   TimePoint leader_response_time_;
+  bool has_idle_interval_ = false;
+  // Idle heartbeats are omitted until then.
+  TimePoint idle_deadline_ = TimePoint::min();
   TimePoint missing_leader_log_time_;
   proto::NodeHeartbeatRequest request_;
   size_t missing_report_count_ = 0;

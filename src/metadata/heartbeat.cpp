@@ -11,6 +11,15 @@ NodeId derive_node_id(std::string_view name) {
   return std::max<NodeId>(XXH32(name.data(), name.size(), 0), 1);
 }
 
+bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
+  return heartbeat.node().incarnation() != 0 && !heartbeat.is_starting() &&
+         !heartbeat.is_stopping() && heartbeat.final_log_id() == 0 && !heartbeat.is_disk_full() &&
+         heartbeat.foreground_delay_nanoseconds() == 0 && !heartbeat.has_progress() &&
+         !heartbeat.has_newest_map() && heartbeat.lagging_shards().empty() &&
+         heartbeat.unserved_shards().empty() && heartbeat.shard_progress().empty() &&
+         heartbeat.peer_health().suspicions().empty();
+}
+
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.version = delta.version();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {

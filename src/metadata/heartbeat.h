@@ -21,6 +21,9 @@ inline NodeRole get_node_role(const proto::ClusterNodeRecord& node) {
   return static_cast<NodeRole>(node.role());
 }
 
+// True if the sender has no requests, and nothing that the controller may have to act on.
+bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);
+
 // Requires delta.base_version() <= map.version.
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map);
 // The same for the stored form.

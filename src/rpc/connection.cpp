@@ -35,7 +35,7 @@ void RpcConnection::start_outgoing(std::string address, const proto::RpcHandshak
 void RpcConnection::send_handshake(std::unique_ptr<Stream> stream, proto::RpcHandshake handshake) {
   stream_ = std::move(stream);
   stream_->attach_to_loop(loop_, *this);
-  if (handshake.loop_index() != kMonitorLoopIndex)
+  if (!is_failure_detection_loop(handshake.loop_index()))
     offered_memory_ = SharedMemory::create_offer(*stream_);
   if (offered_memory_) handshake.set_shared_memory_offer(offered_memory_->get_offer());
   if (!write_first_frame(FrameType::kHandshake, &handshake)) return;

@@ -22,6 +22,11 @@ inline constexpr Duration kRpcConnectTimeout = 1s;
 // After this long without a request, the connecting side sends an RpcIdleQuery.
 inline constexpr Duration kRpcIdleTimeout = 60s;
 
+// Such a connection has no keepalives, no shared memory and no shared link.
+constexpr bool is_failure_detection_loop(uint32_t loop_index) {
+  return loop_index == kMonitorLoopIndex || loop_index == kHeartbeatLoopIndex;
+}
+
 class RpcConnection;
 class SharedLinkPool;
 

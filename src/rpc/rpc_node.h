@@ -24,6 +24,8 @@ using RpcMessage = google::protobuf::MessageLite;
 inline constexpr Duration kNoTimeout = Duration::max();
 // The `loop_index` of Runtime::get_monitor_loop.
 inline constexpr uint32_t kMonitorLoopIndex = UINT32_MAX;
+// Loop 0, through a connection of its own that has no keepalives, like those of the monitor loop.
+inline constexpr uint32_t kHeartbeatLoopIndex = UINT32_MAX - 1;
 
 template <typename Request>
 MethodId get_method_id() {

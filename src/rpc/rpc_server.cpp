@@ -106,8 +106,8 @@ class StreamRpcServer : public RpcServer {
       return;
     }
     stream->detach_from_loop();
-    StreamRpcNode& node =
-        message.loop_index() == kMonitorLoopIndex ? *nodes_.back() : *nodes_[message.loop_index()];
+    const uint32_t index = message.loop_index() == kHeartbeatLoopIndex ? 0 : message.loop_index();
+    StreamRpcNode& node = index == kMonitorLoopIndex ? *nodes_.back() : *nodes_[index];
     node.get_loop().post_callback([&node, stream = std::move(stream), message]() mutable {
       node.adopt_stream(std::move(stream), message);
     });
@@ -124,7 +124,7 @@ class StreamRpcServer : public RpcServer {
                          absl::CHexEscape(message.cluster_name().substr(0, 256)), cluster_name_);
     }
     const size_t loop_count = nodes_.size() - 1;
-    if (message.loop_index() >= loop_count && message.loop_index() != kMonitorLoopIndex) {
+    if (message.loop_index() >= loop_count && !is_failure_detection_loop(message.loop_index())) {
       return fmt::format("loop_index is {}; expected less than {}", message.loop_index(),
                          loop_count);
     }

@@ -63,7 +63,7 @@ class StreamRpcNode::Peer : public RpcPeer {
   void open_connection() {
     connection_ = &node_.create_connection();
     node_.connection_peers_[connection_->get_id()] = this;
-    if (loop_index_ == kMonitorLoopIndex) connection_->disable_keepalives();
+    if (is_failure_detection_loop(loop_index_)) connection_->disable_keepalives();
     proto::RpcHandshake handshake;
     handshake.set_protocol_version(kRpcProtocolVersion);
     handshake.set_cluster_name(node_.cluster_name_);
@@ -71,7 +71,8 @@ class StreamRpcNode::Peer : public RpcPeer {
     handshake.set_cluster_id(node_.cluster_id_);
     // Failure detection must not depend on a busy loop. On loopback, the wakeup of a second
     // thread would be a large part of the round trip (journal/transport.md).
-    const bool is_shared = loop_index_ != kMonitorLoopIndex && !is_loopback_address(address_);
+    const bool is_shared =
+        !is_failure_detection_loop(loop_index_) && !is_loopback_address(address_);
     connection_->start_outgoing(address_, handshake,
                                 std::max(next_attempt_time_ - get_loop().get_time(), 0ns),
                                 is_shared ? node_.link_pool_ : nullptr);
@@ -137,7 +138,7 @@ void StreamRpcNode::send_error(RpcCaller caller, const SqlError& error) {
 void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream,
                                  const proto::RpcHandshake& handshake) {
   RpcConnection& connection = create_connection();
-  if (handshake.loop_index() == kMonitorLoopIndex) connection.disable_keepalives();
+  if (is_failure_detection_loop(handshake.loop_index())) connection.disable_keepalives();
   connection.start_incoming(std::move(stream), handshake);
 }
 

@@ -96,7 +96,7 @@ TEST(Failover, FollowsTheLossOfAWorkerAndAControllerWithinTwoSeconds) {
       cluster.controllers[controller_index]->crash_process({.is_silent = is_silent});
       cluster.worker.crash_process({.is_silent = is_silent});
       const Duration latency = cluster.measure_max_latency(2500ms);
-      EXPECT_LT(latency / 1ms, is_silent ? 1800 : 1200);
+      EXPECT_LT(latency / 1ms, is_silent ? 1800 : 300);
     }
   }
 }

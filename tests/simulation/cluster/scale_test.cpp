@@ -28,10 +28,12 @@ struct Traffic {
   std::set<const SimulatedProcess*> receivers;
 };
 
-// The busiest worker's traffic.
-struct WorkerCost {
+// The traffic of the busiest worker, and that of all controllers and all coordinators.
+struct TrafficSummary {
   double idle_messages_per_second = 0;
   size_t peer_count = 0;
+  double controller_message_count = 0;
+  double coordinator_message_count = 0;
 };
 
 class ScaleScenario {
@@ -48,7 +50,7 @@ class ScaleScenario {
     });
   }
 
-  WorkerCost run_scenario() {
+  TrafficSummary run_scenario() {
     run_statement("CREATE TABLE accounts (id int PRIMARY KEY, cents bigint)");
     run_statement("SELECT create_distributed_table('accounts', 'id')");
     run_statement(
@@ -56,10 +58,11 @@ class ScaleScenario {
     report_traffic("start and load", 1);
     run_transfers();
     report_traffic("transfers", 1);
-    simulator_.run_for(15s);
+    // Coordinators close their unused connections after a minute.
+    simulator_.run_for(65s);
     traffic_.clear();
-    simulator_.run_for(4s);
-    const WorkerCost cost = report_traffic("idle, per second", 4);
+    simulator_.run_for(5s);
+    const TrafficSummary cost = report_traffic("idle, per second", 5);
 
     run_statement("SELECT tessera_move_shard(0, 'worker21')");
     for (size_t index = 0; index < cluster_.workers.size(); index += kZoneCount) {
@@ -94,8 +97,8 @@ class ScaleScenario {
   }
 
   // Prints and resets the counts, divided by `divisor`.
-  WorkerCost report_traffic(std::string_view phase, double divisor) {
-    WorkerCost cost;
+  TrafficSummary report_traffic(std::string_view phase, double divisor) {
+    TrafficSummary cost;
     double worker_byte_count = 0;
     for (const SimulatedCluster::WorkerNode& worker : cluster_.workers) {
       const Traffic& traffic = traffic_[&worker.process];
@@ -109,11 +112,16 @@ class ScaleScenario {
       controllers.message_count += traffic_[controller].message_count / divisor;
       controllers.byte_count += traffic_[controller].byte_count / divisor;
     }
+    cost.controller_message_count = controllers.message_count;
+    for (const SimulatedCluster::CoordinatorNode& coordinator : cluster_.coordinators) {
+      cost.coordinator_message_count += traffic_[&coordinator.process].message_count / divisor;
+    }
     fmt::print(
         "{} workers, {}: a worker sends up to {:.0f} messages and {:.0f} bytes to {} peers; the "
-        "controllers {:.0f} messages and {:.0f} bytes\n",
+        "controllers {:.0f} messages and {:.0f} bytes; the coordinators {:.0f} messages\n",
         cluster_.workers.size(), phase, cost.idle_messages_per_second, worker_byte_count,
-        cost.peer_count, controllers.message_count, controllers.byte_count);
+        cost.peer_count, controllers.message_count, controllers.byte_count,
+        cost.coordinator_message_count);
     traffic_.clear();
     return cost;
   }
@@ -125,13 +133,15 @@ class ScaleScenario {
   int moved_cents_ = 0;
 };
 
-TEST(Scale, KeepsAWorkersBackgroundTrafficFlatAndSurvivesTheLossOfAZone) {
+TEST(Scale, KeepsBackgroundTrafficFlatAndSurvivesTheLossOfAZone) {
   spdlog::set_level(spdlog::level::off);
-  const WorkerCost small = ScaleScenario(kSmallWorkerCount).run_scenario();
-  const WorkerCost large =
+  const TrafficSummary small = ScaleScenario(kSmallWorkerCount).run_scenario();
+  const TrafficSummary large =
       ScaleScenario(read_variable("TESSERA_WORKER_COUNT", kDefaultLargeWorkerCount)).run_scenario();
   EXPECT_LE(large.idle_messages_per_second, 1.2 * small.idle_messages_per_second);
   EXPECT_LE(large.peer_count, small.peer_count + 2);
+  EXPECT_LE(large.controller_message_count, 1.2 * small.controller_message_count);
+  EXPECT_LE(large.coordinator_message_count, 1.2 * small.coordinator_message_count);
 }
 
 }  // namespace

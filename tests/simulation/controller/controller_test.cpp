@@ -414,6 +414,45 @@ uint64_t run_random_faults(uint64_t seed) {
   return simulator.get_trace_hash();
 }
 
+// Its nodes' interval of 2 s exceeds the timeout of heartbeats.
+class IdleCluster : public testing::Test, public ControllerTestCluster {
+ protected:
+  IdleCluster() : ControllerTestCluster(1, {.worker_count = 400, .shard_count = 400}) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(wait_until_ready());
+    simulator.run_for(15s);
+  }
+};
+
+TEST_F(IdleCluster, SurvivesALostConnectionAndALostLeaderWithoutAMapChange) {
+  const uint64_t version = get_map().version;
+  SimulatedProcess& leader = *controllers[find_leader()];
+  for (size_t index = 0; index < 8; ++index) {
+    simulator.reset_connections(*workers[index * 10]->process);
+  }
+  simulator.run_for(15s);
+  leader.crash_process({.is_power_loss = true, .is_silent = true});
+  simulator.run_for(10s);
+  EXPECT_TRUE(wait_until_ready());
+  EXPECT_EQ(get_map().version, version);
+}
+
+TEST_F(IdleCluster, DetectsASilentWorkerAtTheNormalPaceOnceAnotherIsActive) {
+  const uint64_t version = get_map().version;
+  workers[0]->process->pause_process();
+  workers[200]->sync_delay = 1ms;
+  simulator.run_for(2s);
+  EXPECT_EQ(count_primaries(*workers[0]), 0);
+  EXPECT_EQ(get_map().version, version + 1);
+}
+
+TEST_F(IdleCluster, DetectsASilentWorkerWithoutActivity) {
+  workers[0]->process->pause_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(count_primaries(*workers[0]), 0);
+}
+
 TEST(ControllerSimulation, ConvergesAfterRandomFaults) {
   for (const uint64_t seed : list_seeds(100)) {
     if (HasFailure()) return;
