@@ -122,10 +122,12 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
 }
 
 std::unique_ptr<StatementExecution> SessionTransaction::start_execution(
-    std::shared_ptr<const StatementPlan> plan, Row parameters, ShardDispatcher& dispatcher) {
+    std::shared_ptr<const StatementPlan> plan, Row parameters, ShardDispatcher& dispatcher,
+    bool allows_whole_statement) {
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
                          dispatcher, services_,
-                         {.work_memory = settings_.get_values().work_memory,
+                         {.allows_whole_statement = allows_whole_statement,
+                          .work_memory = settings_.get_values().work_memory,
                           .spill_storage = loop_.spill_storage.get(),
                           .temp_file_limit = settings_.get_values().temp_file_limit});
 }

@@ -68,8 +68,10 @@ class SessionTransaction {
       std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
       std::optional<IsolationLevel> level = std::nullopt);
   // Runs `plan` in the current statement, with its requests going through `dispatcher`.
+  // `allows_whole_statement` is as in ExecutionOptions.
   std::unique_ptr<StatementExecution> start_execution(std::shared_ptr<const StatementPlan> plan,
-                                                      Row parameters, ShardDispatcher& dispatcher);
+                                                      Row parameters, ShardDispatcher& dispatcher,
+                                                      bool allows_whole_statement = true);
   // Runs `plan` to its end and returns its first row, if any.
   Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {},
                                     std::optional<IsolationLevel> level = std::nullopt);

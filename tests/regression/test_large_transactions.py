@@ -71,6 +71,24 @@ def test_keys_of_a_cascade_are_spilled(server):
     assert session.run_query("SELECT count(*), count(id) FROM refunds") == [(ROW_COUNT, 1)]
 
 
+@pytest.mark.cluster_options(memory_mib=1024)
+@pytest.mark.parametrize("new_id, new_sum", [("-id", -ID_SUM), ("id - 1", ID_SUM - ROW_COUNT)])
+def test_keys_of_an_update_cascade_are_spilled(server, new_id, new_sum):
+    session = load_orders(server, "SELECT create_distributed_table('orders', 'id')")
+    session.run_query("""
+        CREATE TABLE items (id int REFERENCES orders ON UPDATE CASCADE);
+        INSERT INTO items SELECT id FROM orders""")
+    session.run_query(f"UPDATE orders SET id = {new_id}")
+    assert session.fetch_value("SELECT sum(DISTINCT id) FROM items") == new_sum
+
+
+def test_all_rows_take_the_global_key_of_their_predecessor(server):
+    session = load_orders(server, "SELECT create_distributed_table('orders', 'id')")
+    session.run_query("CREATE UNIQUE INDEX ON orders (user_id)")
+    session.run_query("UPDATE orders SET user_id = user_id - 1")
+    assert session.run_query("SELECT id FROM orders WHERE user_id = 7") == [(8,)]
+
+
 def test_escrow_column_of_all_rows_is_incremented(cluster):
     session = load_orders(cluster, "ALTER TABLE orders ALTER user_id SET (escrow = true)")
     session.run_query(UPDATE_ALL)

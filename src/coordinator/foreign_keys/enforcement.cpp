@@ -9,6 +9,7 @@
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
+#include "runtime/task_group.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "types/comparison.h"
 #include "types/row_codec.h"
@@ -20,6 +21,8 @@ using Kind = ReferenceChange::Kind;
 
 // Fewer values are not worth a write.
 constexpr size_t kMinSpilledSize = 4096;
+// Beyond that many values, one statement for all of them saves more CPU time than it adds latency.
+constexpr size_t kMaxConcurrentCheckCount = 32;
 
 // Calls `handle_values` with each set of `change` as its `values`, the oldest one first.
 template <typename Handler>
@@ -87,6 +90,12 @@ std::vector<Row> order_updates(std::vector<Row> updates, const ForeignKey& key) 
     std::reverse(ordered.begin() + chain_start, ordered.end());
   }
   return ordered;
+}
+
+// The lock keeps the result valid, so SERIALIZABLE need not validate the read of a referenced row.
+IsolationLevel get_check_level(const SessionContext& session) {
+  return session.transaction.is_repeatable_read() ? IsolationLevel::kRepeatableRead
+                                                  : IsolationLevel::kReadCommitted;
 }
 
 ReferentialAction get_action(const ReferenceChange& change) {
@@ -175,7 +184,9 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes)
     for (const ReferenceChange& change : changes) byte_count += get_memory_size(change);
     queued_byte_count_ += byte_count;
     if (queued_byte_count_ > kMaxPendingKeySize && byte_count > kMinSpilledSize) {
-      for (ReferenceChange& change : changes) co_await spill_values(change, open_key_file());
+      for (ReferenceChange& change : changes) {
+        if (!is_update_cascade(change)) co_await spill_values(change, open_key_file());
+      }
     }
   }
   std::ranges::move(changes, std::back_inserter(queued_changes_));
@@ -186,7 +197,51 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes)
     queued_byte_count_ = 0;
     is_enforcing_ = has_run_action_ = false;
   };
+  if (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1)
+    co_await try_concurrent_checks();
   while (!queued_changes_.empty()) co_await enforce_first_changes();
+}
+
+// The checks never wait, and a failure releases their locks. So a statement still waits for the
+// referenced rows in PostgreSQL's order, and has no further deadlocks.
+Task<> ForeignKeyEnforcer::try_concurrent_checks() {
+  std::vector<std::pair<std::shared_ptr<const StatementPlan>, Row>> checks;
+  size_t change_count = 0;
+  for (const ReferenceChange& change : queued_changes_) {
+    if (change.kind != Kind::kReferencingWrite || !is_immediate_check(change) ||
+        checks.size() + change.values.size() > kMaxConcurrentCheckCount ||
+        !change.spilled_values.empty())
+      break;
+    KeyStatements statements = create_statements(session_, change);
+    const auto plan = co_await statements.plan_lock_attempt();
+    if (!plan) break;
+    for (const std::string& value : change.values) checks.emplace_back(plan, decode_row(value));
+    ++change_count;
+  }
+  if (checks.size() < 2) co_return;
+  SessionTransaction& transaction = session_.transaction;
+  DistributedTransaction& distributed = transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = distributed.get_savepoint_id();
+  transaction.begin_statement(/*is_last_statement=*/false, get_check_level(session_));
+  size_t found_count = 0;
+  const auto lock_row = [&](std::shared_ptr<const StatementPlan> plan, Row value) -> Task<> {
+    const auto execution =
+        transaction.start_execution(std::move(plan), std::move(value), distributed,
+                                    /*allows_whole_statement=*/false);
+    try {
+      if (!(co_await read_all_rows(*execution)).empty()) ++found_count;
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kStalePlan) throw;
+    }
+  };
+  TaskGroup tasks(session_.loop.event_loop);
+  for (auto& [plan, value] : checks) tasks.start_task(lock_row(plan, std::move(value)));
+  co_await tasks.wait_for_tasks();
+  if (found_count == checks.size()) {
+    for (; change_count > 0; --change_count) queued_changes_.pop_front();
+  } else if (!co_await distributed.try_undo_statement(savepoint_id, SqlState::kStalePlan)) {
+    throw SqlError(SqlState::kInternalError, "could not undo {} foreign key checks", checks.size());
+  }
 }
 
 Task<> ForeignKeyEnforcer::enforce_first_changes() {
@@ -291,10 +346,7 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
   const bool is_serializable =
       session_.transaction.get_isolation_level() == IsolationLevel::kSerializable;
   if (change.kind == Kind::kReferencingWrite) {
-    // The lock keeps the result valid, so SERIALIZABLE need not validate this read.
-    values = co_await statements.lock_referenced_rows(
-        values, session_.transaction.is_repeatable_read() ? IsolationLevel::kRepeatableRead
-                                                          : IsolationLevel::kReadCommitted);
+    values = co_await statements.lock_referenced_rows(values, get_check_level(session_));
     if (values.empty()) co_return;
     if (is_serializable)
       co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);

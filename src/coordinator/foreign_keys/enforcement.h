@@ -31,6 +31,9 @@ class ForeignKeyEnforcer {
   DeferredChecks& get_deferred_checks() { return deferred_; }
 
  private:
+  // If the queue starts with checks of a few referencing values, runs them in one round trip, and
+  // dequeues them if all succeed. Otherwise it has no effect.
+  Task<> try_concurrent_checks();
   // Dequeues and enforces the first change, and those whose result depends on its row order.
   Task<> enforce_first_changes();
   // All `changes` are deletions of the rows with `values`, which are sorted.

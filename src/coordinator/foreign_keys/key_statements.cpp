@@ -98,6 +98,21 @@ Task<std::vector<Row>> KeyStatements::lock_referenced_rows(std::span<const Row> 
   co_return missing;
 }
 
+Task<std::shared_ptr<const StatementPlan>> KeyStatements::plan_lock_attempt() {
+  co_await load_tables(/*bypasses_cache=*/false);
+  const std::string text = format_statement(Kind::kLockReferenced, Form::kSingle) + " SKIP LOCKED";
+  std::shared_ptr<const StatementPlan> plan;
+  try {
+    plan = (co_await compile_text(session_, text, value_types_))->compiled->plan;
+  } catch (const SqlError&) {
+    // run_statement handles or reports the error.
+    co_return nullptr;
+  }
+  if (plan->has_several_cursors || !is_single_shard_scan(*plan->scans.at(0))) co_return nullptr;
+  co_await session_.access_share_locks.lock_tables(plan->relations);
+  co_return plan;
+}
+
 Task<const Row*> KeyStatements::find_referenced_value(std::span<const Row> values,
                                                       IsolationLevel level) {
   const std::vector<size_t> found = co_await run_for_values(Kind::kFindReferencing, values, level);

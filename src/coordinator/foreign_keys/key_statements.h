@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/catalog/descriptor_cache.h"
+#include "sql/plan/plan.h"
 #include "transaction/distributed_transaction.h"
 
 namespace tessera {
@@ -22,6 +23,9 @@ class KeyStatements {
 
   // Locks the referenced row of each value FOR KEY SHARE, and returns the values that have none.
   Task<std::vector<Row>> lock_referenced_rows(std::span<const Row> values, IsolationLevel level);
+  // Returns the plan of lock_referenced_rows for one value, with SKIP LOCKED. Returns null if it
+  // would need several requests or newer descriptors.
+  Task<std::shared_ptr<const StatementPlan>> plan_lock_attempt();
   // Returns a value that a committed row or one of this transaction references, or null.
   Task<const Row*> find_referenced_value(std::span<const Row> values,
                                          IsolationLevel level = IsolationLevel::kReadCommitted);

@@ -56,6 +56,9 @@ struct ShardRequest {
   bool has_ordered_rows = false;
   // A worker starts the program only after the transaction's earlier requests with this flag.
   bool is_sequential = false;
+  // The statement has other locking requests in flight, which it can also send one at a time: see
+  // requires_lock_order.
+  bool is_concurrent = false;
   // The program writes only relations that the transaction is creating. Its writes need no memory
   // and no row locks, and only a rollback of that creation undoes them.
   bool is_load = false;

@@ -30,7 +30,7 @@ std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
 
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
                                            std::vector<ShardInput> shards, bool is_last_request,
-                                           ExecutionContext& context) {
+                                           ExecutionContext& context, bool is_concurrent) {
   if (context.statistics != nullptr) {
     NodeStatistics& statistics = context.statistics->nodes[&node];
     ++statistics.request_count;
@@ -54,6 +54,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .has_ordered_rows = has_ordered_rows,
        .is_sequential = context.first_row_error != nullptr && has_ordered_rows &&
                         &fragment == &std::get<RoutedInsertNode>(node.operation).fragment,
+       .is_concurrent = is_concurrent,
        .is_load = is_load,
        .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
   if (context.first_row_error != nullptr)

@@ -13,10 +13,10 @@
 namespace tessera {
 
 // Sends `fragment`, which belongs to `node`, to `shards`. `is_last_request` tells that `node` will
-// send no other request.
+// send no other request. `is_concurrent` is as in ShardRequest.
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
                                            std::vector<ShardInput> shards, bool is_last_request,
-                                           ExecutionContext& context);
+                                           ExecutionContext& context, bool is_concurrent = false);
 
 // Fixes the snapshot for all the relations of the statement on `shards`.
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context);

@@ -64,15 +64,16 @@ void RequestStream::choose_undo_mark() {
                  session_.statement.options.savepoint_id == 0 && !policy.is_attempt_unordered();
   if (is_unmarked_) return policy.record_unmarked_request(command_id_);
   savepoint_id_ = command_id_;
-  if (shard_count_ == 1) return;
+  if (shard_count_ == 1 && !request_.is_concurrent) return;
   policy.record_unordered_request(command_id_);
   if (!request_.is_load) withholding_budget_ = kMaxWithheldByteCount;
 }
 
 uint64_t RequestStream::get_victim_rank() const {
   const TransactionRecord& transaction = session_.transaction;
-  const bool is_retryable = shard_count_ > 1 && transaction.retry_policy.is_preferred_victim(
-                                                    command_id_, request_.has_ordered_rows);
+  const bool is_retryable = (shard_count_ > 1 || request_.is_concurrent) &&
+                            transaction.retry_policy.is_preferred_victim(
+                                command_id_, request_.has_ordered_rows || request_.is_concurrent);
   const bool is_ddl = transaction.has_changed_relation || request_.waits_for_writers_of != 0;
   // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;

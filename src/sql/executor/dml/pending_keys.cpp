@@ -1,8 +1,9 @@
 #include "sql/executor/dml/pending_keys.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "sql/executor/spill/spill_storage.h"
+#include "sql/executor/spill/row_spool.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -23,6 +24,39 @@ class SpillingStream final : public ShardStream {
   PendingKeys& keys_;
 };
 
+// Whether a new key in the spilled values of `change` equals an old one.
+Task<bool> has_chained_updates(const ReferenceChange& change, ExecutionContext& context) {
+  BudgetedSpool keys(context);
+  const size_t column_count = change.get_key().columns.size();
+  for (const SpilledBlock& block : change.spilled_values) {
+    for (const std::string& value : co_await read_values(block)) {
+      const Row update = decode_row(value);
+      for (const int64_t half_index : {0, 1}) {
+        std::string key;
+        encode_row(std::span(update).subspan(half_index * column_count, column_count), key);
+        keys.get_spool()->append_row(Row{Value::from_string(key), Value::from_integer(half_index)});
+      }
+      if (keys.get_spool()->get_row_count() % kBatchRowCount == 0)
+        co_await context.yield_if_needed();
+    }
+    co_await keys.enforce_budget();
+  }
+  const SortKey sort_key{make_column(0, TypeId::kBytea)};
+  const OperatorPtr sorted_keys = create_sort_operator(
+      {&sort_key, 1}, create_spool_operator(keys.get_spool(), 2, context), context);
+  Row previous_row(2);
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await sorted_keys->read_batch(batch, kBatchRowCount);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      if (row[0] == previous_row[0] && row[1] != previous_row[1]) co_return true;
+      std::ranges::move(row, previous_row.begin());
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 size_t get_memory_size(const ReferenceChange& change) {
@@ -31,16 +65,17 @@ size_t get_memory_size(const ReferenceChange& change) {
   return byte_count;
 }
 
-Task<size_t> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file) {
-  if (change.values.empty() || (change.kind == ReferenceChange::Kind::kReferencedUpdate &&
-                                change.get_key().on_update == ReferentialAction::kCascade))
-    co_return 0;
-  const size_t byte_count = get_memory_size(change);
+bool is_update_cascade(const ReferenceChange& change) {
+  return change.kind == ReferenceChange::Kind::kReferencedUpdate &&
+         change.get_key().on_update == ReferentialAction::kCascade;
+}
+
+Task<> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file) {
+  if (change.values.empty()) co_return;
   std::string data;
   for (const std::string& value : change.values) encode_value(Value::from_string(value), data);
   change.spilled_values.push_back(co_await write_block(file, std::move(data)));
   change.values.clear();
-  co_return byte_count;
 }
 
 Task<absl::btree_set<std::string>> read_values(const SpilledBlock& block) {
@@ -56,29 +91,42 @@ void PendingKeys::add_reference_changes(std::string_view encoded_changes) {
       decode_reference_changes(encoded_changes, *context_.plan, reference_changes_));
 }
 
-void PendingKeys::add_deferrable_key(const GlobalEntryOperation& operation) {
-  const size_t old_size = deferrable_keys_.size();
-  operation.encode_operation(deferrable_keys_);
-  memory_.reserve_bytes(deferrable_keys_.size() - old_size);
+void PendingKeys::add_deferrable_key(std::string_view operation) {
+  memory_.reserve_bytes(operation.size());
+  deferrable_keys_ += operation;
 }
 
 Task<> PendingKeys::spill_keys() {
   if (!file_) file_ = context_.spill_storage->create_file(context_.spill_quota);
-  for (ReferenceChange& change : reference_changes_)
-    memory_.release_bytes(co_await spill_values(change, file_));
+  for (ReferenceChange& change : reference_changes_) co_await spill_values(change, file_);
   if (!deferrable_keys_.empty()) {
-    memory_.release_bytes(deferrable_keys_.size());
     spilled_deferrable_keys_.push_back(
         co_await write_block(file_, std::exchange(deferrable_keys_, {})));
   }
-  kept_byte_count_ = memory_.get_byte_count();
+  memory_.release_all_bytes();
 }
 
 std::unique_ptr<ShardStream> PendingKeys::limit_memory(std::unique_ptr<ShardStream> stream) {
   return std::make_unique<SpillingStream>(std::move(stream), *this);
 }
 
+Task<> PendingKeys::restore_chained_updates(ReferenceChange& change) {
+  co_await spill_values(change, file_);
+  if (!co_await has_chained_updates(change, context_)) co_return;
+  // The session decodes and orders the values.
+  constexpr size_t kCopyCount = 4;
+  for (const SpilledBlock& block : std::exchange(change.spilled_values, {})) {
+    ReferenceChange part{.values = co_await read_values(block)};
+    memory_.reserve_bytes(kCopyCount * get_memory_size(part));
+    change.values.merge(part.values);
+  }
+}
+
 Task<> PendingKeys::enforce_keys() {
+  for (ReferenceChange& change : reference_changes_) {
+    if (is_update_cascade(change) && !change.spilled_values.empty())
+      co_await restore_chained_updates(change);
+  }
   SessionServices& services = *context_.services;
   for (const SpilledBlock& block : std::exchange(spilled_deferrable_keys_, {})) {
     const std::string operations = co_await read_block(block);
@@ -89,7 +137,6 @@ Task<> PendingKeys::enforce_keys() {
   if (!reference_changes_.empty())
     co_await services.enforce_foreign_keys(std::exchange(reference_changes_, {}));
   memory_.release_all_bytes();
-  kept_byte_count_ = 0;
   file_.reset();
 }
 

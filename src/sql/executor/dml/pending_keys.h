@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "sql/executor/execution_context.h"
-#include "sql/executor/index/index_entries.h"
 
 namespace tessera {
 
@@ -14,9 +13,10 @@ namespace tessera {
 inline constexpr size_t kMaxPendingKeySize = size_t{4} << 20;
 
 size_t get_memory_size(const ReferenceChange& change);
-// Moves the `values` of `change` to a new block of its `spilled_values`, and returns the bytes that
-// frees. Those of ON UPDATE CASCADE stay, because their order depends on all of them.
-Task<size_t> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file);
+// Whether the order of the values matters: one can take the key that another one frees.
+bool is_update_cascade(const ReferenceChange& change);
+// Moves the `values` of `change` to a new block of its `spilled_values`.
+Task<> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file);
 // The inverse for one block.
 Task<absl::btree_set<std::string>> read_values(const SpilledBlock& block);
 
@@ -27,11 +27,10 @@ class PendingKeys {
   explicit PendingKeys(ExecutionContext& context) : context_(context), memory_(context) {}
 
   void add_reference_changes(std::string_view encoded_changes);
-  // `operation` is a kVerify.
-  void add_deferrable_key(const GlobalEntryOperation& operation);
+  // `operation` is an encoded kVerify.
+  void add_deferrable_key(std::string_view operation);
   [[nodiscard]] bool should_spill() const {
-    return memory_.get_byte_count() > kept_byte_count_ + kMaxPendingKeySize &&
-           context_.spill_storage != nullptr;
+    return memory_.get_byte_count() > kMaxPendingKeySize && context_.spill_storage != nullptr;
   }
   Task<> spill_keys();
   // Returns a stream that calls spill_keys as needed before it reads from `stream`.
@@ -42,10 +41,11 @@ class PendingKeys {
   Task<> enforce_keys();
 
  private:
+  // Reads the spilled values of an update cascade back, unless their order is irrelevant.
+  Task<> restore_chained_updates(ReferenceChange& change);
+
   ExecutionContext& context_;
   MemoryReservation memory_;
-  // What the last call of spill_keys has left in memory.
-  size_t kept_byte_count_ = 0;
   std::shared_ptr<SpillFile> file_;
   std::vector<ReferenceChange> reference_changes_;
   // Encoded operations.

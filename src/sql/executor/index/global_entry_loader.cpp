@@ -36,10 +36,10 @@ class EntryLoadingStream final : public ShardStream {
     take_global_entry_changes(batch, changes);
     routed_byte_count_ += changes.size();
     for (std::string_view input = changes; !input.empty();) {
-      const auto [index_id, entry_shard, bytes] = GlobalEntryOperation::split_operation(input);
-      std::vector<std::string>& data_by_shard = data_by_index_[index_id];
+      const auto operation = GlobalEntryOperation::split_operation(input);
+      std::vector<std::string>& data_by_shard = data_by_index_[operation.index_id];
       data_by_shard.resize(context_.shard_count);
-      data_by_shard.at(entry_shard) += bytes;
+      data_by_shard.at(operation.entry_shard) += operation.bytes;
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
@@ -14,6 +15,7 @@
 #include "sql/executor/index/unique_key_changes.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/shard_requests.h"
+#include "sql/executor/spill/spill_storage.h"
 #include "sql/fragment/fragment_codec.h"
 #include "types/row_codec.h"
 
@@ -22,10 +24,74 @@ namespace {
 
 using Kind = GlobalEntryOperation::Kind;
 
-constexpr size_t kMaxPendingChangeSize = size_t{8} << 20;
+using EncodedOperations = std::vector<GlobalEntryOperation::Encoded>;
+
+constexpr size_t kMaxPendingChangeSize = size_t{4} << 20;
+// Decoded operations are several times as large.
+constexpr size_t kMaxVerifiedSize = size_t{1} << 20;
 // A batch ends with its changes and their size.
 constexpr size_t kTrailerSize = sizeof(uint32_t);
 
+// `operations` are of one index, and either all or none of them take locks.
+std::unique_ptr<ShardStream> send_operations(EncodedOperations operations, bool is_concurrent,
+                                             ExecutionContext& context) {
+  const Fragment& fragment = context.plan->global_entry_fragments.at(
+      {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
+  // A row can take a key that another row of the statement has left.
+  std::ranges::sort(operations, {}, [](const GlobalEntryOperation::Encoded& operation) {
+    return std::tuple(operation.entry_shard, operation.kind,
+                      get_row_position(operation.ordinal + 1), operation.encoded_key);
+  });
+  std::vector<ShardInput> inputs;
+  for (const GlobalEntryOperation::Encoded& operation : operations) {
+    if (inputs.empty() || inputs.back().shard_id != operation.entry_shard)
+      inputs.push_back({.shard_id = operation.entry_shard});
+    inputs.back().data += operation.bytes;
+  }
+  return send_fragment(*context.plan->root, fragment, std::move(inputs), /*is_last_request=*/false,
+                       context, is_concurrent);
+}
+
+// Handles the encoded `changes`. Unless `unique_insertions` is null, it gets the insertions of
+// unique entries instead.
+//
+// All indexes are written at once. Two transactions that insert equal rows can then deadlock, each
+// with the key of another index. The victim's second attempt writes one index at a time.
+Task<> write_changes(std::string changes, std::string* unique_insertions,
+                     ExecutionContext& context) {
+  absl::btree_map<RelationId, EncodedOperations> operations_by_index;
+  for (std::string_view input = changes; !input.empty();) {
+    const auto operation = GlobalEntryOperation::split_operation(input);
+    if (operation.kind >= Kind::kFreeKey) {
+      context.unique_key_changes->add_change(operation);
+    } else if (operation.kind >= Kind::kRetryRow) {
+      context.upsert_operations += operation.bytes;
+    } else if (operation.kind == Kind::kVerify) {
+      context.pending_keys->add_deferrable_key(operation.bytes);
+    } else if (unique_insertions != nullptr && operation.kind == Kind::kInsert &&
+               operation.has_values) {
+      *unique_insertions += operation.bytes;
+    } else {
+      operations_by_index[operation.index_id].push_back(operation);
+    }
+  }
+  const bool is_concurrent =
+      operations_by_index.size() > 1 && !context.dispatcher->requires_lock_order();
+  absl::InlinedVector<std::unique_ptr<ShardStream>, 4> streams;
+  // The requests have no results, so one read reaches the end of each.
+  std::string batch;
+  for (auto& [index_id, operations] : operations_by_index) {
+    streams.push_back(send_operations(std::move(operations), is_concurrent, context));
+    if (!is_concurrent) co_await streams.back()->read_batch(batch);
+  }
+  for (const auto& stream : streams) co_await stream->read_batch(batch);
+  if (context.unique_key_changes->has_changes())
+    co_await context.unique_key_changes->enforce_budget();
+  if (context.pending_keys->should_spill()) co_await context.pending_keys->spill_keys();
+}
+
+// The workers' batches arrive in no order, so a unique entry is inserted only after all deletions
+// of the request. Until then, the insertions wait in a temporary file.
 class ChangeCollectingStream final : public ShardStream {
  public:
   ChangeCollectingStream(std::unique_ptr<ShardStream> stream, ExecutionContext& context,
@@ -35,18 +101,31 @@ class ChangeCollectingStream final : public ShardStream {
   Task<bool> read_batch(std::string& batch) override {
     while (co_await stream_->read_batch(batch)) {
       take_global_entry_changes(batch, context_.global_entry_changes);
-      if (context_.global_entry_changes.size() >= max_pending_size_) {
-        co_await write_global_entries(context_);
-      }
+      if (context_.global_entry_changes.size() >= max_pending_size_) co_await write_deletions();
       if (!batch.empty()) co_return true;
     }
+    if (insertions_.empty()) co_return false;
+    co_await write_deletions();
+    for (const SpilledBlock& block : std::exchange(insertions_, {}))
+      co_await write_changes(co_await read_block(block), nullptr, context_);
     co_return false;
   }
 
  private:
+  Task<> write_deletions() {
+    std::string insertions;
+    co_await write_changes(std::exchange(context_.global_entry_changes, {}), &insertions, context_);
+    if (insertions.empty()) co_return;
+    insertions_.push_back(co_await write_block(
+        insertions_.empty() ? context_.spill_storage->create_file(context_.spill_quota)
+                            : insertions_.back().file,
+        std::move(insertions)));
+  }
+
   std::unique_ptr<ShardStream> stream_;
   ExecutionContext& context_;
   size_t max_pending_size_;
+  std::vector<SpilledBlock> insertions_;
 };
 
 }  // namespace
@@ -83,52 +162,27 @@ void take_global_entry_changes(std::string& batch, std::string& changes) {
 std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardStream> stream,
                                                           bool has_ordered_rows,
                                                           ExecutionContext& context) {
-  return std::make_unique<ChangeCollectingStream>(
-      std::move(stream), context, has_ordered_rows ? SIZE_MAX : kMaxPendingChangeSize);
+  const bool keeps_changes = has_ordered_rows || context.spill_storage == nullptr;
+  return std::make_unique<ChangeCollectingStream>(std::move(stream), context,
+                                                  keeps_changes ? SIZE_MAX : kMaxPendingChangeSize);
 }
 
-// One index at a time: two transactions that insert equal rows would otherwise deadlock, each with
-// the key of another index, instead of one getting 23505.
 Task<> write_global_entries(ExecutionContext& context) {
-  const std::string changes = std::exchange(context.global_entry_changes, {});
-  absl::btree_map<RelationId, std::vector<GlobalEntryOperation>> operations_by_index;
-  for (std::string_view input = changes; !input.empty();) {
-    auto operation = GlobalEntryOperation::decode_operation(input);
-    if (operation.kind >= Kind::kFreeKey) {
-      context.unique_key_changes->add_change(operation);
-    } else if (operation.kind >= Kind::kRetryRow) {
-      operation.encode_operation(context.upsert_operations);
-    } else if (operation.kind == Kind::kVerify) {
-      context.pending_keys->add_deferrable_key(operation);
-    } else {
-      operations_by_index[operation.index_id].push_back(std::move(operation));
-    }
-  }
-  for (auto& [index_id, operations] : operations_by_index)
-    co_await run_global_operations(std::move(operations), context);
-  if (context.unique_key_changes->has_changes())
-    co_await context.unique_key_changes->enforce_budget();
-  if (context.pending_keys->should_spill()) co_await context.pending_keys->spill_keys();
+  return write_changes(std::exchange(context.global_entry_changes, {}), nullptr, context);
 }
 
 Task<std::vector<GlobalEntryMatch>> run_global_operations(
     std::vector<GlobalEntryOperation> operations, ExecutionContext& context) {
   std::vector<GlobalEntryMatch> matches;
   if (operations.empty()) co_return matches;
-  const Fragment& fragment = context.plan->global_entry_fragments.at(
-      {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
-  // A row can take a key that another row of the statement has left.
-  std::ranges::sort(operations, {}, [](const GlobalEntryOperation& operation) {
-    return std::tuple(operation.kind, get_row_position(operation.ordinal + 1),
-                      std::string_view(operation.key));
-  });
-  absl::btree_map<ShardId, std::string> data_by_shard;
-  for (const GlobalEntryOperation& operation : std::exchange(operations, {})) {
-    operation.encode_operation(data_by_shard[operation.entry_shard]);
-  }
+  std::string data;
+  for (const GlobalEntryOperation& operation : std::exchange(operations, {}))
+    operation.encode_operation(data);
+  EncodedOperations encoded_operations;
+  for (std::string_view input = data; !input.empty();)
+    encoded_operations.push_back(GlobalEntryOperation::split_operation(input));
   const std::unique_ptr<ShardStream> stream =
-      send_fragment(*context.plan->root, fragment, list_shard_inputs(std::move(data_by_shard)),
-                    /*is_last_request=*/false, context);
+      send_operations(std::move(encoded_operations), /*is_concurrent=*/false, context);
   ResultDecoder decoder;
   RowBatch rows;
   while (co_await stream->read_batch(decoder.get_buffer())) {
@@ -164,7 +218,7 @@ Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
     std::vector<GlobalEntryOperation> chunk;
     absl::btree_set<ShardId> shard_ids;
     for (const size_t start_size = operations.size();
-         !operations.empty() && start_size - operations.size() < kMaxPendingChangeSize;) {
+         !operations.empty() && start_size - operations.size() < kMaxVerifiedSize;) {
       GlobalEntryOperation operation = GlobalEntryOperation::decode_operation(operations);
       // The table can have been rewritten since, and can then be on other shards.
       if (operation.index_id != index_id) continue;

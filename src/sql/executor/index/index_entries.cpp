@@ -115,16 +115,23 @@ GlobalEntryOperation GlobalEntryOperation::decode_operation(std::string_view& in
   return operation;
 }
 
-std::tuple<RelationId, ShardId, std::string_view> GlobalEntryOperation::split_operation(
-    std::string_view& input) {
-  const std::string_view start = input;
+GlobalEntryOperation::Encoded GlobalEntryOperation::split_operation(std::string_view& input) {
+  const char* const start = input.data();
+  Encoded operation;
+  operation.kind = static_cast<Kind>(decode_value(input).get_integer());
+  operation.index_id = decode_value(input).get_integer();
+  operation.entry_shard = decode_value(input).get_integer();
   skip_values(input, 1);
-  const RelationId index_id = decode_value(input).get_integer();
-  const ShardId entry_shard = decode_value(input).get_integer();
-  skip_values(input, 3);
+  operation.ordinal = decode_value(input).get_integer();
+  const char* const key_start = input.data();
+  skip_values(input, 1);
+  operation.encoded_key = {key_start, input.data()};
+  const int64_t value_count = decode_value(input).get_integer();
+  operation.has_values = value_count > 0;
   // `values` and `row_key`.
-  skip_values(input, decode_value(input).get_integer() + 1);
-  return {index_id, entry_shard, start.substr(0, start.size() - input.size())};
+  skip_values(input, value_count + 1);
+  operation.bytes = {start, input.data()};
+  return operation;
 }
 
 }  // namespace tessera

@@ -3,7 +3,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <tuple>
 
 #include "sql/plan/evaluator.h"
 #include "sql/plan/index_nodes.h"
@@ -97,8 +96,18 @@ struct GlobalEntryOperation {
   void encode_operation(std::string& output) const;
   // Decodes the operation at the start of `input` and removes it from `input`.
   static GlobalEntryOperation decode_operation(std::string_view& input);
-  // The same, but returns only `index_id`, `entry_shard` and the operation's encoding.
-  static std::tuple<RelationId, ShardId, std::string_view> split_operation(std::string_view& input);
+  // What routing an encoded operation needs. The views point into its encoding, which is `bytes`.
+  struct Encoded {
+    Kind kind = Kind::kDelete;
+    bool has_values = false;
+    ShardId entry_shard = 0;
+    RelationId index_id = 0;
+    int64_t ordinal = -1;
+    std::string_view encoded_key;
+    std::string_view bytes;
+  };
+  // Like decode_operation, but allocates nothing.
+  static Encoded split_operation(std::string_view& input);
 
   Kind kind = Kind::kDelete;
   RelationId index_id = 0;

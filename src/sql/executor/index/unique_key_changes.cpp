@@ -96,15 +96,13 @@ class DependencyGraph {
 
 }  // namespace
 
-void UniqueKeyChanges::add_change(const GlobalEntryOperation& operation) {
+void UniqueKeyChanges::add_change(const GlobalEntryOperation::Encoded& operation) {
   if (!changes_) changes_ = std::make_unique<BudgetedSpool>(context_);
   has_freed_key_ |= operation.kind == Kind::kFreeKey;
-  std::string encoded;
-  operation.encode_operation(encoded);
   const Value row[kColumnCount] = {Value::from_integer(static_cast<int64_t>(operation.index_id)),
-                                   Value::from_string(operation.key),
+                                   Value::from_string(operation.encoded_key),
                                    Value::from_integer(static_cast<int64_t>(operation.kind)),
-                                   Value::from_string(encoded)};
+                                   Value::from_string(operation.bytes)};
   changes_->get_spool()->append_row(row);
 }
 

@@ -19,7 +19,7 @@ class UniqueKeyChanges {
   explicit UniqueKeyChanges(ExecutionContext& context) : context_(context) {}
 
   // `operation` is a kFreeKey or a kTakeKey.
-  void add_change(const GlobalEntryOperation& operation);
+  void add_change(const GlobalEntryOperation::Encoded& operation);
   // Call it after adding a batch of changes.
   Task<> enforce_budget();
   [[nodiscard]] bool has_changes() const { return changes_ != nullptr; }
