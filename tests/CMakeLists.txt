@@ -34,6 +34,7 @@ add_tessera_test(simulation simulation/cluster PARTS 32
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+target_sources(simulation_test PRIVATE simulation/session/recording_client.cpp)
 target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
 add_tessera_test(model simulation/model
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})

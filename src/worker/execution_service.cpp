@@ -1,6 +1,9 @@
 #include "worker/execution_service.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
 
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
@@ -209,15 +212,22 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   if (load) co_await load->finish_writes();
 }
 
-// One connection carries a transaction's requests to this loop, with increasing execution ids.
+// One connection carries a transaction's requests to this loop, with increasing execution ids. Only
+// those with a common shard are in order: a refused part is sent again after later requests, whose
+// results the coordinator does not fetch yet.
 Task<> ExecutionService::wait_for_earlier_requests(const proto::ExecuteRequest& request,
                                                    Stream& stream) {
   RequestContext& context = stream.execution.get_context();
   const ConnectionId connection_id = stream.caller.connection_id;
+  absl::flat_hash_set<const ShardTransaction*> transactions;
+  for (const RequestTarget& target : context.get_targets())
+    transactions.insert(target.transaction.get());
   const auto is_earlier_request = [&](const auto& entry) {
-    const proto::ExecuteRequest& other = entry.second->execution.get_context().request;
-    return other.transaction_id() == request.transaction_id() &&
-           other.run_program().is_sequential();
+    RequestContext& other = entry.second->execution.get_context();
+    return other.request.run_program().is_sequential() &&
+           std::ranges::any_of(other.get_targets(), [&](const RequestTarget& target) {
+             return transactions.contains(target.transaction.get());
+           });
   };
   while (std::any_of(streams_.lower_bound({connection_id, 0}),
                      streams_.find({connection_id, request.execution_id()}), is_earlier_request)) {
