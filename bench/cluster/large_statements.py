@@ -6,17 +6,18 @@ that this script does not know are flags of `tessera cluster start`, as --name=n
 """
 
 import argparse
+import os
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
+from psycopg.conninfo import make_conninfo
 
-from harness import LocalCluster, add_core_arguments, get_endpoints, run_default_cluster
-from mix_cpu import read_thread_counters
+from harness import LocalCluster, add_core_arguments, run_default_cluster
 
-DEFAULT_SETTINGS = {"workers": 2, "replicas": 1, "coordinators": 2, "shards": 64, "threads": 2,
+DEFAULT_SETTINGS = {"workers": 2, "replicas": 1, "coordinators": 1, "shards": 64, "threads": 2,
                     "memory_mib": 256}
 CONSTRAINTS = {
     "plain": "",
@@ -72,6 +73,15 @@ OPERATIONS = [
 ]
 
 
+def get_endpoint(cluster: LocalCluster) -> str:
+    return make_conninfo(sslmode="disable", **cluster.get_connection_parameters())
+
+
+def read_cpu_seconds(pids: list[int]) -> float:
+    rows = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(fields[11]) + int(fields[12]) for fields in rows) / os.sysconf("SC_CLK_TCK")
+
+
 def read_peak_mib(pid: int) -> int:
     """Also resets the peak."""
     status = Path(f"/proc/{pid}/status").read_text()
@@ -82,16 +92,16 @@ def read_peak_mib(pid: int) -> int:
 def measure_operation(cluster: LocalCluster, operation: Operation, row_count: int,
                       note_count: int) -> str:
     """The CPU time includes the check of the result, and the merges that have ended by then."""
-    endpoint = get_endpoints(cluster)[0]
+    endpoint = get_endpoint(cluster)
     pids = {role: [node["pid"] for node in cluster.get_nodes(role)]
             for role in ("coordinator", "worker")}
-    all_pids = pids["coordinator"] + pids["worker"]
-    for pid in all_pids:
+    for pid in pids["coordinator"] + pids["worker"]:
         read_peak_mib(pid)
     command = ["psql", "-X", "--single-transaction", "--set=ON_ERROR_STOP=1", endpoint]
     command += [f"--command={text.format(row_count=row_count, note_count=note_count)}"
                 for text in operation.commands]
-    start_counters, start_time = read_thread_counters(all_pids), time.perf_counter()
+    cpu_seconds = {role: read_cpu_seconds(pids[role]) for role in pids}
+    start_time = time.perf_counter()
     result = subprocess.run(command, capture_output=True, text=True)
     seconds = time.perf_counter() - start_time
     if result.returncode != 0:
@@ -101,9 +111,9 @@ def measure_operation(cluster: LocalCluster, operation: Operation, row_count: in
         total = connection.execute(query).fetchall()[0][0]
     if total != row_count * operation.expected_amount:
         raise RuntimeError(f"{operation.name} left a sum of {total} in {row_count} rows")
-    counters = read_thread_counters(all_pids) - start_counters
-    costs = " + ".join(f"{counters[group] / 1000 / row_count:4.1f}"
-                       for group in ("coordinator", "worker", "pool-log", "other"))
+    costs = " + ".join(
+        f"{(read_cpu_seconds(pids[role]) - cpu_seconds[role]) * 1e6 / row_count:4.1f}"
+        for role in pids)
     peaks = ", ".join(f"{role} {max(map(read_peak_mib, pids[role]))} MiB" for role in pids)
     return f"{seconds:6.1f} s  {costs} us/row  {peaks}"
 
@@ -111,7 +121,7 @@ def measure_operation(cluster: LocalCluster, operation: Operation, row_count: in
 def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
     parser = argparse.ArgumentParser(
         description=__doc__,
-        epilog="CPU is in microseconds: coordinator loops + worker loops + log threads + others.")
+        epilog="CPU is in microseconds: coordinator + workers.")
     add_core_arguments(parser)
     parser.add_argument("--rows", type=int, nargs="+", default=[1_000_000, 10_000_000])
     parser.add_argument("--note-size", type=int, default=768, help="bytes of text in each row")
@@ -125,7 +135,7 @@ def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
 
 def run_operations(cluster: LocalCluster, arguments: argparse.Namespace, constraint_name: str,
                    row_count: int) -> None:
-    with psycopg.connect(get_endpoints(cluster)[0], autocommit=True) as connection:
+    with psycopg.connect(get_endpoint(cluster), autocommit=True) as connection:
         if "foreign-key" in constraint_name:
             connection.execute(CREATE_PARENTS.format(row_count=row_count))
         for operation in (item for item in OPERATIONS if item.name in arguments.operations):
