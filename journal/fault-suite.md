@@ -294,7 +294,7 @@ backups failed. Those whose messages were read met concurrent DDL, an unreachabl
 
 ### Findings
 
-The first is not fixed. "Fixes of findings 2 and 3" follows the list.
+The first is fixed since ([table-locks.md](table-locks.md)). "Fixes of findings 2 and 3" follows the list.
 
 1. **A reader can lose `ACCESS SHARE` in a failover, without an error.** One session runs `BEGIN` and a `SELECT`, and
    `ALTER TABLE` waits for it, which transfers its lock to a shard. That shard's primary is killed. The DDL gets 40001
@@ -305,8 +305,8 @@ The first is not fixed. "Fixes of findings 2 and 3" follows the list.
 3. **A failback exceeded the suite's 32.5 s twice.** Bulk updates were open during 98 and 100% of those waits. A cutover
    waits for them for 30 s, and then aborts them. In a directed test, a failback took 3.4 s without an open transaction and
    34.1 s with one. The limit, which assumes short transactions, is unchanged.
-4. **`DROP INDEX CONCURRENTLY` gave an undocumented 55000** in a rehearsal, because a step's outcome was unknown. That is
-   deliberate. The checker now accepts it, but only while a probe of all shards fails too.
+4. **`DROP INDEX CONCURRENTLY` gave an undocumented 55000** in a rehearsal, because a step's outcome was unknown. The checker
+   then accepted it beside any failed probe, which was less strict. The statement now waits for the outcome, and the checker is as before.
 
 Not covered: power loss, full disks and I/O errors, the duration of P4's pauses, `tessera admin abandon`, reference
 tables and advisory locks, and a backup's availability during a failover. Seed 92103 completed no backup beside its DDL.

@@ -111,17 +111,10 @@ def check_atomicity(outcomes: Outcomes) -> Iterator[Violation]:
             yield Violation("errors", "hidden commit", f"{name} committed; SQLSTATEs: {sqlstates}")
 
 
-def is_interrupted_index_change(history: History, statement: Statement) -> bool:
-    """A concurrent index operation can give 55000 beside an unavailable shard or a rewrite."""
+def is_index_build_beside_rewrite(history: History, statement: Statement) -> bool:
+    """A rewrite does not wait for a concurrent index operation, which then fails with 55000."""
     if statement.sqlstate != "55000" or "CONCURRENTLY" not in str(statement.parameters):
         return False
-    if "was unavailable" in statement.message:
-        return any(
-            probe.outcome != COMMITTED
-            and probe.start_time < statement.end_time
-            and statement.start_time < probe.end_time
-            for probe in history.find_transactions("probe")
-        )
     return any(
         other.start_time < statement.end_time
         and statement.start_time < transaction.end_time
@@ -135,7 +128,7 @@ def is_interrupted_index_change(history: History, statement: Statement) -> bool:
 def check_errors(outcomes: Outcomes) -> Iterator[Violation]:
     for transaction in outcomes.history.transactions:
         for statement in transaction.statements:
-            if not statement.sqlstate or is_interrupted_index_change(outcomes.history, statement):
+            if not statement.sqlstate or is_index_build_beside_rewrite(outcomes.history, statement):
                 continue
             description = (
                 f"{statement.operation} of {describe_transaction(transaction)} failed with"

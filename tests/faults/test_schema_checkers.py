@@ -84,18 +84,3 @@ def test_index_build_fails_only_beside_a_rewrite(table: str, anomalies: list[str
     )
     builder.add_commit(rewrite)
     assert find_anomalies(builder) == anomalies
-
-
-@pytest.mark.parametrize("sqlstate, anomalies", [("40001", []), (None, ["unexpected SQLSTATE"])])
-def test_index_drop_reports_an_unavailable_shard_only_beside_a_failed_probe(
-    sqlstate: str | None, anomalies: list[str]
-) -> None:
-    builder = HistoryBuilder()
-    probe = builder.begin_transaction(kind="probe")
-    builder.add_statement(probe, "probe", 0)
-    builder.add_statement(
-        builder.begin_transaction(), "DDL", "DROP INDEX CONCURRENTLY cells_code",
-        sqlstate="55000", message="shard 0 was unavailable",
-    )
-    builder.add_commit(probe, ABORTED if sqlstate else COMMITTED, sqlstate=sqlstate)
-    assert find_anomalies(builder) == anomalies

@@ -10,7 +10,7 @@ namespace {
 // Together they outlast a failover.
 constexpr int kMaxAttemptCount = 100;
 constexpr Duration kRetryDelayStep = 5ms;
-constexpr int kMaxResolutionAttemptCount = 10;
+constexpr Duration kResolutionInterval = 100ms;
 
 class OnlineChange {
  public:
@@ -79,18 +79,17 @@ class OnlineChange {
   DescriptorPtr table_;
 };
 
-// Returns kUnknown if the home shard of `id` stays unavailable, or the statement is canceled.
+// Waits until the home shard of `id` is available, or the statement is canceled.
 Task<TransactionStatus> resolve_step(SessionContext& session, TransactionId id) {
-  for (int attempt_count = 0; attempt_count < kMaxResolutionAttemptCount; ++attempt_count) {
+  while (true) {
     try {
-      co_await session.transaction.sleep_for(attempt_count * kRetryDelayStep);
       co_return co_await session.transaction.get_distributed_transaction().resolve_transaction(
           id, /*force_abort=*/true);
     } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kSerializationFailure) break;
+      if (error.sqlstate != SqlState::kSerializationFailure) throw;
     }
+    co_await session.transaction.sleep_for(kResolutionInterval);
   }
-  co_return TransactionStatus::kUnknown;
 }
 
 // Never throws 08007, whose transaction id would not tell the client the outcome of its statement.
