@@ -201,6 +201,10 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
   if (form != Form::kSingle) {
     for (DataType& type : parameter_types) type = get_array_type(type.id);
   }
+  const auto is_loaded_version = [this](const DescriptorPtr& table) {
+    return table->kind != RelationKind::kTable || is_same_version(table, table_) ||
+           is_same_version(table, referenced_table_);
+  };
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
     co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
     const std::string text = format_statement(kind, form);
@@ -208,7 +212,10 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     const uint32_t savepoint_id = transaction.get_savepoint_id();
     std::shared_ptr<const StatementPlan> plan;
     try {
-      plan = (co_await compile_text(session_, text, parameter_types))->compiled->plan;
+      const auto compiled = (co_await compile_text(session_, text, parameter_types))->compiled;
+      plan = compiled->plan;
+      // DDL since load_tables can have given the names in `text` to other tables or columns.
+      if (!std::ranges::all_of(compiled->relations, is_loaded_version)) continue;
       co_await session_.access_share_locks.lock_tables(plan->relations);
       const StatementView first_view{transaction.get_statement_view().snapshot, /*command_id=*/1};
       const auto execution =
