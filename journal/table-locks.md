@@ -56,7 +56,41 @@ index build holds `ACCESS SHARE` across its transactions and needs the catalog e
 announcement is withdrawn at commit, because polling would leave the table on the slow path for up to 1 s.
 
 Migrations must work while a machine is down, so DDL keeps the revocation for an unreachable
-coordinator, and with it the reader that writes another table. The epoch above would remove that.
+coordinator.
+
+## Revocation on every shard
+
+With only the count in the descriptor, the revoked reader could still write or read another table. The count is now
+also the version of a relation without rows on every shard, which gives replication, checkpoints and moves for free.
+A transaction sends a token of OID and count for each lock that started on the fast path. A shard compares them before
+a request, before each response, and before a vote or a commit. The other options were rejected from the code:
+
+| Option | Why not |
+|---|---|
+| One epoch for the cluster or for each coordinator | It fails transactions that never used the table, for as long as the DDL runs |
+| The timestamp of the transaction's first read in place of counts | It fails a healthy reader that has waited for the DDL |
+| Real `ACCESS SHARE` locks on each participant | An entry in the lock table and the log for each table of each transaction |
+
+A shard applies the new count when it has the DDL's request, not at its commit. Otherwise a migration could read a
+table that the revoked reader then writes. A statement of a transaction with one table sends no token, because
+that table's version changes with the count. Locks that start on the slow path have none either: their descriptor
+is from before the wait, and its count would be stale.
+
+## A lock that a shard has lost
+
+A transferred lock is in one primary's memory. After a failover, the repeated DDL got the lock, and the reader saw the
+new table. Acquiring the lock again at each announcement would have missed a holder whose connection broke after its
+acknowledgment. A session with any advisory lock therefore asks the locks' shards after each batch that it reads,
+and before it returns the rows. A commit that is already in flight during the transfer cannot do so. The
+acknowledgment reports it, and DDL then revokes the locks too. `LOCK TABLE` changes no descriptor, and does not.
+
+## Privileges during an outage of the catalog
+
+A coordinator used its cached roles during an outage of shard 0, even if it had missed a `REVOKE` just before. A longer
+wait in `REVOKE` does not help, because the outage can begin during it. Writing each change to all shards would make
+`REVOKE` fail whenever one is down. A change now announces a lock on `pg_authid`, and revokes it only if a coordinator
+does not respond. During an outage, a loop uses its cache only if no announcement has arrived since it read the roles,
+and if another shard confirms the revocation count each second.
 
 ## The order of the table lock and the catalog row
 
@@ -70,3 +104,10 @@ Taking `ACCESS SHARE` before the row only moves the cycle: a transaction that ho
 A query locks its views before its tables, as in PostgreSQL. The other order would deadlock with the usual
 migration that drops a view, alters its table and creates the view again. `DROP SCHEMA` lists its relations and
 waits for their readers before it locks any catalog row. Other dependents are only known under those row locks.
+
+`DROP COLUMN` and `DROP INDEX` locked all views of their table to find those that they affect, while
+`CREATE OR REPLACE VIEW` held its view and waited for the table. They now read the views without locks, which the
+table's own lock makes safe, and replacing a view locks its tables first, as in PostgreSQL.
+
+`DROP SCHEMA` announced each relation separately, with a catalog row, a broadcast and a polling task on every loop.
+One announcement now lists all relations of a statement, and its catalog row stands for all tables.

@@ -299,7 +299,7 @@ struct RelationDescriptor {
   std::optional<Acl> acl = std::nullopt;
   // For kRoleList.
   std::string encoded_roles;
-  // Incremented by a LOCK TABLE that could not wait for the readers on every coordinator. A
+  // Incremented by DDL that could not wait for the readers on every coordinator. A
   // transaction that has used the table with a lower count cannot use it again.
   uint32_t lock_revocation_count = 0;
   std::vector<ObjectReference> references{};

@@ -226,6 +226,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         prefetch_object(session);
+        // The commit verifies the locks of a write that returns nothing.
+        if (transaction.has_advisory_locks() && session.statement_uses_tables &&
+            plan->returns_rows())
+          co_await transaction.verify_advisory_locks();
         if (allows_speculation) {
           speculation.record_results(statement.compiled->plan, portal.parameters, batch);
         }

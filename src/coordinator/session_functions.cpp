@@ -243,6 +243,7 @@ Task<Value> change_setting(Call call) {
   if (is_role_setting(name)) {
     co_await change_role_setting(call.session, name, value, call.arguments[2].is_true());
   } else {
+    co_await authorize_setting(call.session, name);
     call.session.settings.change_setting(name, value, call.arguments[2].is_true());
   }
   co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));

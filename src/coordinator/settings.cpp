@@ -86,7 +86,7 @@ SessionSettings::SessionSettings(
       throw SqlError(SqlState::kFeatureNotSupported, "replication connections are not supported");
     }
     if (name != "user" && name != "database" && name != "options") {
-      change_setting(name, value, false);
+      apply_startup_setting(name, value);
     }
   }
   startup_ = committed_ = current_;
@@ -105,9 +105,15 @@ void SessionSettings::apply_startup_options(std::string_view options) {
                      words[index])
           .with_hint(R"(Write each setting in "options" as -c name=value.)");
     }
-    change_setting(absl::StrReplaceAll(assignment.substr(0, separator), {{"-", "_"}}),
-                   assignment.substr(separator + 1), false);
+    apply_startup_setting(absl::StrReplaceAll(assignment.substr(0, separator), {{"-", "_"}}),
+                          assignment.substr(separator + 1));
   }
+}
+
+void SessionSettings::apply_startup_setting(std::string_view name, std::string_view value) {
+  if (const SettingDefinition* definition = find_setting_definition(name))
+    authorize_setting_change(*definition, get_current_role().is_superuser);
+  change_setting(name, value, /*is_local=*/false);
 }
 
 std::optional<std::string> SessionSettings::find_setting(std::string_view name) const {
@@ -147,8 +153,6 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   } else if ((definition->flags & SettingDefinition::kTransactionMode) != 0) {
     change_transaction_mode(*definition, value.value_or(definition->default_text));
     return;
-  } else {
-    authorize_setting_change(*definition, get_current_role().is_superuser);
   }
 
   const auto copy_with_change = [&](const SettingValues& original) {

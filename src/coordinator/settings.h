@@ -73,6 +73,7 @@ class SessionSettings {
 
  private:
   void apply_startup_options(std::string_view options);
+  void apply_startup_setting(std::string_view name, std::string_view value);
   void change_transaction_mode(const SettingDefinition& definition, std::string_view value);
   void send_parameter_statuses(SessionClient& client);
 

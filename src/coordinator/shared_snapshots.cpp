@@ -45,6 +45,7 @@ Task<> import_snapshot(SessionContext& session, std::string id) {
     throw SqlError(SqlState::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")", id);
   session.transaction.begin_statement();
   session.transaction.get_distributed_transaction().adopt_snapshot(snapshot);
+  session.access_share_locks.allow_overtaking();
 }
 
 }  // namespace tessera

@@ -120,8 +120,14 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   CommitActionKeys obsolete_actions;
-  if (has_precommit_work()) {
+  // A transaction without an id has no commit that would notice the loss of a table lock.
+  DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+  const bool verifies_locks = status_ == BlockStatus::kInBlock &&
+                              !transaction.has_transaction_id() &&
+                              session_.access_share_locks.has_transferred_lock();
+  if (verifies_locks || has_precommit_work()) {
     try {
+      if (verifies_locks) co_await transaction.verify_advisory_locks();
       obsolete_actions = co_await run_precommit_work();
     } catch (const SqlError&) {
       abort_transaction(/*keeps_modes=*/false);

@@ -252,6 +252,7 @@ Task<std::string_view> UtilityRunner::change_settings(const ast::SetStatement& s
     if (statement.kind == kSetValue) value = absl::StrJoin(statement.values, ", ");
     co_await change_role_setting(session_, statement.name, value, statement.is_local);
   } else {
+    co_await authorize_setting(session_, statement.name);
     session_.settings.apply_statement(statement);
   }
   co_return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";

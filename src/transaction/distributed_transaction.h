@@ -8,6 +8,7 @@
 #include "common/sql_error.h"
 #include "metadata/cluster_client.h"
 #include "sql/executor/shard_dispatcher.h"
+#include "transaction/lock_revocation.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -114,6 +115,16 @@ class DistributedTransaction : public ShardDispatcher {
   virtual std::unique_ptr<DistributedTransaction> create_group_member() = 0;
   // True if a kWatchTransaction request of a group member has been answered.
   [[nodiscard]] virtual bool has_lost_watched_locks() const = 0;
+  // Whether this transaction or a group member has an advisory lock.
+  [[nodiscard]] virtual bool has_advisory_locks() const = 0;
+  // Throws 40001 unless their shards still have all of those. What the transaction has read before
+  // the call was then read under these locks.
+  virtual Task<> verify_advisory_locks() = 0;
+  // Later requests and commits fail if one of `tokens` has been revoked. They must stay valid
+  // until the next call.
+  virtual void set_lock_tokens(std::span<const LockToken> tokens) = 0;
+  // True while a commit is in flight that would not notice the loss of a new group member's lock.
+  [[nodiscard]] virtual bool is_committing() const = 0;
 
   // False implies that the transaction has locked and written nothing.
   [[nodiscard]] virtual bool has_transaction_id() const = 0;

@@ -120,7 +120,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
         stream.caller.request_id == caller.request_id &&
         response.batch().size() <= kMaxCommittingBatchSize) {
       co_await execution.get_context().get_targets().front().primary->commit_transaction(
-          request.transaction_id(), request.run_program().must_log_commit());
+          request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
@@ -155,7 +155,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   co_await execution.open_relation();
   SpillWriter& spill_writer = execution.get_spill_writer();
   const absl::Cleanup leave_gates = [&] { spill_writer.leave_gates(); };
-  if (!request.has_watch_transaction() && !spill_writer.try_enter_gates())
+  if (!request.has_watch_transaction() && !request.has_verify_advisory_locks() &&
+      !spill_writer.try_enter_gates())
     co_await spill_writer.enter_gates();
   switch (request.operation_case()) {
     case proto::ExecuteRequest::kRunProgram:
@@ -171,6 +172,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
       co_return;
     case proto::ExecuteRequest::kInheritAdvisoryLocks:
       co_return inherit_advisory_locks(context);
+    case proto::ExecuteRequest::kVerifyAdvisoryLocks:
+      co_return verify_advisory_locks(context);
     case proto::ExecuteRequest::kWatchTransaction:
       co_return co_await watch_transaction(context);
     case proto::ExecuteRequest::kWithdrawIncrements:
@@ -248,7 +251,10 @@ Task<> ExecutionService::wait_for_caller(Stream& stream) {
 Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
   if (stream.execution.get_provisional_reader().has_provisional_reads())
     co_await stream.execution.get_provisional_reader().prepare_response(response);
-  co_await stream.execution.get_context().confirm_leases();
+  RequestContext& context = stream.execution.get_context();
+  co_await context.confirm_leases();
+  for (const RequestTarget& target : context.get_targets())
+    target.primary->check_lock_tokens(context.request.lock_tokens());
   response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());

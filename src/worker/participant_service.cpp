@@ -192,7 +192,8 @@ Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, S
   const Timestamp timestamp =
       co_await (request.participant_shard_ids().empty()
                     ? primary->prepare_transaction(id)
-                    : primary->vote_for_transaction(id, vote, request.predecessor_ids()));
+                    : primary->vote_for_transaction(id, vote, request.predecessor_ids(),
+                                                    request.lock_tokens()));
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
 }
 
@@ -202,7 +203,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   const auto primary = get_primary(get_home_shard(id));
   proto::CommitResponse response;
   response.set_commit_timestamp(
-      co_await primary->commit_transaction(id, request.must_log_commit()));
+      co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
   co_return response;
 }
 

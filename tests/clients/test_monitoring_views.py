@@ -113,6 +113,19 @@ def test_only_superusers_configure_the_slow_query_log(shared_cluster, admin, cle
         assert connection.execute("SHOW log_min_duration_statement").fetchall() == [("2s",)]
 
 
+def test_slow_query_log_follows_the_current_superuser_attribute(admin, clerk):
+    statements = ["SET log_min_duration_statement = '3s'",
+                  "SELECT set_config('log_min_duration_statement', '3s', false)"]
+    admin.execute("ALTER ROLE clerk SUPERUSER")
+    for statement in statements:
+        clerk.execute(statement)
+    clerk.execute("SET ROLE clerk")
+    admin.execute("ALTER ROLE clerk NOSUPERUSER")
+    for statement in statements:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            clerk.execute(statement)
+
+
 def test_throughput_counts_each_transaction(shared_cluster, admin):
     def count_transactions():
         return admin.execute(

@@ -205,3 +205,26 @@ def test_concurrent_ddl_on_one_table_has_no_deadlock(server):
         for index, sql in enumerate(statements)
     ]
     assert [future.result() for future in futures] == [{None}] * len(statements)
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE accounts DROP COLUMN note",
+    "ALTER TABLE accounts ALTER note TYPE varchar",
+    "ALTER TABLE accounts DROP CONSTRAINT accounts_pkey",
+    "ALTER TABLE accounts RENAME note TO remark",
+    "DROP INDEX accounts_note",
+])
+@pytest.mark.parametrize("view_change", [
+    "CREATE OR REPLACE VIEW balances AS SELECT balance FROM accounts",
+    "DROP VIEW balances",
+])
+def test_view_change_between_two_changes_of_its_table(server, change, view_change):
+    migration = server.open_session(0)
+    migration.run_query(f"""{CREATE_ACCOUNTS};
+        ALTER TABLE accounts ADD note text;
+        CREATE INDEX accounts_note ON accounts (note);
+        CREATE VIEW balances AS SELECT balance FROM accounts""")
+    migration.run_query("BEGIN; LOCK accounts")
+    replacement = server.open_session(1).start_query(view_change)
+    assert migration.try_query(f"{change}; COMMIT").sqlstate is None
+    assert replacement.result().sqlstate is None

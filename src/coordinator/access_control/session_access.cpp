@@ -2,6 +2,7 @@
 
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/locks/lock_announcements.h"
 #include "coordinator/session_context.h"
 #include "sql/parser/ast_access_control.h"
 
@@ -29,6 +30,9 @@ Task<> SessionAccess::verify_revision() {
   RoleCache& cache = session_.loop.role_cache;
   const TimePoint start_time = session_.get_time();
   cache.refresh_time = cache.expiry_time;
+  co_await fetch_lock_announcements(session_.loop, session_.transaction);
+  std::optional<uint64_t> announcement_count;
+  if (!can_be_announced(session_.loop, kRoleListOid)) announcement_count = cache.announcement_count;
   const DescriptorPtr entry =
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
   const uint64_t revision = decode_roles(entry)->get_list().revision();
@@ -36,13 +40,47 @@ Task<> SessionAccess::verify_revision() {
     session_.loop.descriptor_cache.invalidate_all_keys();
   cache.refresh_time = start_time + kRevisionLifetime / 2;
   cache.expiry_time = start_time + kRevisionLifetime;
+  cache.verified_announcement_count = announcement_count;
+  cache.verified_revocation_count = entry ? entry->lock_revocation_count : 0;
+}
+
+Task<bool> SessionAccess::confirm_revision() {
+  LoopContext& loop = session_.loop;
+  RoleCache& cache = loop.role_cache;
+  if (cache.verified_announcement_count != cache.announcement_count) co_return false;
+  const TimePoint start_time = session_.get_time();
+  if (start_time < cache.confirmation_expiry_time) co_return true;
+  const ClusterMap& map = loop.cluster_view.get_map();
+  ShardId shard_id = 0;
+  while (shard_id < map.shards.size() && !has_live_majority(map, shard_id)) ++shard_id;
+  if (shard_id == map.shards.size()) co_return false;
+  // The lock keeps the request from waiting for a change whose home shard is unavailable.
+  const auto transaction = loop.transaction_driver->create_transaction();
+  transaction->begin_statement({});
+  const auto stream = transaction->start_request(
+      {.shards = {{.shard_id = shard_id}},
+       .relation = {make_revocation_relation_id(kRoleListOid), cache.verified_revocation_count},
+       .takes_locks = true,
+       .relation_lock = {LockMode::kAccessShare, LockWaitPolicy::kNoWait}});
+  try {
+    std::string batch;
+    co_await stream->read_batch(batch);
+  } catch (const SqlError&) {
+    co_return false;
+  }
+  cache.confirmation_expiry_time = start_time + kRevisionLifetime;
+  co_return cache.verified_announcement_count == cache.announcement_count;
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
   const RoleCache& cache = session_.loop.role_cache;
-  if (session_.get_time() >= cache.refresh_time &&
-      !is_extended_by_outage(session_.loop, cache.expiry_time))
-    co_await verify_revision();
+  const bool has_ended_announcement =
+      cache.verified_announcement_count != cache.announcement_count &&
+      !can_be_announced(session_.loop, kRoleListOid);
+  if (session_.get_time() >= cache.refresh_time || has_ended_announcement) {
+    if (!is_extended_by_outage(session_.loop, cache.expiry_time) || !co_await confirm_revision())
+      co_await verify_revision();
+  }
   co_return decode_roles(
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));
 }
@@ -118,6 +156,11 @@ Task<> SessionAccess::store_roles(proto::RoleList list) {
                            .kind = RelationKind::kRoleList,
                            .database_oid = key.database_oid};
   if (old_entry) entry = *old_entry;
+  AccessShareLocks& locks = session_.access_share_locks;
+  if (co_await locks.announce_lock(kRoleListOid) == AnnouncementResult::kIncomplete) {
+    entry.lock_revocation_count =
+        co_await locks.revoke_locks(kRoleListOid, entry.lock_revocation_count);
+  }
   list.set_revision(session_.loop.id_allocator.allocate_unique_id());
   entry.encoded_roles = list.SerializeAsString();
   if (old_entry) {

@@ -41,6 +41,8 @@ class SessionAccess {
  private:
   // See RoleCache.
   Task<> verify_revision();
+  // Returns false unless the verified revision is current, although the catalog is unavailable.
+  Task<bool> confirm_revision();
   std::shared_ptr<const RoleDirectory> decode_roles(const DescriptorPtr& entry);
 
   SessionContext& session_;

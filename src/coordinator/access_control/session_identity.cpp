@@ -45,6 +45,13 @@ Task<> log_in_session(SessionContext& session, SessionStartup startup) {
       SessionSettings(std::make_shared<SettingValues>(defaults.get_values()), startup.parameters);
 }
 
+Task<> authorize_setting(SessionContext& session, std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr || (definition->flags & SettingDefinition::kSuperuser) == 0) co_return;
+  const RoleRights rights = co_await session.access.load_rights();
+  authorize_setting_change(*definition, rights.is_superuser());
+}
+
 bool is_role_setting(std::string_view name) {
   const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
   return lowercase_name == "role" || lowercase_name == "session_authorization";

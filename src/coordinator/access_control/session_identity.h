@@ -13,6 +13,10 @@ Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::st
 // selected. Throws 28000 or 42501 if it may not log in or connect.
 Task<> log_in_session(SessionContext& session, SessionStartup startup);
 
+// Precedes a client's change of a setting. Throws 42501 if that is reserved for superusers, and the
+// current role is none now.
+Task<> authorize_setting(SessionContext& session, std::string_view name);
+
 bool is_role_setting(std::string_view name);
 // Like SessionSettings::change_setting, if is_role_setting(name).
 Task<> change_role_setting(SessionContext& session, std::string name,

@@ -166,7 +166,7 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     const ast::AlterAction action{.name = column.name, .is_cascading = true};
     co_await drop_column(action);
   }
-  std::vector<DescriptorPtr> views = co_await lock_dependent_views(session_, table_, index);
+  std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_, index);
   if (!views.empty() || !table_.foreign_keys.empty() || !table_.referencing_keys.empty()) {
     co_await store_changes();
     co_await drop_column_foreign_keys(session_, stored_, index, cascade.is_cascading());
@@ -201,7 +201,7 @@ Task<> TableAlteration::check_type_change(uint32_t index) {
                      "cannot alter type of a column used by a generated column");
     }
   }
-  const std::vector<DescriptorPtr> views = co_await lock_dependent_views(session_, table_, index);
+  const std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_, index);
   if (views.empty()) co_return;
   throw SqlError(SqlState::kFeatureNotSupported,
                  "cannot alter type of a column used by a view or rule")

@@ -108,7 +108,7 @@ Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {
 Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   std::string object =
       fmt::format("constraint {} on {}", table_.primary_key_name, describe_entry(table_));
-  const std::vector<DescriptorPtr> views = co_await lock_dependent_views(session_, table_);
+  const std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_);
   if (!views.empty()) {
     co_await store_changes();
     DropCascade cascade(is_cascading);

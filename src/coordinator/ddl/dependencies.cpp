@@ -146,21 +146,31 @@ void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
   }
 }
 
-Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
+Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
                                                  const RelationDescriptor& relation) {
   std::vector<DescriptorPtr> entries;
   for (const QualifiedName& name : relation.dependents) {
-    DescriptorPtr entry = co_await session.catalog.lock_entry(session.catalog.make_key(name));
+    DescriptorPtr entry = co_await session.catalog.find_entry(session.catalog.make_key(name),
+                                                              SessionCatalog::Source::kCatalog);
     if (entry && list_used_relations(*entry).contains(relation.get_qualified_name()))
       entries.push_back(std::move(entry));
   }
   co_return entries;
 }
 
-Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
+Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
+                                                 const RelationDescriptor& relation) {
+  std::vector<DescriptorPtr> entries = co_await find_dependents(session, relation);
+  for (DescriptorPtr& entry : entries)
+    entry = co_await session.catalog.lock_entry(get_catalog_key(*entry));
+  std::erase(entries, nullptr);
+  co_return entries;
+}
+
+Task<std::vector<DescriptorPtr>> find_dependent_views(SessionContext& session,
                                                       const RelationDescriptor& relation,
                                                       std::optional<uint32_t> column_index) {
-  std::vector<DescriptorPtr> views = co_await lock_dependents(session, relation);
+  std::vector<DescriptorPtr> views = co_await find_dependents(session, relation);
   std::erase_if(views, [&](const DescriptorPtr& view) {
     if (!column_index) return view->kind != RelationKind::kView;
     const auto source =
@@ -183,8 +193,11 @@ Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
 Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor& relation,
                                std::optional<uint32_t> index_oid, std::string object,
                                DropCascade& cascade) {
-  const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, relation);
-  for (const DescriptorPtr& table : tables) {
+  const std::vector<DescriptorPtr> dependents = co_await find_dependents(session, relation);
+  for (const DescriptorPtr& dependent : dependents) {
+    if (dependent->kind == RelationKind::kView) continue;
+    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*dependent));
+    if (!table) continue;
     RelationDescriptor changed = *table;
     for (ColumnDescriptor& column : changed.columns) {
       const auto is_dropped = [&](const ObjectReference& reference) {

@@ -14,13 +14,18 @@ Task<> remove_dependencies(SessionContext& session, const RelationDescriptor& en
 // Changes the name by which `entry` finds a relation that it refers to.
 void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
                      const QualifiedName& new_name);
-// Locks and returns the entries that refer to the locked `relation` or its indexes.
+// Returns the entries that refer to the locked `relation` or its indexes. Their use of it changes
+// only under its lock. DDL on one of them can hold its own lock while it waits for that, so a
+// caller locks only the entries that it changes.
+Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
+                                                 const RelationDescriptor& relation);
+// Locks and returns all of them.
 Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
                                                  const RelationDescriptor& relation);
 
-// Locks and returns the views that name the locked `relation`, or with `column_index` those that
+// Returns the views that name the locked `relation`, or with `column_index` those that
 // use this column of it.
-Task<std::vector<DescriptorPtr>> lock_dependent_views(SessionContext& session,
+Task<std::vector<DescriptorPtr>> find_dependent_views(SessionContext& session,
                                                       const RelationDescriptor& relation,
                                                       std::optional<uint32_t> column_index = {});
 // Locks and returns the entries of the locked `schema`, except for indexes and owned sequences,

@@ -32,7 +32,7 @@ class DropList {
   Task<> add_dependents() {
     for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       const DescriptorPtr entry = entries_[index];
-      std::vector<DescriptorPtr> dependents = co_await lock_dependent_views(session_, *entry);
+      std::vector<DescriptorPtr> dependents = co_await find_dependent_views(session_, *entry);
       if (entry->kind == RelationKind::kEnum)
         dependents = co_await lock_enum_views(session_, *entry);
       if (entry->kind == RelationKind::kSchema) {
@@ -112,7 +112,7 @@ Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint3
                              std::string index_name, bool is_cascading) {
   const std::string object = "index " + quote_identifier(index_name);
   DropCascade cascade(is_cascading);
-  std::vector<DescriptorPtr> views = co_await lock_dependent_views(session, *table);
+  std::vector<DescriptorPtr> views = co_await find_dependent_views(session, *table);
   std::erase_if(views, [&](const DescriptorPtr& view) {
     return !mentions_object(view->view_query, index_oid);
   });

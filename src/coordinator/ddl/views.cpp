@@ -38,10 +38,10 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
 }
 
 Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescriptor view) {
+  (co_await session.access.load_rights()).require_ownership(*entry);
+  check_replacement(*entry, view);
+  entry = co_await exclude_table_readers(session, entry);
   const RelationDescriptor& old_view = *entry;
-  (co_await session.access.load_rights()).require_ownership(old_view);
-  check_replacement(old_view, view);
-  co_await exclude_table_readers(session, entry);
   RelationDescriptor changed = old_view;
   changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),
                          view.columns.end());

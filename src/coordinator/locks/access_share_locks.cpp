@@ -1,5 +1,7 @@
 #include "coordinator/locks/access_share_locks.h"
 
+#include <numeric>
+
 #include "coordinator/locks/advisory_locks.h"
 #include "coordinator/locks/lock_announcements.h"
 
@@ -62,28 +64,42 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
   co_return true;
 }
 
-Task<bool> AccessShareLocks::announce_lock(const RelationDescriptor& table, Duration timeout) {
+Task<AnnouncementResult> AccessShareLocks::announce_locks(std::vector<uint32_t> table_oids,
+                                                          Duration timeout) {
   transaction_.begin_statement();
   const TransactionId id =
       co_await transaction_.get_distributed_transaction().acquire_transaction_id();
-  const LockAnnouncement announcement{table.oid, id};
-  auto own = std::ranges::find(announcements_, announcement, &OwnAnnouncement::announcement);
-  if (own == announcements_.end()) {
-    own = announcements_.insert(own, {announcement});
-  } else if (const std::optional<bool> is_complete = own->is_complete;
-             is_complete && (*is_complete || timeout == Duration::zero())) {
-    co_return *is_complete;
+  if (std::exchange(announcing_id_, id) != id) announcement_results_.clear();
+  AnnouncementResult lowest_result = AnnouncementResult::kComplete;
+  std::erase_if(table_oids, [&](uint32_t oid) {
+    const auto known = announcement_results_.find(oid);
+    if (known == announcement_results_.end() ||
+        (known->second == AnnouncementResult::kIncomplete && timeout != Duration::zero())) {
+      return false;
+    }
+    lowest_result = std::min(lowest_result, known->second);
+    return true;
+  });
+  if (table_oids.empty()) co_return lowest_result;
+  announcements_.push_back({table_oids, id});
+  const AnnouncementResult result =
+      co_await announce_exclusive_lock(loop_, transaction_, announcements_.back(), timeout);
+  for (const uint32_t oid : table_oids) announcement_results_[oid] = result;
+  co_return std::min(lowest_result, result);
+}
+
+void AccessShareLocks::release_locks(size_t kept_count) {
+  for (; locks_.size() > kept_count; locks_.pop_back()) {
+    if (locks_.back().has_token) tokens_.pop_back();
   }
-  const bool is_complete =
-      co_await announce_exclusive_lock(loop_, transaction_, announcement, timeout);
-  own->is_complete = is_complete;
-  co_return is_complete;
+  transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 
 void AccessShareLocks::end_transaction(bool is_outcome_known) {
   release_locks();
-  for (const OwnAnnouncement& own : std::exchange(announcements_, {})) {
-    if (is_outcome_known) withdraw_announcement(loop_, own.announcement);
+  overtakes_ = false;
+  for (const LockAnnouncement& announcement : std::exchange(announcements_, {})) {
+    if (is_outcome_known) withdraw_announcement(loop_, announcement);
   }
 }
 
@@ -97,8 +113,16 @@ Task<> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
   }
 }
 
-void AccessShareLocks::retain_lock(const RelationDescriptor& table) {
-  if (TableLock* lock = find_lock(table.oid)) lock->revocation_count = table.lock_revocation_count;
+Task<uint32_t> AccessShareLocks::revoke_locks(uint32_t table_oid, uint32_t revocation_count) {
+  const uint32_t new_count = revocation_count + 1;
+  if (TableLock* lock = find_lock(table_oid)) set_revocation_count(*lock, new_count);
+  DistributedTransaction& transaction = transaction_.get_distributed_transaction();
+  std::vector<ShardId> shard_ids(transaction.get_shard_count());
+  std::iota(shard_ids.begin(), shard_ids.end(), 0);
+  transaction_.begin_statement();
+  co_await transaction.change_relation(
+      {make_revocation_relation_id(table_oid), revocation_count, new_count}, shard_ids);
+  co_return new_count;
 }
 
 Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout) {
@@ -114,8 +138,7 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
   TableLock* lock = find_lock(table.oid);
   if (lock == nullptr) {
-    if (!loop_.has_fetched_lock_announcements || loop_.lock_announcements.contains(table.oid))
-      return false;
+    if (can_be_announced(loop_, table.oid)) return false;
     add_lock(table, nullptr);
   } else if (lock->revocation_count < table.lock_revocation_count) {
     // The statement that took the lock can have started with a stale plan.
@@ -124,9 +147,15 @@ bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
                      R"(the transaction lost its lock on table "{}")", table.name)
           .with_detail("DDL in another session could not reach this coordinator.");
     }
-    lock->revocation_count = table.lock_revocation_count;
+    set_revocation_count(*lock, table.lock_revocation_count);
   }
   return true;
+}
+
+void AccessShareLocks::set_revocation_count(TableLock& lock, uint32_t revocation_count) {
+  std::ranges::replace(tokens_, make_lock_token(lock.table_oid, lock.revocation_count),
+                       make_lock_token(lock.table_oid, revocation_count));
+  lock.revocation_count = revocation_count;
 }
 
 AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
@@ -135,8 +164,12 @@ AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
 }
 
 void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
+  const bool has_token = !holder && !table.sequence;
   locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
-                    std::move(holder)});
+                    std::move(holder), has_token});
+  if (!has_token) return;
+  tokens_.push_back(make_lock_token(table.oid, table.lock_revocation_count));
+  transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 
 Task<AccessShareLocks::Holder> AccessShareLocks::acquire_shared_lock(uint32_t table_oid,
@@ -145,7 +178,7 @@ Task<AccessShareLocks::Holder> AccessShareLocks::acquire_shared_lock(uint32_t ta
   const AdvisoryLocks::LockId id = make_lock_id(table_oid, /*is_shared=*/true);
   Holder holder = transaction_.get_distributed_transaction().create_group_member();
   holder->begin_statement({.lock_timeout = lock_timeout});
-  if (!co_await request_advisory_lock(*holder, id, waits)) holder.reset();
+  if (!co_await request_advisory_lock(*holder, id, waits, overtakes_)) holder.reset();
   co_return holder;
 }
 

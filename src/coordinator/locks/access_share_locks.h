@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -18,7 +19,8 @@ namespace tessera {
 // lock, in shared mode. It then takes that lock exclusively.
 //
 // Invariant: from a loop's acknowledgment until the announcing transaction ends, each of the loop's
-// sessions that uses the table holds its advisory lock.
+// sessions that uses the table holds its advisory lock, or fails before it returns rows or commits.
+// DDL revokes the locks of a loop that does not acknowledge: see transaction/lock_revocation.h.
 class AccessShareLocks {
  public:
   AccessShareLocks(LoopContext& loop, SessionTransaction& transaction,
@@ -33,13 +35,20 @@ class AccessShareLocks {
                     LockWaitPolicy wait_policy = LockWaitPolicy::kWait);
   // The same, but returns false instead of throwing 55P03 for kNoWait.
   Task<bool> request_lock(const RelationDescriptor& table, LockWaitPolicy wait_policy);
-  // Returns false if a coordinator can have other users of `table` that hold no advisory lock.
-  // `timeout` is as in announce_exclusive_lock.
-  Task<bool> announce_lock(const RelationDescriptor& table, Duration timeout);
+  // Calls announce_exclusive_lock for the tables that need it, and returns the lowest result.
+  Task<AnnouncementResult> announce_locks(std::vector<uint32_t> table_oids, Duration timeout = {});
+  Task<AnnouncementResult> announce_lock(uint32_t table_oid, Duration timeout = {}) {
+    return announce_locks({table_oid}, timeout);
+  }
   // Takes the advisory lock exclusively, in the session's transaction.
   Task<> exclude_other_sessions(const RelationDescriptor& table, LockWaitPolicy wait_policy);
-  // `table` is the version with which this transaction has revoked the locks of the others.
-  void retain_lock(const RelationDescriptor& table);
+  // Revokes the locks of all other transactions on every shard. The caller must store the result as
+  // the table's next lock_revocation_count, after `revocation_count`.
+  Task<uint32_t> revoke_locks(uint32_t table_oid, uint32_t revocation_count);
+
+  // The transaction's later requests overtake those for ACCESS EXCLUSIVE. A client that has
+  // imported a snapshot would otherwise deadlock with DDL that waits for its exporting transaction.
+  void allow_overtaking() { overtakes_ = true; }
 
   // Runs beside the session's statements. After its first suspension it can outlive this object.
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
@@ -50,7 +59,11 @@ class AccessShareLocks {
     return std::ranges::any_of(locks_,
                                [](const TableLock& lock) { return lock.holder != nullptr; });
   }
-  void release_locks(size_t kept_count = 0) { locks_.resize(kept_count); }
+  // A writer's only table is locked on its shards.
+  [[nodiscard]] bool is_committing_reader() const {
+    return locks_.size() > 1 && transaction_.get_distributed_transaction().is_committing();
+  }
+  void release_locks(size_t kept_count = 0);
   // Releases all locks. If the transaction can still commit, its announcements expire by polling.
   void end_transaction(bool is_outcome_known);
 
@@ -65,15 +78,12 @@ class AccessShareLocks {
     uint64_t statement_number = 0;
     // Null on the fast path. The Holder is null during a transfer.
     std::shared_ptr<Holder> holder;
-  };
-
-  struct OwnAnnouncement {
-    LockAnnouncement announcement;
-    // Empty until announce_exclusive_lock has returned.
-    std::optional<bool> is_complete = std::nullopt;
+    // The lock has started on the fast path, and DDL can revoke it.
+    bool has_token = false;
   };
 
   bool try_lock_table(const RelationDescriptor& table);
+  void set_revocation_count(TableLock& lock, uint32_t revocation_count);
   TableLock* find_lock(uint32_t table_oid);
   void add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder);
   // Returns null if the lock is not available and `waits` is false.
@@ -84,7 +94,13 @@ class AccessShareLocks {
   const SessionSettings& settings_;
   // In order of acquisition.
   std::vector<TableLock> locks_;
-  std::vector<OwnAnnouncement> announcements_;
+  // Those of `locks_`, in the same order.
+  std::vector<LockToken> tokens_;
+  std::vector<LockAnnouncement> announcements_;
+  // By table OID, for the transaction with `announcing_id_`.
+  std::map<uint32_t, AnnouncementResult> announcement_results_;
+  TransactionId announcing_id_ = 0;
+  bool overtakes_ = false;
 };
 
 // Whether `relation` is a table, view or sequence that other sessions can use. It can be null.

@@ -15,11 +15,11 @@ ShardId get_lock_shard(const DistributedTransaction& transaction, const std::str
 }  // namespace
 
 Task<bool> request_advisory_lock(DistributedTransaction& transaction,
-                                 const AdvisoryLocks::LockId& id, bool waits) {
+                                 const AdvisoryLocks::LockId& id, bool waits, bool overtakes) {
   const auto& [key, is_shared] = id;
-  // kShareLock would overtake waiting requests, which PostgreSQL's advisory locks do not.
+  const LockMode shared_mode = overtakes ? kShareLock : LockMode::kRowShare;
   const std::string policy{
-      static_cast<char>(is_shared ? LockMode::kRowShare : LockMode::kExclusive),
+      static_cast<char>(is_shared ? shared_mode : LockMode::kExclusive),
       static_cast<char>(waits ? LockWaitPolicy::kWait : LockWaitPolicy::kSkipLocked)};
   const std::unique_ptr<ShardStream> stream =
       transaction.start_request({.shards = {{get_lock_shard(transaction, key), policy + key}},

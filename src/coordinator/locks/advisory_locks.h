@@ -48,8 +48,10 @@ class AdvisoryLocks {
 };
 
 // Acquires a lock for `transaction`. Returns false if it is not available and `waits` is false.
+// A shared request that `overtakes` waits only for holders.
 Task<bool> request_advisory_lock(DistributedTransaction& transaction,
-                                 const AdvisoryLocks::LockId& id, bool waits);
+                                 const AdvisoryLocks::LockId& id, bool waits,
+                                 bool overtakes = false);
 
 // `numbers` are one bigint or two integers, which are separate key spaces.
 std::string encode_advisory_key(uint32_t database_oid, std::span<const Value> numbers);

@@ -5,8 +5,9 @@
 namespace tessera {
 namespace {
 
-Row make_parameters(LockAnnouncement announcement) {
-  return {Value::from_integer(announcement.table_oid),
+Row make_parameters(const LockAnnouncement& announcement) {
+  const std::vector<uint32_t>& oids = announcement.table_oids;
+  return {Value::from_integer(oids.size() == 1 ? oids.front() : kAllTablesOid),
           Value::from_integer(static_cast<int64_t>(announcement.transaction_id))};
 }
 
@@ -33,7 +34,7 @@ Task<std::vector<LockAnnouncement>> AnnouncementStore::register_coordinator(uint
   std::vector<LockAnnouncement> announcements;
   announcements.reserve(rows.size());
   for (const Row& row : rows) {
-    announcements.push_back({static_cast<uint32_t>(row[0].get_integer()),
+    announcements.push_back({{static_cast<uint32_t>(row[0].get_integer())},
                              static_cast<TransactionId>(row[1].get_integer())});
   }
   co_return announcements;

@@ -6,12 +6,22 @@
 
 namespace tessera {
 
-// A transaction requests ACCESS EXCLUSIVE on a table.
-struct LockAnnouncement {
-  uint32_t table_oid = 0;
-  TransactionId transaction_id = 0;
+// In a stored announcement, this replaces a list of several tables.
+inline constexpr uint32_t kAllTablesOid = 0;
 
-  bool operator==(const LockAnnouncement&) const = default;
+// A transaction requests ACCESS EXCLUSIVE on at least one table.
+struct LockAnnouncement {
+  std::vector<uint32_t> table_oids;
+  TransactionId transaction_id = 0;
+};
+
+// The value increases with what the announcement guarantees.
+enum class AnnouncementResult : uint8_t {
+  // A loop that can be running has not acknowledged it.
+  kIncomplete,
+  // All locks are transferred, but a commit that is in flight would not notice the loss of one.
+  kHasCommittingReader,
+  kComplete,
 };
 
 // The catalog rows through which a locker and a starting coordinator find each other, however stale

@@ -102,11 +102,24 @@ Task<std::vector<DescriptorPtr>> find_altered_relations(SessionCatalog& catalog,
   co_return relations;
 }
 
-// Returns false if an unreachable coordinator can still have readers of `table`.
+// As in PostgreSQL, replacing a view locks its tables first. DDL on one of them can need the view.
+Task<> lock_view_sources(SessionContext& session, const ast::CreateViewStatement& statement,
+                         const RelationDescriptor& old_view) {
+  std::vector<ast::TableName> names = statement.query->referenced_tables;
+  names.push_back(statement.view);
+  const std::vector<DescriptorPtr> sources =
+      co_await session.catalog.find_tables(names, Source::kCatalog);
+  for (const DescriptorPtr& source : sources) {
+    if (is_shared_relation(source) && source->oid != old_view.oid)
+      co_await session.access_share_locks.lock_table(*source);
+  }
+}
+
+// Returns false if `table` can still have readers, whose locks must be revoked.
 Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table) {
-  const bool is_complete = co_await session.access_share_locks.announce_lock(table, Duration());
+  const AnnouncementResult result = co_await session.access_share_locks.announce_lock(table.oid);
   co_await session.access_share_locks.exclude_other_sessions(table, LockWaitPolicy::kWait);
-  co_return is_complete;
+  co_return result == AnnouncementResult::kComplete;
 }
 
 }  // namespace
@@ -118,10 +131,21 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
     const DescriptorPtr table = co_await find_lock_target(catalog, *name);
     if (is_shared_relation(table)) co_await session.access_share_locks.lock_table(*table);
   }
-  const std::vector<DescriptorPtr> relations = co_await find_altered_relations(catalog, statement);
+  std::vector<DescriptorPtr> relations = co_await find_altered_relations(catalog, statement);
+  if (relations.empty()) co_return;
+  const RoleRights rights = co_await session.access.load_rights();
+  std::erase_if(relations, [&](const DescriptorPtr& relation) {
+    return !rights.has_rights_of(get_owner_oid(*relation));
+  });
+  if (const auto* view = find_change<ast::CreateViewStatement>(statement);
+      view != nullptr && !relations.empty())
+    co_await lock_view_sources(session, *view, *relations.front());
+  if (relations.size() > 1) {
+    std::vector<uint32_t> oids(relations.size());
+    std::ranges::transform(relations, oids.begin(), &RelationDescriptor::oid);
+    co_await session.access_share_locks.announce_locks(std::move(oids));
+  }
   for (const DescriptorPtr& relation : relations) {
-    const RoleRights rights = co_await session.access.load_rights();
-    if (!rights.has_rights_of(get_owner_oid(*relation))) continue;
     std::optional<SessionProgress::Scope> progress;
     if (relation->kind == RelationKind::kTable &&
         find_change<ast::AlterStatement>(statement) != nullptr)
@@ -144,14 +168,14 @@ Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statem
 
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
   if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
-  // An unreachable coordinator discards its range of a sequence by itself, and shards reject its
-  // plans for a view.
-  if (table->kind != RelationKind::kTable) co_return table;
+  // An unreachable coordinator discards its range of a sequence by itself.
+  if (table->sequence) co_return table;
   RelationDescriptor changed = *table;
-  ++changed.lock_revocation_count;
-  const DescriptorPtr stored = co_await store_table_version(session, table, std::move(changed));
-  session.access_share_locks.retain_lock(*stored);
-  co_return stored;
+  changed.lock_revocation_count =
+      co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);
+  co_return co_await (table->kind == RelationKind::kTable
+                          ? store_table_version(session, table, std::move(changed))
+                          : session.catalog.replace_entry(*table, std::move(changed)));
 }
 
 }  // namespace tessera

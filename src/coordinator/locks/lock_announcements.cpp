@@ -19,24 +19,31 @@ constexpr Duration kFirstPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 1s;
 
 template <typename Request>
-Request encode_announcement(LockAnnouncement announcement) {
+Request encode_announcement(const LockAnnouncement& announcement) {
   Request request;
-  request.set_table_oid(announcement.table_oid);
+  for (const uint32_t oid : announcement.table_oids) request.add_table_oids(oid);
   request.set_transaction_id(announcement.transaction_id);
   return request;
 }
 
-bool is_announced(const LoopContext& loop, LockAnnouncement announcement) {
-  const auto table = loop.lock_announcements.find(announcement.table_oid);
+template <typename Request>
+LockAnnouncement decode_announcement(const Request& request) {
+  return {{request.table_oids().begin(), request.table_oids().end()}, request.transaction_id()};
+}
+
+bool is_announced(const LoopContext& loop, const LockAnnouncement& announcement) {
+  const auto table = loop.lock_announcements.find(announcement.table_oids.front());
   return table != loop.lock_announcements.end() &&
          table->second.contains(announcement.transaction_id);
 }
 
-void erase_announcement(LoopContext& loop, LockAnnouncement announcement) {
-  const auto table = loop.lock_announcements.find(announcement.table_oid);
-  if (table == loop.lock_announcements.end()) return;
-  table->second.erase(announcement.transaction_id);
-  if (table->second.empty()) loop.lock_announcements.erase(table);
+void erase_announcement(LoopContext& loop, const LockAnnouncement& announcement) {
+  for (const uint32_t oid : announcement.table_oids) {
+    const auto table = loop.lock_announcements.find(oid);
+    if (table == loop.lock_announcements.end()) continue;
+    table->second.erase(announcement.transaction_id);
+    if (table->second.empty()) loop.lock_announcements.erase(table);
+  }
 }
 
 Task<bool> has_transaction_ended(LoopContext& loop, TransactionId id) {
@@ -77,21 +84,31 @@ Task<> expire_stored_announcement(LoopContext& loop, LockAnnouncement announceme
 }
 
 // A loop that has written or read the catalog row passes expire_stored_announcement.
-void record_announcement(LoopContext& loop, LockAnnouncement announcement,
+void record_announcement(LoopContext& loop, const LockAnnouncement& announcement,
                          Task<> (*expire)(LoopContext&, LockAnnouncement)) {
-  if (loop.lock_announcements[announcement.table_oid].insert(announcement.transaction_id).second)
-    loop.event_loop.spawn_task(expire(loop, announcement));
+  bool is_new = false;
+  for (const uint32_t oid : announcement.table_oids) {
+    is_new |= loop.lock_announcements[oid].insert(announcement.transaction_id).second;
+    if (oid == kRoleListOid) ++loop.role_cache.announcement_count;
+  }
+  if (is_new) loop.event_loop.spawn_task(expire(loop, announcement));
 }
 
-Task<> transfer_locks(LoopContext& loop, uint32_t table_oid, RpcCaller caller) {
+Task<> transfer_locks(LoopContext& loop, std::vector<uint32_t> table_oids, RpcCaller caller) {
+  std::ranges::sort(table_oids);
+  proto::AnnounceLockResponse response;
   TaskGroup transfers(loop.event_loop);
   for (SessionActivity* activity : loop.sessions) {
-    transfers.start_task(
-        activity->get_session().access_share_locks.transfer_lock(table_oid, kAnnouncementTimeout));
+    AccessShareLocks& locks = activity->get_session().access_share_locks;
+    for (size_t index = 0; index < locks.get_lock_count(); ++index) {
+      if (!std::ranges::binary_search(table_oids, locks.get_table_oid(index))) continue;
+      if (locks.is_committing_reader()) response.set_has_committing_reader(true);
+      transfers.start_task(locks.transfer_lock(locks.get_table_oid(index), kAnnouncementTimeout));
+    }
   }
   try {
     co_await transfers.wait_for_tasks();
-    loop.rpc_node.send_response(caller, proto::AnnounceLockResponse());
+    loop.rpc_node.send_response(caller, response);
   } catch (const SqlError& error) {
     loop.rpc_node.send_error(caller, error);
   }
@@ -103,17 +120,6 @@ bool has_exited(const CoordinatorLoop& recipient, const SqlError& error) {
          error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
 }
 
-Task<> send_announcement(CoordinatorLoop recipient, LockAnnouncement announcement,
-                         std::vector<CoordinatorLoop>& acknowledged_loops) {
-  const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
-  const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
-      request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
-  if (result.status == RpcStatus::kOk ||
-      (result.status == RpcStatus::kNotDelivered && has_exited(recipient, *result.error))) {
-    acknowledged_loops.push_back(recipient);
-  }
-}
-
 // Sends one announcement to the loops that have yet to acknowledge it.
 struct Broadcast {
   LoopContext& loop;
@@ -121,6 +127,18 @@ struct Broadcast {
   // An older map can lack a coordinator that has not read the stored announcement.
   uint64_t min_map_version = 0;
   std::vector<CoordinatorLoop> acknowledged_loops{};
+  bool has_committing_reader = false;
+
+  Task<> send_announcement(CoordinatorLoop recipient) {
+    const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
+    const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
+        request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
+    has_committing_reader |= result.response.has_committing_reader();
+    if (result.status == RpcStatus::kOk ||
+        (result.status == RpcStatus::kNotDelivered && has_exited(recipient, *result.error))) {
+      acknowledged_loops.push_back(recipient);
+    }
+  }
 
   // Returns true if no loop is left.
   Task<bool> run_round() {
@@ -131,7 +149,7 @@ struct Broadcast {
          list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
       if (std::ranges::count(acknowledged_loops, recipient) > 0) continue;
       ++expected_count;
-      calls.start_task(send_announcement(recipient, announcement, acknowledged_loops));
+      calls.start_task(send_announcement(recipient));
     }
     co_await calls.wait_for_tasks();
     co_return acknowledged_loops.size() == expected_count&& has_current_map;
@@ -157,13 +175,13 @@ void serve_lock_announcements(LoopContext& loop) {
   loop.event_loop.spawn_task(fetch_initial_announcements(loop));
   loop.rpc_node.register_handler<proto::AnnounceLockRequest>(
       [&loop](const proto::AnnounceLockRequest& request, RpcCaller caller) {
-        record_announcement(loop, {request.table_oid(), request.transaction_id()},
-                            expire_announcement);
-        loop.event_loop.spawn_task(transfer_locks(loop, request.table_oid(), caller));
+        const LockAnnouncement announcement = decode_announcement(request);
+        record_announcement(loop, announcement, expire_announcement);
+        loop.event_loop.spawn_task(transfer_locks(loop, announcement.table_oids, caller));
       });
   loop.rpc_node.register_handler<proto::WithdrawLockRequest>(
       [&loop](const proto::WithdrawLockRequest& request, RpcCaller /*caller*/) {
-        erase_announcement(loop, {request.table_oid(), request.transaction_id()});
+        erase_announcement(loop, decode_announcement(request));
       });
 }
 
@@ -177,8 +195,8 @@ Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transacti
   loop.has_fetched_lock_announcements = true;
 }
 
-Task<bool> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
-                                   LockAnnouncement announcement, Duration timeout) {
+Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
+                                                 LockAnnouncement announcement, Duration timeout) {
   const TimePoint deadline = loop.event_loop.get_time() + timeout;
   record_announcement(loop, announcement, expire_stored_announcement);
   AnnouncementStore store(loop.catalog_plans, transaction);
@@ -187,14 +205,15 @@ Task<bool> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transa
   while (!co_await broadcast.run_round()) {
     if (loop.event_loop.get_time() >= deadline) {
       loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
-      co_return false;
+      co_return AnnouncementResult::kIncomplete;
     }
     co_await transaction.sleep_for(kRetransmissionInterval);
   }
-  co_return true;
+  co_return broadcast.has_committing_reader ? AnnouncementResult::kHasCommittingReader
+                                            : AnnouncementResult::kComplete;
 }
 
-void withdraw_announcement(LoopContext& loop, LockAnnouncement announcement) {
+void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement) {
   erase_announcement(loop, announcement);
   const auto request = encode_announcement<proto::WithdrawLockRequest>(announcement);
   for (const CoordinatorLoop& recipient : list_coordinator_loops(loop.rpc_node, loop.cluster_view))

@@ -2,7 +2,7 @@
 
 #include "coordinator/locks/announcement_store.h"
 
-// An announcement disables the fast path of AccessShareLocks for one table, on every coordinator
+// An announcement disables the fast path of AccessShareLocks for some tables, on every coordinator
 // loop, until a transaction has ended.
 namespace tessera {
 
@@ -11,11 +11,17 @@ void serve_lock_announcements(LoopContext& loop);
 // Sets LoopContext::has_fetched_lock_announcements.
 Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transaction);
 
-// Returns false if a loop that can be running has not acknowledged the announcement within
-// `timeout`, or after one attempt if that takes longer. It is then repeated in the background.
-Task<bool> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
-                                   LockAnnouncement announcement, Duration timeout);
+// Returns kIncomplete after `timeout`, or after one attempt if that takes longer. The announcement
+// is then repeated in the background.
+Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
+                                                 LockAnnouncement announcement, Duration timeout);
 // Call it after the transaction has ended. Each loop would otherwise find that out by polling.
-void withdraw_announcement(LoopContext& loop, LockAnnouncement announcement);
+void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement);
+
+// False if `loop` knows that no running transaction has announced a lock on the table.
+inline bool can_be_announced(const LoopContext& loop, uint32_t table_oid) {
+  return !loop.has_fetched_lock_announcements || loop.lock_announcements.contains(table_oid) ||
+         loop.lock_announcements.contains(kAllTablesOid);
+}
 
 }  // namespace tessera

@@ -14,7 +14,8 @@ constexpr Duration kCoordinatorTimeout = 5s;
 // A transaction that has read `table` on an unreachable coordinator could still commit.
 Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
                        LockWaitPolicy wait_policy) {
-  if (!co_await session.access_share_locks.announce_lock(table, kCoordinatorTimeout)) {
+  if (co_await session.access_share_locks.announce_lock(table.oid, kCoordinatorTimeout) ==
+      AnnouncementResult::kIncomplete) {
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not lock table "{}": a coordinator is unreachable)", table.name)
         .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");

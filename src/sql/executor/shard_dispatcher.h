@@ -24,6 +24,8 @@ enum class ShardOperation : uint8_t {
   // Each input is a sequence of encoded transaction ids. Shares their advisory locks, or throws
   // 40001 if the shard has lost one of them.
   kInheritAdvisoryLocks,
+  // The same without sharing the locks.
+  kVerifyAdvisoryLocks,
   // Removes the transaction's speculative increments. A shard with a non-empty input first locks
   // the row of its earliest one exclusively.
   kWithdrawIncrements,

@@ -101,6 +101,7 @@ Task<> commit_in_parallel(DriverSession& session) {
   for (auto& [peer, request] : requests.get_groups()) {
     request.set_min_timestamp(session.latest_timestamp);
     session.add_predecessor_ids(request);
+    session.add_lock_tokens(request);
     for (const auto& [shard_id, participant] : transaction.participants) {
       if (shard_id != get_home_shard(transaction.id)) request.add_participant_shard_ids(shard_id);
     }
@@ -124,6 +125,7 @@ Task<> commit_sequentially(DriverSession& session) {
   proto::CommitRequest request;
   request.set_transaction_id(transaction.id);
   request.set_min_timestamp(std::max(session.latest_timestamp, max_prepare_timestamp));
+  session.add_lock_tokens(request);
   request.set_must_log_commit(max_prepare_timestamp != 0 || transaction.is_id_disclosed);
   const auto result = co_await transaction.participants.at(home_shard)
                           .peer->call_method<proto::CommitResponse>(request);

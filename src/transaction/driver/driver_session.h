@@ -44,6 +44,7 @@ struct TransactionRecord {
   bool allows_parallel_commit = true;
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
+  bool is_committing = false;
   // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.
   Timestamp snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
@@ -57,6 +58,8 @@ struct TransactionRecord {
   std::vector<TransactionId> predecessor_ids;
   // The shard of each speculative increment, in statement order.
   absl::InlinedVector<ShardId, 4> speculative_shard_ids;
+  // The shards that have been asked for an advisory lock.
+  std::vector<ShardId> advisory_shard_ids;
   RetryPolicy retry_policy;
 
   [[nodiscard]] bool has_home_participant() const {
@@ -94,6 +97,7 @@ struct DriverSession {
   WaitQueue wakeup;
   // Null until the session uses an advisory lock.
   std::shared_ptr<LockGroup> lock_group;
+  std::span<const LockToken> lock_tokens;
 
   LockGroup& open_lock_group() {
     if (!lock_group)
@@ -116,6 +120,10 @@ struct DriverSession {
   template <typename Request>
   void add_predecessor_ids(Request& request) const {
     for (const TransactionId id : transaction.predecessor_ids) request.add_predecessor_ids(id);
+  }
+  template <typename Request>
+  void add_lock_tokens(Request& request) const {
+    request.mutable_lock_tokens()->Add(lock_tokens.begin(), lock_tokens.end());
   }
   void throw_if_canceled() const {
     if (statement.cancellation && !transaction.is_committed)

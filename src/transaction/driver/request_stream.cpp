@@ -173,6 +173,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_command_id(view_command_id_ != 0 ? view_command_id_ : command_id_);
   request.set_is_pipelined(follows_call_without_response());
   session_.add_predecessor_ids(request);
+  // The version of a transaction's only table changes with its revocation count.
+  if (session_.lock_tokens.size() > 1 && !is_rollback_) session_.add_lock_tokens(request);
   request.set_reports_reads(reports_reads_);
   fill_operation(request);
   request.set_is_long(request.has_run_program() &&
@@ -215,6 +217,8 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     request.mutable_acquire_advisory_lock();
   } else if (request_.operation == ShardOperation::kInheritAdvisoryLocks) {
     request.mutable_inherit_advisory_locks();
+  } else if (request_.operation == ShardOperation::kVerifyAdvisoryLocks) {
+    request.mutable_verify_advisory_locks();
   } else if (request_.operation == ShardOperation::kWatchTransaction) {
     request.mutable_watch_transaction();
   } else if (request_.operation == ShardOperation::kWithdrawIncrements) {

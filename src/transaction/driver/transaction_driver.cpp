@@ -24,6 +24,10 @@ void cancel_session(DriverSession& session, const SqlError& error) {
   session.wakeup.notify_all();
 }
 
+void encode_holder_id(const DriverSession& holder, std::string& output) {
+  encode_value(Value::from_integer(static_cast<int64_t>(holder.transaction.id)), output);
+}
+
 class SessionTransaction final : public DistributedTransaction {
  public:
   SessionTransaction(DriverContext& context, SessionIndex& session_index)
@@ -131,6 +135,11 @@ class SessionTransaction final : public DistributedTransaction {
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.takes_locks) join_shards(request);
+    if (auto& shard_ids = session_.transaction.advisory_shard_ids;
+        request.operation == ShardOperation::kAcquireAdvisoryLock &&
+        std::ranges::count(shard_ids, request.shards.front().shard_id) == 0) {
+      shard_ids.push_back(request.shards.front().shard_id);
+    }
     auto stream = std::make_unique<RequestStream>(session_, std::move(request), std::nullopt);
     if (!home_request_) return stream;
     return std::make_unique<HomeAwaitingStream>(*this, std::move(stream));
@@ -188,6 +197,7 @@ class SessionTransaction final : public DistributedTransaction {
     const absl::Cleanup end_on_exit = [this] { end_transaction(); };
     if (session_.transaction.id == 0 || session_.transaction.is_committed) co_return;
     session_.statement = {};
+    session_.transaction.is_committing = true;
     try {
       if (home_request_ || !session_.transaction.has_home_participant()) co_await join_home_shard();
       if (session_.has_session_locks()) co_await inherit_session_locks();
@@ -213,6 +223,41 @@ class SessionTransaction final : public DistributedTransaction {
 
   [[nodiscard]] bool has_lost_watched_locks() const override {
     return session_.lock_group && session_.lock_group->has_lost_watched_locks;
+  }
+
+  [[nodiscard]] bool has_advisory_locks() const override {
+    const TransactionRecord& transaction = session_.transaction;
+    return session_.has_session_locks() ||
+           (!transaction.advisory_shard_ids.empty() && !transaction.is_committed);
+  }
+
+  // A shard loses all transactions of a connection at once, so its oldest holder represents them.
+  // The request's count of earlier requests verifies this transaction's own locks.
+  Task<> verify_advisory_locks() override {
+    if (!has_advisory_locks()) co_return;
+    absl::btree_map<ShardId, std::string> holder_ids;
+    for (const ShardId shard_id : session_.transaction.advisory_shard_ids) holder_ids[shard_id];
+    for (const DriverSession* member : session_.open_lock_group().members) {
+      if (member == &session_ || std::ranges::any_of(member->streams, &RequestStream::takes_locks))
+        continue;
+      std::string& ids = holder_ids[get_home_shard(member->transaction.id)];
+      if (ids.empty()) encode_holder_id(*member, ids);
+    }
+    if (holder_ids.empty()) co_return;
+    ShardRequest request{.operation = ShardOperation::kVerifyAdvisoryLocks};
+    for (auto& [shard_id, ids] : holder_ids) request.shards.push_back({shard_id, std::move(ids)});
+    RequestStream stream(session_, std::move(request), std::nullopt);
+    std::string batch;
+    co_await stream.read_batch(batch);
+  }
+
+  void set_lock_tokens(std::span<const LockToken> tokens) override {
+    session_.lock_tokens = tokens;
+  }
+
+  [[nodiscard]] bool is_committing() const override {
+    return session_.transaction.is_committing ||
+           std::ranges::any_of(session_.streams, &RequestStream::can_commit);
   }
 
   Task<TransactionId> acquire_transaction_id() override {
@@ -332,8 +377,7 @@ class SessionTransaction final : public DistributedTransaction {
     absl::btree_map<ShardId, std::string> holder_ids;
     for (const DriverSession* member : session_.lock_group->members) {
       if (member == &session_) continue;
-      const TransactionId id = member->transaction.id;
-      encode_value(Value::from_integer(static_cast<int64_t>(id)), holder_ids[get_home_shard(id)]);
+      encode_holder_id(*member, holder_ids[get_home_shard(member->transaction.id)]);
     }
     ShardRequest request{.takes_locks = true, .operation = ShardOperation::kInheritAdvisoryLocks};
     for (auto& [shard_id, ids] : holder_ids) request.shards.push_back({shard_id, std::move(ids)});

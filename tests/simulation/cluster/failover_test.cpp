@@ -256,7 +256,7 @@ TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
   }
 }
 
-TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
+void expect_revocation_outlasts_outage(Duration outage_delay) {
   ScenarioCluster cluster({.worker_count = 5});
   const Account& lost = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
   const Account& healthy = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
@@ -271,10 +271,15 @@ TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
   cluster.simulator.partition_processes(cluster.coordinators[0].process,
                                         cluster.coordinators[1].process);
   ASSERT_EQ(cluster.run_query(owner, "REVOKE SELECT ON accounts FROM clerk"), "");
-  cluster.simulator.run_for(60s);
+  cluster.simulator.run_for(outage_delay);
   for (SimulatedProcess* worker : lost.followers) worker->crash_process({.is_silent = true});
   cluster.simulator.run_for(7s);
   EXPECT_EQ(cluster.run_query(clerk, make_balance_query(healthy)), "error 40001");
+}
+
+TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
+  expect_revocation_outlasts_outage(60s);
+  expect_revocation_outlasts_outage(0s);
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
-// ACCESS EXCLUSIVE when coordinators are partitioned or restart.
+// Table locks when coordinators are partitioned or restart, or a lock's shard fails over.
 
 #include <gtest/gtest.h>
 
+#include "coordinator/locks/advisory_locks.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "types/distribution.h"
 
 namespace tessera {
 namespace {
@@ -89,6 +91,117 @@ TEST(TableLock, ReaderThatDdlCouldNotReachCannotUseTheTableAgain) {
             "");
   EXPECT_EQ(cluster.run_query(reader, "UPDATE accounts SET balance = 1 WHERE id = 0"),
             "error 40001");
+}
+
+TEST(TableLock, ReaderThatDdlCouldNotReachCannotUseOtherTables) {
+  constexpr const char* kWrite = "INSERT INTO audits VALUES (0);";
+  constexpr const char* kWriteShards = "INSERT INTO audits SELECT generate_series(1, 3);";
+  // The reader's statements before and after the DDL.
+  const std::vector<std::pair<std::string, std::string>> kReaderSteps{
+      {"", kWrite}, {"", "TABLE audits"}, {kWrite, "COMMIT"}, {kWriteShards, "COMMIT"}};
+  for (const char* ddl : {"TRUNCATE prices", "DROP TABLE prices CASCADE",
+                          "CREATE OR REPLACE VIEW offers AS SELECT 2 AS price"}) {
+    for (const std::string prefix : {"", "BEGIN;"}) {
+      for (const auto& [before, after] : kReaderSteps) {
+        SCOPED_TRACE(fmt::format("{} | {}{} | {}", before, prefix, ddl, after));
+        ScenarioCluster cluster;
+        SqlClient& migration = open_client(cluster, 0);
+        SqlClient& reader = open_client(cluster, 1);
+        ASSERT_EQ(cluster.run_query(migration,
+                                    "CREATE TABLE prices AS SELECT 1 AS price;"
+                                    "CREATE VIEW offers AS TABLE prices;"
+                                    "CREATE TABLE audits (price int);"
+                                    "SELECT create_distributed_table('audits', 'price')"),
+                  "");
+        ASSERT_EQ(cluster.run_query(reader, "BEGIN;" + before + "TABLE offers"), "1");
+        cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                              cluster.coordinators[1].process);
+        ASSERT_EQ(cluster.run_query(migration, prefix + ddl), "");
+        EXPECT_EQ(cluster.run_query(reader, after), "error 40001");
+        EXPECT_EQ(cluster.run_query(migration, "COMMIT; SELECT count(*) FROM audits"), "0");
+        EXPECT_EQ(cluster.run_query(reader, std::string("ROLLBACK;") + kWrite), "");
+      }
+    }
+  }
+}
+
+TEST(TableLock, RevocationSparesLaterReadersAndOtherTables) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& client = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE TABLE prices AS SELECT 1 AS price"), "");
+  ASSERT_EQ(cluster.run_query(client, "TABLE prices"), "1");
+  ASSERT_EQ(cluster.run_query(client, kRead), "0");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(
+        cluster.run_query(migration, "ALTER TABLE prices ALTER price TYPE int USING price + 1"),
+        "");
+  }
+  EXPECT_EQ(cluster.run_query(client,
+                              "UPDATE accounts SET balance = (TABLE prices) WHERE id = 0; COMMIT"),
+            "");
+  EXPECT_EQ(cluster.run_query(migration, kRead), "3");
+}
+
+TEST(TableLock, ConcurrentIndexOperationWaitsForTheOutcomeOfItsStep) {
+  ScenarioCluster cluster({.worker_count = 5});
+  SqlClient& migration = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE INDEX by_note ON accounts (note)"), "");
+  const auto& catalog =
+      *std::ranges::find(cluster.accounts, 0, &ScenarioCluster::Account::shard_id);
+  cluster.intercept_request<proto::CommitRequest>([&] {
+    for (SimulatedProcess* worker : catalog.followers) worker->crash_process();
+  });
+  const auto reply = ScenarioCluster::start_query(migration, "DROP INDEX CONCURRENTLY by_note");
+  cluster.simulator.run_for(60s);
+  ASSERT_EQ(*reply, std::nullopt);
+  for (SimulatedProcess* worker : catalog.followers) worker->restart_process();
+  EXPECT_EQ(cluster.wait_for_reply(reply), "");
+  EXPECT_EQ(cluster.run_with_retries("SELECT count(*) FROM pg_class WHERE relname = 'by_note'"),
+            "0");
+}
+
+// Crashes the primary of the shard that has the advisory lock `number` of a database.
+void fail_over_lock(ScenarioCluster& cluster, uint32_t database_oid, int64_t number) {
+  const Value argument = Value::from_integer(number);
+  const ShardId shard_id =
+      get_shard_for_value(Value::from_string(encode_advisory_key(database_oid, {&argument, 1})),
+                          ClusterShape().shard_count);
+  std::ranges::find(cluster.accounts, shard_id, &ScenarioCluster::Account::shard_id)
+      ->primary->crash_process();
+  cluster.simulator.run_for(5s);
+}
+
+TEST(TableLock, HolderOfALostLockOnATableFails) {
+  for (const char* statement : {"SELECT count(*) FROM accounts", "TABLE prices", "COMMIT",
+                                "INSERT INTO prices VALUES (1); COMMIT"}) {
+    ScenarioCluster cluster;
+    SqlClient& migration = open_client(cluster, 0);
+    SqlClient& reader = open_client(cluster, 1);
+    const std::string oid = cluster.run_query(
+        migration, "CREATE TABLE prices (price int); SELECT 'accounts'::regclass::oid");
+    ASSERT_EQ(cluster.run_query(reader, kRead), "0");
+    const auto reply = ScenarioCluster::start_query(migration, "TRUNCATE accounts");
+    cluster.simulator.run_for(1s);
+    fail_over_lock(cluster, /*database_oid=*/0, std::stoll(oid));
+    ASSERT_EQ(cluster.wait_for_reply(reply), "error 40001");
+    ASSERT_EQ(cluster.run_query(migration, "TRUNCATE accounts"), "");
+    EXPECT_EQ(cluster.run_query(reader, statement), "error 40001") << statement;
+  }
+}
+
+TEST(TableLock, HolderOfALostLockOfTheApplicationReadsNothing) {
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster, 1);
+  const std::string oid =
+      cluster.run_query(holder, "SELECT oid FROM pg_database WHERE datname = current_database()");
+  ASSERT_EQ(cluster.run_query(holder, "BEGIN; SELECT pg_advisory_xact_lock(7)"), "");
+  fail_over_lock(cluster, std::stoul(oid), 7);
+  const auto& account = *std::ranges::find_if(
+      cluster.accounts, [](const auto& candidate) { return candidate.primary->is_running(); });
+  EXPECT_EQ(cluster.run_query(holder, make_balance_query(account)), "error 40001");
 }
 
 }  // namespace

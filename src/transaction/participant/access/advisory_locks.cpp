@@ -3,6 +3,27 @@
 #include "types/row_codec.h"
 
 namespace tessera {
+namespace {
+
+// Returns the transactions in the input of the request's shard with `index`.
+std::vector<ShardTransactionPointer> find_holders(RequestContext& context, size_t index) {
+  const RequestTarget& target = context.get_targets()[index];
+  context.check_target(target);
+  std::vector<ShardTransactionPointer> holders;
+  for (std::string_view input = get_shard_input(context.request, index); !input.empty();) {
+    const auto holder_id = static_cast<TransactionId>(decode_value(input).get_integer());
+    holders.push_back(target.primary->get_locks().find_transaction(holder_id));
+    if (!holders.back()) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access: shard {} lost a lock of the session",
+                     context.get_shard_ids()[index])
+          .with_detail("The shard has changed its primary or lost its connection to the session.");
+    }
+  }
+  return holders;
+}
+
+}  // namespace
 
 Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
   const RequestTarget& target = context.get_targets().front();
@@ -18,20 +39,10 @@ Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
 
 void inherit_advisory_locks(RequestContext& context) {
   for (size_t index = 0; index < context.get_targets().size(); ++index) {
-    const RequestTarget& target = context.get_targets()[index];
-    context.check_target(target);
-    ShardTransaction& new_holder = *target.transaction;
+    const std::vector<ShardTransactionPointer> holders = find_holders(context, index);
+    ShardTransaction& new_holder = *context.get_targets()[index].transaction;
     new_holder.locks.group_id = context.request.locking().lock_group_id();
-    for (std::string_view input = get_shard_input(context.request, index); !input.empty();) {
-      const auto holder_id = static_cast<TransactionId>(decode_value(input).get_integer());
-      const ShardTransactionPointer holder =
-          target.primary->get_locks().find_transaction(holder_id);
-      if (!holder) {
-        throw SqlError(
-            SqlState::kSerializationFailure,
-            "could not commit: shard {} lost a session-level advisory lock of the session",
-            context.get_shard_ids()[index]);
-      }
+    for (const ShardTransactionPointer& holder : holders) {
       for (const RowTable::iterator& row : holder->locks.rows) {
         Lock& lock = row->second.lock;
         if (!lock.is_held_by(new_holder)) new_holder.locks.rows.push_back(row);
@@ -39,6 +50,11 @@ void inherit_advisory_locks(RequestContext& context) {
       }
     }
   }
+}
+
+void verify_advisory_locks(RequestContext& context) {
+  for (size_t index = 0; index < context.get_targets().size(); ++index)
+    find_holders(context, index);
 }
 
 Task<> watch_transaction(RequestContext& context) {

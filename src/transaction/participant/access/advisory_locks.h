@@ -8,6 +8,7 @@ namespace tessera {
 // same names in ExecuteRequest.
 Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker);
 void inherit_advisory_locks(RequestContext& context);
+void verify_advisory_locks(RequestContext& context);
 Task<> watch_transaction(RequestContext& context);
 
 }  // namespace tessera

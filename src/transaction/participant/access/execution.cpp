@@ -24,6 +24,8 @@ Task<> Execution::open_relation() {
       co_await locker_.lock_relation(target);
     }
     if (relations_.has_version_conflict(target)) co_await relations_.wait_for_versions(target);
+    // A stale plan has a stale token too, and its statement can still run again.
+    target.primary->check_lock_tokens(context_.request.lock_tokens(), SqlState::kStalePlan);
     if (context_.request.has_wait_for_writers())
       co_await relations_.wait_for_writers(target, locker_);
     if (context_.request.open_relation().has_new_version()) {

@@ -233,7 +233,8 @@ Task<Timestamp> ShardParticipant::prepare_transaction(TransactionId id) {
 // The vote is logged at once if possible, so that the syncs of successive holders of a lock
 // overlap. Only the response then waits for the predecessors.
 Task<Timestamp> ShardParticipant::vote_for_transaction(
-    TransactionId id, proto::CommitVote vote, absl::Span<const TransactionId> predecessor_ids) {
+    TransactionId id, proto::CommitVote vote, absl::Span<const TransactionId> predecessor_ids,
+    absl::Span<const LockToken> lock_tokens) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
   DependencySet& dependencies = transaction->dependencies;
@@ -241,6 +242,7 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
       (!dependencies.allows_conditional_vote() || !fits_in_one_entry(*transaction))) {
     co_await wait_until_loggable(id);
   }
+  check_lock_tokens(lock_tokens);
   dependencies.inherit_predecessor_ids(predecessor_ids);
   for (const TransactionId condition_id : dependencies.list_vote_conditions()) {
     vote.add_predecessor_ids(condition_id);
@@ -253,6 +255,21 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
     throw make_lost_entry_error(shard_id_);
   }
   co_return std::max(timestamp, dependencies.find_max_commit_timestamp());
+}
+
+void ShardParticipant::check_lock_tokens(absl::Span<const LockToken> tokens,
+                                         SqlState sqlstate) const {
+  for (const LockToken token : tokens) {
+    const RelationId id = make_revocation_relation_id(get_token_table_oid(token));
+    if (locks_.find_new_version(id).value_or(get_relation(id).version) >
+        get_token_revocation_count(token)) {
+      throw SqlError(
+          sqlstate,
+          "could not serialize access: the transaction lost its lock on the table with OID {}",
+          get_token_table_oid(token))
+          .with_detail("DDL in another session could not reach this coordinator.");
+    }
+  }
 }
 
 void ShardParticipant::check_commit_barrier(ShardTransaction& transaction) {
@@ -298,9 +315,11 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
   co_return timestamp;
 }
 
-Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log) {
+Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must_log,
+                                                     absl::Span<const LockToken> lock_tokens) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
+  check_lock_tokens(lock_tokens);
   if (!transaction->writes.has_changes() && !must_log) {
     end_transaction(*transaction, std::nullopt);
     co_await wait_for_lease(0);

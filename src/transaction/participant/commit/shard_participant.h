@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "replication/replica.h"
+#include "transaction/lock_revocation.h"
 #include "transaction/messages.pb.h"
 #include "transaction/participant/bulk/change_tracker.h"
 #include "transaction/participant/bulk/relation_loader.h"
@@ -125,10 +126,15 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Like prepare_transaction, for any shard of a parallel commit: it logs `vote` even without
   // writes. Throws 08007 if the primary stopped after appending it.
   Task<Timestamp> vote_for_transaction(TransactionId id, proto::CommitVote vote,
-                                       absl::Span<const TransactionId> predecessor_ids);
+                                       absl::Span<const TransactionId> predecessor_ids,
+                                       absl::Span<const LockToken> lock_tokens = {});
   // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
   // and 08007 if the primary stopped after appending the decision.
-  Task<Timestamp> commit_transaction(TransactionId id, bool must_log);
+  Task<Timestamp> commit_transaction(TransactionId id, bool must_log,
+                                     absl::Span<const LockToken> lock_tokens = {});
+  // Throws `sqlstate` if DDL has revoked one of the locks, even if it has yet to commit.
+  void check_lock_tokens(absl::Span<const LockToken> tokens,
+                         SqlState sqlstate = SqlState::kSerializationFailure) const;
   // Applies the outcome that the home shard or the coordinator gave.
   void finish_transaction(ShardTransaction& transaction, TransactionOutcome outcome);
   // Has no effect once this primary has started to log or apply an outcome.

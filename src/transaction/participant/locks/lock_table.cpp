@@ -138,6 +138,15 @@ std::vector<ShardTransactionPointer> LockTable::find_active_transactions(
   return active;
 }
 
+std::optional<uint64_t> LockTable::find_new_version(RelationId relation_id) const {
+  const auto lock = relation_locks_.find(relation_id);
+  if (lock == relation_locks_.end()) return std::nullopt;
+  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(LockMode::kAccessExclusive));
+  if (holder == nullptr) return std::nullopt;
+  const auto* held = holder->locks.find_relation_lock(relation_id);
+  return held == nullptr ? std::nullopt : held->new_version;
+}
+
 ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,
                                                          LockMode mode) const {
   const auto lock = relation_locks_.find(relation_id);

@@ -63,6 +63,8 @@ class LockTable {
       std::span<const RelationId> relation_ids) const;
   [[nodiscard]] ShardTransactionPointer find_undecided_change(
       RelationId relation_id, LockMode mode = LockMode::kAccessExclusive) const;
+  // Returns the version that the holder of ACCESS EXCLUSIVE will give the relation, if any.
+  [[nodiscard]] std::optional<uint64_t> find_new_version(RelationId relation_id) const;
   // Returns those of `ids` that are here and have not started to prepare.
   [[nodiscard]] std::vector<ShardTransactionPointer> find_active_transactions(
       absl::Span<const TransactionId> ids) const;
