@@ -18,6 +18,11 @@ behind the `ALTER`, and no deadlock detector could see the cycle through the cli
 as a stall of 12 s. The backup now takes no lock for its rows. A rewritten table already refuses the old
 snapshot, and a final comparison of OIDs and column numbers detects renames.
 
+Without locks, 100 of 164 backups failed in a fault run with frequent DDL. The locks are back, with the cycle removed at
+its source: a transaction that has imported a snapshot overtakes waiting DDL. A separate `READ COMMITTED` connection
+takes them before the snapshot, so DDL that they waited for is not newer than it. It uses empty queries, because
+`LOCK TABLE` would make it a participant that delays moves. Writers still queue behind DDL that waits, as in PostgreSQL.
+
 ## Parallel parts and incremental backups
 
 One `COPY` per table tied a large table to one coordinator loop. `COPY ... (SHARD n)` now divides it into

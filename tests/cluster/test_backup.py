@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
@@ -57,19 +58,56 @@ def test_restore_keeps_every_kind_of_object(shared_cluster, create_cluster, back
     assert "a restore needs a new cluster" in result.stderr
 
 
-@pytest.mark.parametrize("program", ["pg_dump", "pg_dumpall"])
-def test_ddl_does_not_wait_for_a_backup_and_cannot_corrupt_it(cluster, tmp_path, program):
-    """A wrapper of `program` swaps two tables after the backup has taken its snapshot."""
+SWAP_TABLES = "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b"
+
+
+@contextmanager
+def suspend_backup(cluster, tmp_path, program):
+    """Runs a backup, which a wrapper suspends when `program` reaches the default database."""
     environment = cluster.get_environment()
     run_script("CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;", environment)
     (tmp_path / program).write_text(
-        "#!/bin/sh\npsql -qc 'ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a;"
-        f" ALTER TABLE c RENAME TO b'\nexec {shutil.which(program)} \"$@\"\n")
+        f'#!/bin/sh\ncase "$*" in *postgres*) exec {shutil.which(program)} "$@"; esac\n'
+        f"touch {tmp_path}/suspended\n"
+        f"while [ ! -e {tmp_path}/resumed ]; do sleep 0.05; done\n"
+        f'exec {shutil.which(program)} "$@"\n')
     (tmp_path / program).chmod(0o700)
     environment["PATH"] = f"{tmp_path}:{environment['PATH']}"
-    result = run_tessera("backup", tmp_path / "backup", env=environment, check=False)
-    assert "changed during the backup" in result.stderr
-    assert not (tmp_path / "backup/manifest.json").exists()
+    with ThreadPoolExecutor() as executor:
+        backup = executor.submit(run_tessera, "backup", tmp_path / "backup", env=environment)
+        try:
+            wait_until((tmp_path / "suspended").exists)
+            yield executor, backup
+        finally:
+            (tmp_path / "resumed").touch()
+
+
+def restore_tables(create_cluster, tmp_path):
+    target = create_cluster()
+    run_tessera("restore", tmp_path / "backup", env=target.get_environment())
+    with target.open_connection() as connection:
+        return connection.execute("SELECT a.id, b.id FROM a, b").fetchall()
+
+
+@pytest.mark.parametrize("program", ["pg_dump", "pg_dumpall"])
+def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, program):
+    with cluster.open_connection() as migration, cluster.open_connection() as monitor:
+        with suspend_backup(cluster, tmp_path, program) as (executor, backup):
+            swap = executor.submit(migration.execute, SWAP_TABLES)
+            wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
+        swap.result()
+    assert "Starting again" not in backup.result().stderr
+    assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
+
+
+def test_backup_starts_again_after_losing_its_locks(cluster, create_cluster, tmp_path):
+    with suspend_backup(cluster, tmp_path, "pg_dumpall") as (_, backup):
+        with cluster.open_connection() as migration:
+            migration.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+                              " WHERE query LIKE 'SAVEPOINT%'")
+            migration.execute(SWAP_TABLES)
+    assert "changed during the backup" in backup.result().stderr
+    assert restore_tables(create_cluster, tmp_path) == [(2, 1)]
 
 
 def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):

@@ -1,5 +1,6 @@
 #include "cli/backup/backup.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <re2/re2.h>
@@ -22,6 +23,14 @@ namespace {
 // A distributed table with more rows than this is read in up to kMaxPartCount ranges of shards.
 constexpr int kMaxSmallTableRowCount = 16384;
 constexpr size_t kMaxPartCount = 32;
+// The number of times that a backup can start, if its snapshot is lost or no longer fits the
+// tables.
+constexpr int kMaxStartCount = 10;
+
+struct TableChangeError : std::runtime_error {
+  explicit TableChangeError(std::string_view table)
+      : std::runtime_error(fmt::format("table {} changed during the backup", table)) {}
+};
 
 // Returns each table's identity, which only ADD COLUMN extends without changing it, its COPY
 // target and its name.
@@ -36,6 +45,35 @@ SqlConnection::Rows list_tables(SqlConnection& connection) {
       "WHERE relkind = 'r' AND {} GROUP BY oid ORDER BY 1",
       kUserRelationCondition));
 }
+
+// An open transaction with ACCESS SHARE on the tables of a database. Unlike LOCK TABLE, an empty
+// query uses no shard, so the transaction neither delays a shard move nor ends with a failover.
+class TableLocks {
+ public:
+  explicit TableLocks(const std::string& database_name) : connection_(database_name) {
+    connection_.run_query("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY");
+    lock_tables(list_tables(connection_));
+  }
+
+  // `tables` is a result of list_tables.
+  void lock_tables(const SqlConnection::Rows& tables) {
+    for (const auto& table : tables) {
+      if (!locked_identities_.insert(table[0]).second) continue;
+      try {
+        connection_.run_query(
+            fmt::format("SAVEPOINT s; SELECT FROM {} WHERE false; RELEASE s", table[2]));
+      } catch (const QueryError& error) {
+        // The table has been dropped or renamed, which the caller's next listing shows.
+        if (error.kind != bench::ErrorKind::kUnexpected) throw;
+        connection_.run_query("ROLLBACK TO s; RELEASE s");
+      }
+    }
+  }
+
+ private:
+  SqlConnection connection_;
+  std::set<std::string> locked_identities_;
+};
 
 // Sequences are not transactional, so their values are at least those that the snapshot has used.
 std::string dump_sequence_values(SqlConnection& connection) {
@@ -93,18 +131,21 @@ std::span<const BackupFile> find_base_files(const Manifest& base, const std::str
   return base_table->parts[part_index];
 }
 
-// An open transaction that holds a database's snapshot. It locks no table, because writers and the
-// backup's own readers would queue behind any DDL that waited for the lock.
+// An open transaction that holds a database's snapshot. The tables are locked before that is taken,
+// so that no DDL which the locks have waited for is newer.
 class DatabaseSnapshot {
  public:
   // Saves the schema.
   DatabaseSnapshot(const std::string& name, BackupDirectory& directory)
       : directory_(directory),
         database_{.name = name},
+        locks_(name),
         connection_(name),
         snapshot_id_(connection_.fetch_value(
             fmt::format("{}; SELECT pg_export_snapshot()", kBeginCommand))) {
-    for (const auto& table : list_tables(connection_)) {
+    const SqlConnection::Rows tables = list_tables(connection_);
+    locks_.lock_tables(tables);
+    for (const auto& table : tables) {
       table_identities_.push_back(table[0]);
       database_.tables.push_back({.copy_target = table[1]});
       table_names_.push_back(table[2]);
@@ -127,7 +168,7 @@ class DatabaseSnapshot {
         part.table.parts[part.index] = writer.finish_files();
       });
     });
-    check_table_identities();
+    read_with_retries([&](SqlConnection& /*reader*/) { check_table_identities(); });
     return database_;
   }
 
@@ -180,15 +221,18 @@ class DatabaseSnapshot {
             fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
         return read_data(reader);
       } catch (const QueryError& error) {
-        if (error.kind != bench::ErrorKind::kRetryable || attempt_count == kMaxAttemptCount) throw;
+        if (error.kind == bench::ErrorKind::kUnexpected) check_table_identities();
+        // A rewritten table gives 40001 in every attempt.
+        if (error.kind != bench::ErrorKind::kRetryable || attempt_count == kMaxAttemptCount ||
+            absl::StrContains(error.what(), "rewritten after the snapshot")) {
+          throw;
+        }
       }
       std::this_thread::sleep_for(kRetryDelay);
-      // A rewritten table gives 40001 in every attempt.
-      check_table_identities();
     }
   }
 
-  // After a rename, COPY can have read another table or column than the schema describes.
+  // If a lock has been lost, COPY can have read another table or column than the schema describes.
   void check_table_identities() const {
     std::set<std::string> current_identities;
     SqlConnection connection(database_.name);
@@ -197,8 +241,7 @@ class DatabaseSnapshot {
       const auto current = current_identities.lower_bound(table_identities_[index]);
       if (current != current_identities.end() && current->starts_with(table_identities_[index]))
         continue;
-      throw std::runtime_error(fmt::format("table {} changed during the backup; run it again",
-                                           database_.tables[index].copy_target));
+      throw TableChangeError(database_.tables[index].copy_target);
     }
   }
 
@@ -206,6 +249,7 @@ class DatabaseSnapshot {
 
   BackupDirectory& directory_;
   DatabaseBackup database_;
+  TableLocks locks_;
   SqlConnection connection_;
   std::string snapshot_id_;
   // Both are parallel to DatabaseBackup::tables.
@@ -234,20 +278,13 @@ Manifest read_base_manifest(const std::filesystem::path& path) {
   return base;
 }
 
-}  // namespace
-
-void create_backup(const BackupOptions& options) {
+void save_cluster(const BackupOptions& options, const Manifest& base) {
   const std::filesystem::path& path = options.path;
-  const Manifest base = read_base_manifest(options.base_path);
-  SqlConnection connection("");
-  create_private_directory(path);
-  if (!std::filesystem::is_empty(path)) {
-    throw std::runtime_error(fmt::format(R"(directory "{}" is not empty)", path.string()));
-  }
   BackupDirectory directory(path, options.base_path);
   ProgressMeter progress("Saved", 0);
   std::deque<DatabaseSnapshot> snapshots;
   for (const std::string& name : list_databases()) snapshots.emplace_back(name, directory);
+  SqlConnection connection("");
   // The roles are read after the schemas that name them.
   Manifest manifest{.roles = directory.add_file(dump_roles(connection))};
   if (!options.base_path.empty())
@@ -258,6 +295,37 @@ void create_backup(const BackupOptions& options) {
   }
   directory.write_manifest(manifest);
   progress.print_progress();
+}
+
+bool is_transient(const std::runtime_error& error) {
+  if (const auto* query_error = dynamic_cast<const QueryError*>(&error))
+    return query_error->kind != bench::ErrorKind::kUnexpected;
+  return dynamic_cast<const TableChangeError*>(&error) != nullptr ||
+         dynamic_cast<const ProgramFailure*>(&error) != nullptr;
+}
+
+}  // namespace
+
+void create_backup(const BackupOptions& options) {
+  const std::filesystem::path& path = options.path;
+  const Manifest base = read_base_manifest(options.base_path);
+  // A wrong address or password is not retried.
+  std::ignore = SqlConnection("");
+  create_private_directory(path);
+  if (!std::filesystem::is_empty(path)) {
+    throw std::runtime_error(fmt::format(R"(directory "{}" is not empty)", path.string()));
+  }
+  for (int start_count = 1;; ++start_count) {
+    try {
+      return save_cluster(options, base);
+    } catch (const std::runtime_error& error) {
+      if (!is_transient(error) || start_count == kMaxStartCount) throw;
+      fmt::print(stderr, "Starting again with a new snapshot: {}\n", error.what());
+    }
+    for (const auto& file : std::filesystem::directory_iterator(path))
+      std::filesystem::remove(file);
+    std::this_thread::sleep_for(start_count * kRetryDelay);
+  }
 }
 
 }  // namespace tessera::backup

@@ -28,7 +28,7 @@ std::string run_client_program(const std::vector<std::string>& command, std::str
                        process::std_in = input_path, process::std_out = output_path);
   child.wait();
   if (child.exit_code() != 0) {
-    throw std::runtime_error(fmt::format("{} exited with {}", command[0], child.exit_code()));
+    throw ProgramFailure(fmt::format("{} exited with {}", command[0], child.exit_code()));
   }
   return read_file(output_path);
 }
