@@ -253,8 +253,8 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
     co_await stream.execution.get_provisional_reader().prepare_response(response);
   RequestContext& context = stream.execution.get_context();
   co_await context.confirm_leases();
-  for (const RequestTarget& target : context.get_targets())
-    target.primary->check_lock_tokens(context.request.lock_tokens());
+  // DDL continues only once every shard has its revocation, so one shard is enough.
+  context.get_targets().front().primary->check_lock_tokens(context.request.lock_tokens());
   response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());

@@ -4,6 +4,9 @@ namespace tessera {
 
 Task<> Execution::open_relation() {
   const RelationId relation_id = context_.request.relation_id();
+  // A stale plan has a stale token too, and its statement can still run again.
+  context_.get_targets().front().primary->check_lock_tokens(context_.request.lock_tokens(),
+                                                            SqlState::kStalePlan);
   while (context_.request.has_locking() && context_.environment.store.is_overloaded() &&
          !context_.is_canceled()) {
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
@@ -24,8 +27,6 @@ Task<> Execution::open_relation() {
       co_await locker_.lock_relation(target);
     }
     if (relations_.has_version_conflict(target)) co_await relations_.wait_for_versions(target);
-    // A stale plan has a stale token too, and its statement can still run again.
-    target.primary->check_lock_tokens(context_.request.lock_tokens(), SqlState::kStalePlan);
     if (context_.request.has_wait_for_writers())
       co_await relations_.wait_for_writers(target, locker_);
     if (context_.request.open_relation().has_new_version()) {
