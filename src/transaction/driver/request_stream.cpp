@@ -152,6 +152,10 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
     send_rpc(call, call->request);
+    // Freeing these is cheaper now than after the response, when they have left the cache.
+    call->can_commit = call->request.run_program().commits();
+    call->request.clear_operation();
+    call->request.clear_locking();
     calls_.push_back(std::move(call));
   }
 }
@@ -237,7 +241,7 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
 template <typename Request>
 void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
   call->peer.template start_call<proto::ExecuteResponse>(
-      request, kNoTimeout, [call](RpcResult<proto::ExecuteResponse> result) {
+      request, kNoTimeout, [call = call](RpcResult<proto::ExecuteResponse> result) {
         prefetch_object(*call);
         if (call->stream == nullptr) return;
         prefetch_object(*call->stream);
@@ -382,7 +386,7 @@ bool RequestStream::record_lost_read(const Call& call) {
 
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
   const ShardId first_shard_id = call.request.shard_ids(0);
-  if (call.request.run_program().commits() && !call.has_received_batch &&
+  if (call.can_commit && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
     // Even if the transaction committed, the statement's results are lost.

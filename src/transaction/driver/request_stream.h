@@ -37,7 +37,9 @@ class RequestStream final : public ShardStream {
     RpcPeer& peer;
     // Null once the stream has dropped this call.
     RequestStream* stream = nullptr;
+    // Has no operation and no `locking` once it has been sent.
     proto::ExecuteRequest request;
+    bool can_commit = false;
     bool has_received_batch = false;
     // It certainly had no effect, and no longer counts in the transaction's participants.
     bool is_refused = false;
