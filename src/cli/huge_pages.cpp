@@ -1,20 +1,94 @@
 #include "cli/huge_pages.h"
 
+#include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+// Sanitizer builds do not link jemalloc.
+#pragma weak mallctl
+#pragma weak mallocx
+#pragma weak dallocx
 
 // jemalloc reads its options from this symbol. It marks all of its memory for huge pages, which has
 // no effect while the process has disabled them. A thread returns freed pages within a second, so
 // that they do not count against a worker's memory budget, and event loops do not wait for that.
-extern "C" const char* const malloc_conf =
-    "thp:always,metadata_thp:auto,dirty_decay_ms:1000,background_thread:true,max_background_"
-    "threads:1";
+// Without the last option, a small allocation would not use a large free extent, such as the
+// reserve.
+const char* malloc_conf =
+    "thp:always,metadata_thp:auto,dirty_decay_ms:1000,background_thread:true,"
+    "max_background_threads:1,lg_extent_max_active_fit:16";
 
 namespace tessera {
 namespace {
 
-constexpr int64_t kMinResidentKib = 64 << 10;
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kIdlePollInterval = 100ms;
+constexpr Duration kBusyPollInterval = 10ms;
+// A loop that allocates less between two polls is idle.
+constexpr uint64_t kMinBusyByteCount = 256 << 10;
+constexpr size_t kPageSize = 4096;
+constexpr size_t kBlockSize = 2 << 20;
+constexpr size_t kReservedBlockCount = 4;
+
+template <typename Result>
+Result read_allocator_value(const char* name) {
+  Result value{};
+  size_t size = sizeof(value);
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+bool is_resident(void* block) {
+  std::array<unsigned char, kBlockSize / kPageSize> states{};
+  return mincore(block, kBlockSize, states.data()) != 0 ||
+         std::ranges::all_of(states, [](unsigned char state) { return (state & 1) != 0; });
+}
+
+// jemalloc reuses freed pages before it maps others, so the reserve is simply freed memory.
+void fill_reserve(unsigned arena_index) {
+  const int flags = MALLOCX_ARENA(arena_index) | MALLOCX_TCACHE_NONE | MALLOCX_ALIGN(kPageSize);
+  for (size_t round = 0; round < kReservedBlockCount; ++round) {
+    std::array<void*, kReservedBlockCount> resident_blocks{};
+    void* new_block = nullptr;
+    for (void*& block : resident_blocks) {
+      block = mallocx(kBlockSize, flags);
+      if (block == nullptr || is_resident(block)) continue;
+      std::swap(block, new_block);
+      break;
+    }
+    // The loop can use these during the page faults.
+    for (void* block : resident_blocks) {
+      if (block != nullptr) dallocx(block, MALLOCX_TCACHE_NONE);
+    }
+    if (new_block == nullptr) return;
+    for (size_t offset = 0; offset < kBlockSize; offset += kPageSize)
+      static_cast<volatile char*>(new_block)[offset] = 0;
+    dallocx(new_block, MALLOCX_TCACHE_NONE);
+  }
+}
+
+Task<> use_huge_pages(EventLoop& loop, size_t min_resident_size) {
+  for (rusage usage{}; std::cmp_less(usage.ru_maxrss, min_resident_size >> 10);
+       getrusage(RUSAGE_SELF, &usage)) {
+    co_await loop.sleep_for(kIdlePollInterval);
+  }
+  set_huge_pages_enabled(true);
+  if (mallctl == nullptr) co_return;
+  bool is_busy = false;
+  for (uint64_t last_byte_count = 0;;) {
+    co_await loop.sleep_for(is_busy ? kBusyPollInterval : kIdlePollInterval);
+    // Both values change when the loop moves to another thread.
+    const auto byte_count = read_allocator_value<uint64_t>("thread.allocated");
+    const auto arena_index = read_allocator_value<unsigned>("thread.arena");
+    is_busy = byte_count - std::exchange(last_byte_count, byte_count) >= kMinBusyByteCount;
+    if (is_busy)
+      co_await loop.run_blocking(BlockingPool::kRead, [arena_index] { fill_reserve(arena_index); });
+  }
+}
 
 }  // namespace
 
@@ -22,11 +96,11 @@ void set_huge_pages_enabled(bool is_enabled) {
   prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0);
 }
 
-Task<> enable_huge_pages_after_growth(EventLoop& loop) {
-  for (rusage usage{}; usage.ru_maxrss < kMinResidentKib; getrusage(RUSAGE_SELF, &usage)) {
-    co_await loop.sleep_for(kPollInterval);
+void start_using_huge_pages(Runtime& runtime, size_t min_resident_size) {
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
+    EventLoop& loop = runtime.get_loop(index);
+    loop.spawn_task(use_huge_pages(loop, min_resident_size));
   }
-  set_huge_pages_enabled(true);
 }
 
 }  // namespace tessera

@@ -33,6 +33,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 constexpr uint64_t kMinHugePageMemorySizeMib = 2048;
+constexpr size_t kMinHugePageResidentSize = 64 << 20;
 constexpr const char* kDefaultControllerAddress = "127.0.0.1:7400";
 
 struct NodeArguments {
@@ -170,7 +171,6 @@ size_t count_usable_loops(const NodeArguments& arguments) {
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
   check_advertised_address(arguments.node);
-  set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.statement_memory_size = compute_shared_memory_size(arguments.memory_size_mib << 20);
@@ -193,6 +193,7 @@ void run_coordinator(const NodeArguments& arguments) {
                               .data_directory = data_directory,
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
                               .tls_context = arguments.tls_context});
+  start_using_huge_pages(*runtime, /*min_resident_size=*/0);
   Coordinator coordinator(*runtime, options);
   runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
   Console console(*runtime, coordinator, options);
@@ -228,7 +229,7 @@ void serve_shards(const NodeArguments& arguments) {
   Worker worker(*runtime, *store, options);
   runtime->set_shutdown_handler(std::bind_front(&Worker::prepare_exit, &worker));
   if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {
-    runtime->get_loop(0).spawn_task(enable_huge_pages_after_growth(runtime->get_loop(0)));
+    start_using_huge_pages(*runtime, kMinHugePageResidentSize);
   }
   serve_requests(*runtime, arguments);
 }

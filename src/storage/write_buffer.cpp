@@ -14,6 +14,7 @@ namespace {
 
 // A Write, and the share of a partly filled tree node.
 constexpr size_t kEntryOverhead = 80;
+constexpr size_t kBlockSize = size_t{256} << 10;
 // Bounds the delay of a cursor that updates an index, to about a millisecond.
 constexpr size_t kMaxUnindexedCount = 4096;
 
@@ -78,13 +79,23 @@ void WriteBuffer::Cursor::seek_backward(std::string_view key) {
   position_ = position_ == entries_->begin() ? entries_->end() : std::prev(position_);
 }
 
+char* WriteBuffer::allocate_bytes(size_t size) {
+  const auto add_block = [this](size_t block_size) {
+    return blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size)).get();
+  };
+  if (size > kBlockSize / 16) return add_block(size);
+  size = (size + alignof(Write) - 1) / alignof(Write) * alignof(Write);
+  if (size > free_space_.size()) free_space_ = {add_block(kBlockSize), kBlockSize};
+  return std::exchange(free_space_, free_space_.subspan(size)).data();
+}
+
 char* WriteBuffer::append_write(std::string_view key, uint32_t value_size) {
   const size_t partition_index = get_partition_index(key);
   if (partition_index >= partitions_.size()) partitions_.resize(partition_index + 1);
   Partition& partition = partitions_[partition_index];
   if (partition.unindexed_count >= kMaxUnindexedCount) partition.update_index();
   const size_t size = key.size() + (value_size == kPrefixDeletion ? 0 : value_size);
-  auto* write = new (arena_.allocate(sizeof(Write) + size, alignof(Write)))
+  auto* write = new (allocate_bytes(sizeof(Write) + size))
       Write{partition.last_write, static_cast<uint32_t>(key.size()), value_size};
   partition.last_write = write;
   ++partition.unindexed_count;

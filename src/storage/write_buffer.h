@@ -4,8 +4,8 @@
 
 #include <cstdint>
 #include <memory>
-#include <memory_resource>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -114,13 +114,18 @@ class WriteBuffer {
  private:
   static constexpr uint32_t kPrefixDeletion = UINT32_MAX;
 
+  // Returns memory that is aligned for a Write.
+  char* allocate_bytes(size_t size);
   // Returns the space for the value.
   char* append_write(std::string_view key, uint32_t value_size);
   // Returns the writes of `partition` that no deletion has followed, with their positions from the
   // end of its list, sorted.
   static std::vector<std::pair<Entry, size_t>> sort_writes(const Partition& partition);
 
-  std::pmr::monotonic_buffer_resource arena_{std::pmr::new_delete_resource()};
+  // Small blocks reuse the memory of earlier buffers. A large one would need page faults.
+  std::vector<std::unique_ptr<char[]>> blocks_;
+  // The unused end of one of `blocks_`.
+  std::span<char> free_space_;
   // In key order: the entries of no shard, then one element per shard.
   std::vector<Partition> partitions_;
   // No element is a prefix of another.
