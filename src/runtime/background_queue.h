@@ -38,8 +38,12 @@ class BackgroundQueue {
     if (long_tasks_.empty() || now < pause_end_time_) return nullptr;
     return std::move(long_tasks_.extract(long_tasks_.begin()).mapped());
   }
-  void record_long_slice(TimePoint start_time, TimePoint end_time, double share) {
-    pause_end_time_ = end_time + std::min(compute_pause(end_time - start_time, share), kMaxDelay);
+  // See EventLoop::record_indirect_work.
+  void record_long_slice(TimePoint start_time, TimePoint end_time, double share,
+                         bool has_indirect_work) {
+    Duration cost = end_time - start_time;
+    if (has_indirect_work) cost = kIndirectWorkFactor * std::max(cost, kTimeSliceLength);
+    pause_end_time_ = end_time + std::min(compute_pause(cost, share), kMaxDelay);
   }
   void drop_all() {
     short_tasks_.clear();
@@ -48,6 +52,7 @@ class BackgroundQueue {
 
  private:
   static constexpr Duration kMaxDelay = 50ms;
+  static constexpr int kIndirectWorkFactor = 4;
 
   std::deque<Callback> short_tasks_;
   absl::btree_multimap<TimePoint, Callback> long_tasks_;

@@ -93,8 +93,10 @@ void EpollLoop::run_background_slices() {
     now = run_task(std::move(resume));
   }
   if (Callback resume = background_queue_.take_long_task(now)) {
+    take_indirect_work();
     const TimePoint end_time = run_task(std::move(resume));
-    background_queue_.record_long_slice(now, end_time, background_share_.get_share());
+    background_queue_.record_long_slice(now, end_time, background_share_.get_share(),
+                                        take_indirect_work());
     utilization_meter_.record_spare_time(end_time - now);
   }
 }

@@ -6,6 +6,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <memory>
+#include <utility>
 
 #include "runtime/task.h"
 
@@ -94,10 +95,15 @@ class EventLoop {
   void record_short_request() { ++short_request_count_; }
   // Runs `work` on a thread of `pool` and rethrows its exception.
   Task<> run_blocking(BlockingPool pool, Callback work);
+  // Reports that the running task causes several times its own work elsewhere, as a log entry does
+  // on the followers and in the stores. If it is a long task, its slice counts accordingly.
+  void record_indirect_work() { has_indirect_work_ = true; }
   // No running task has started or resumed before this time.
   [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
 
  protected:
+  // Returns whether record_indirect_work has been called since the last call.
+  bool take_indirect_work() { return std::exchange(has_indirect_work_, false); }
   void set_resume_time(TimePoint time) { resume_time_ = time; }
   [[nodiscard]] uint64_t get_short_request_count() const { return short_request_count_; }
   virtual void post_background(Duration /*used_time*/, Callback resume) {
@@ -112,6 +118,7 @@ class EventLoop {
   std::unique_ptr<SpawnedTasks> spawned_tasks_;
   uint64_t short_request_count_ = 0;
   TimePoint resume_time_;
+  bool has_indirect_work_ = false;
 };
 
 }  // namespace tessera

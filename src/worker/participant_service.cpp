@@ -8,6 +8,12 @@
 namespace tessera {
 namespace {
 
+// Others often wait for a smaller transaction, such as DDL or a write to a reference table.
+constexpr size_t kMaxUnthrottledMemorySize = size_t{2} << 20;
+
+}  // namespace
+namespace {
+
 constexpr Duration kInDoubtPollInterval = 100ms;
 constexpr Duration kLoadUpdateInterval = 1s;
 
@@ -168,10 +174,29 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   co_return response;
 }
 
+ShardTransactionPointer ParticipantService::find_transaction(TransactionId id, ShardId shard_id) {
+  const auto primary = shards_.find_primary(shard_id);
+  return primary ? primary->get_locks().find_transaction(id) : nullptr;
+}
+
+TimeSlice::Mode ParticipantService::choose_slice_mode(TransactionId id,
+                                                      absl::Span<const ShardId> shard_ids) {
+  // One shard paces its chunks itself.
+  if (shard_ids.size() == 1) return TimeSlice::Mode::kUnthrottled;
+  size_t memory_size = 0;
+  for (const ShardId shard_id : shard_ids) {
+    if (const auto transaction = find_transaction(id, shard_id))
+      memory_size += transaction->get_memory_size();
+  }
+  return memory_size > kMaxUnthrottledMemorySize ? TimeSlice::Mode::kLong
+                                                 : TimeSlice::Mode::kUnthrottled;
+}
+
 Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRequest request) {
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   proto::PrepareResponse response;
-  TimeSlice time_slice(rpc_node_.get_loop(), TimeSlice::Mode::kUnthrottled);
+  TimeSlice time_slice(rpc_node_.get_loop(),
+                       choose_slice_mode(request.transaction_id(), request.shard_ids()));
   TaskGroup votes(rpc_node_.get_loop());
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
@@ -208,13 +233,22 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
 }
 
 Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
-  TimeSlice time_slice(rpc_node_.get_loop(), TimeSlice::Mode::kUnthrottled);
+  TimeSlice time_slice(rpc_node_.get_loop(),
+                       choose_slice_mode(request.transaction_id(), request.shard_ids()));
+  if (time_slice.is_long()) {
+    // Recovery would finish all of the shards at once.
+    for (const ShardId shard_id : request.shard_ids()) {
+      if (const auto transaction = find_transaction(request.transaction_id(), shard_id))
+        transaction->resolution.is_outcome_queued = true;
+    }
+  }
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
     const auto primary = shards_.find_primary(shard_id);
     if (!primary) continue;
     const auto transaction = primary->get_locks().find_transaction(request.transaction_id());
     if (!transaction) continue;
+    transaction->resolution.is_outcome_queued = false;
     // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
     // chunks can be prepared on the home shard and decided there, so only recovery may end them.
     if (transaction->commit.is_restored() && shard_id == get_home_shard(transaction->id)) continue;

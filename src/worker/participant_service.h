@@ -34,6 +34,9 @@ class ParticipantService {
   // Waits until the predecessors of `request` are undecided or have ended on its shards.
   Task<> wait_for_preparations(const proto::SnapshotRequest& request);
   Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
+  // Returns null unless this loop has the shard's primary, and that has transaction `id`.
+  ShardTransactionPointer find_transaction(TransactionId id, ShardId shard_id);
+  TimeSlice::Mode choose_slice_mode(TransactionId id, absl::Span<const ShardId> shard_ids);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
   Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
                        proto::PrepareResponse& response);

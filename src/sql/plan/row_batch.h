@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <span>
 
+#include "runtime/background_destruction.h"
 #include "types/value.h"
 
 namespace tessera {
@@ -14,9 +15,22 @@ namespace tessera {
 inline constexpr size_t kBatchRowCount = 1024;
 inline constexpr size_t kBatchByteCount = size_t{256} << 10;
 
+// More values than this take too long to free on an event loop.
+inline constexpr size_t kMaxInlineFreedValueCount = size_t{1} << 16;
+
 // Rows of equal size in one array, which is reused from batch to batch.
 class RowBatch {
  public:
+  RowBatch() = default;
+  RowBatch(const RowBatch&) = default;
+  RowBatch(RowBatch&&) noexcept = default;
+  RowBatch& operator=(const RowBatch&) = default;
+  RowBatch& operator=(RowBatch&&) noexcept = default;
+  ~RowBatch() {
+    if (values_.size() > kMaxInlineFreedValueCount) [[unlikely]]
+      destroy_in_background(std::move(values_));
+  }
+
   // Removes all rows.
   void reset_rows(size_t column_count) {
     column_count_ = column_count;

@@ -42,6 +42,8 @@ struct ResolutionState {
   bool is_running = false;
   // The last attempt got no response.
   bool is_home_unavailable = false;
+  // The outcome has arrived, and waits for its time slice.
+  bool is_outcome_queued = false;
 };
 
 // A transaction on one shard's primary.

@@ -27,7 +27,9 @@ TEST(BackgroundQueueTest, PausesOnlyLongTasks) {
   BackgroundQueue queue;
   const TimePoint now;
   queue.add_task(now, 1s, [] {});
-  queue.record_long_slice(now, now + 1ms, /*share=*/0.25);
+  queue.record_long_slice(now, now + 1ms, /*share=*/0.25, /*has_indirect_work=*/true);
+  EXPECT_EQ(queue.get_next_deadline(), now + 13ms);
+  queue.record_long_slice(now, now + 1ms, /*share=*/0.25, /*has_indirect_work=*/false);
   EXPECT_EQ(queue.get_next_deadline(), now + 4ms);
   queue.add_task(now, kShortTaskDuration, [] {});
   EXPECT_LE(queue.get_next_deadline(), now);

@@ -13,6 +13,9 @@ namespace tessera {
 // The measured time includes the source's parents.
 class BatchSizer {
  public:
+  explicit BatchSizer(size_t min_row_limit = 1)
+      : min_row_limit_(min_row_limit), row_limit_(std::max<size_t>(min_row_limit, 8)) {}
+
   [[nodiscard]] size_t get_row_limit() const { return row_limit_; }
 
   void start_batch(TimePoint now) { start_time_ = now; }
@@ -20,7 +23,7 @@ class BatchSizer {
   void finish_batch(TimePoint now, size_t row_count) {
     const Duration elapsed = now - start_time_;
     if (elapsed > kMaxBatchDuration) {
-      row_limit_ = std::max<size_t>(1, kMaxBatchDuration * row_count / elapsed);
+      row_limit_ = std::max<size_t>(min_row_limit_, kMaxBatchDuration * row_count / elapsed);
     } else if (elapsed * kGrowthFactor < kMaxBatchDuration) {
       row_limit_ = std::clamp(row_count * kGrowthFactor, row_limit_, kBatchRowCount);
     }
@@ -30,7 +33,8 @@ class BatchSizer {
   static constexpr Duration kMaxBatchDuration = 200us;
   static constexpr int kGrowthFactor = 4;
 
-  size_t row_limit_ = 8;
+  size_t min_row_limit_;
+  size_t row_limit_;
   TimePoint start_time_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/plan/plan_traversal.h"
@@ -50,12 +51,11 @@ class GatherOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const Fragment& fragment = std::get<GatherNode>(node_.operation).fragment;
-    if (stream_) {
-      // A request that takes locks can have committed, and a cancellation would hide that.
-      if (decoder_.has_rows() && !fragment.takes_locks) co_await context_.yield_if_needed();
-    } else {
-      co_await prefetch_rows();
-    }
+    if (!stream_) co_await prefetch_rows();
+    // A request that takes locks can have committed, and a cancellation would hide that.
+    const bool is_sliced = !fragment.takes_locks && output_row_count_ >= kMinSlicedRowCount;
+    if (is_sliced && batch_row_count_ > 0)
+      batch_sizer_.finish_batch(context_.get_time(), batch_row_count_);
     batch.reset_rows(column_count_);
     while (!decoder_.has_rows()) {
       if (!co_await stream_->read_batch(decoder_.get_buffer())) co_return false;
@@ -66,11 +66,26 @@ class GatherOperator final : public Operator {
       }
       decoder_.start_batch(context_);
     }
+    if (is_sliced) {
+      co_await context_.yield_if_needed();
+      batch_sizer_.start_batch(context_.get_time());
+    }
+    if (!fragment.takes_locks)
+      max_row_count = std::min(max_row_count, batch_sizer_.get_row_limit());
     decoder_.decode_rows(batch, max_row_count);
+    output_row_count_ += batch.get_row_count();
+    if (is_sliced) batch_row_count_ = batch.get_row_count();
     co_return true;
   }
 
  private:
+  // A smaller result is not timed. Smaller batches would cost a parent more round trips.
+  static constexpr size_t kMinSlicedRowCount = 128;
+
+  BatchSizer batch_sizer_{kMinSlicedRowCount};
+  uint64_t output_row_count_ = 0;
+  // Of the last batch that `batch_sizer_` has started.
+  size_t batch_row_count_ = 0;
   const PlanNode& node_;
   ExecutionContext& context_;
   size_t column_count_;

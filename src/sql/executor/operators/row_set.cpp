@@ -5,6 +5,11 @@
 
 namespace tessera {
 
+RowSet::~RowSet() {
+  if (row_count_ * (key_column_count_ + initial_payload_.size()) > kMaxInlineFreedValueCount)
+    destroy_in_background(std::pair(std::move(chunks_), std::move(slots_)));
+}
+
 size_t RowSet::find_slot(std::span<const Value> key, uint32_t hash) const {
   const size_t mask = slots_.size() - 1;
   for (size_t index = hash & mask;; index = (index + 1) & mask) {

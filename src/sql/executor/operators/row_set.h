@@ -24,6 +24,7 @@ class RowSet {
       : key_column_count_(key_column_count),
         initial_payload_(std::move(initial_payload)),
         memory_(context) {}
+  ~RowSet();
 
   // Throws 53200 beyond the memory limit. Invalidates spans.
   InsertResult insert_row(std::span<const Value> key, uint64_t hash);

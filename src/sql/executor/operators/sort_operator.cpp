@@ -17,6 +17,7 @@ namespace {
 
 // Rows are sorted in runs of this size and merged, so that no step blocks the event loop for long.
 constexpr size_t kRunRowCount = 4096;
+constexpr size_t kSpilledRowCountPerYield = 128;
 
 // Returns a number that is smaller for a `value` that `key` puts earlier, or else equal.
 uint64_t abbreviate_key(const SortKey& key, const Value& value) {
@@ -187,7 +188,8 @@ class SortOperator final : public Operator {
       std::ranges::fill(row, Value());
       if (runs_.empty()) spool.close_block();
       if (spool.has_unwritten_blocks()) co_await spool.write_blocks();
-      if (spool.get_row_count() % kBatchRowCount == 0) co_await context_.yield_if_needed();
+      if (spool.get_row_count() % kSpilledRowCountPerYield == 0)
+        co_await context_.yield_if_needed();
     }
     rows_.truncate_rows(0);
     order_.clear();

@@ -111,6 +111,7 @@ void TransactionRecovery::start_pass() {
   for (const auto& [shard_id, primary] : shards_.get_primaries()) {
     for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
       if (!transaction->commit.is_prepared() || transaction->resolution.is_running ||
+          transaction->resolution.is_outcome_queued ||
           (transaction->connection_id != 0 &&
            transaction->commit.get_prepare_time() > overdue_time)) {
         continue;

@@ -9,7 +9,7 @@ namespace {
 
 // Bound the time for which one step of a large transaction occupies the event loop.
 constexpr size_t kChunkSize = size_t{256} << 10;
-constexpr size_t kChunkRowCount = 2048;
+constexpr size_t kChunkRowCount = 1024;
 constexpr size_t kMaxChunksInFlight = 8;
 
 // Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
@@ -306,6 +306,7 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
         append_entry(proto::ShardEntry::PREPARE, transaction.id, timestamp, std::move(chunk),
                      transaction.writes.has_increments(),
                      transaction.commit.has_commit_vote() ? vote : nullptr));
+    if (row_index < transaction.locks.rows.size()) co_await environment_.loop.yield_to_foreground();
     if (transaction.commit.get_phase() != CommitPhase::kPreparing) {
       throw transaction.commit.has_commit_vote() ? make_lost_entry_error(shard_id_)
                                                  : make_unavailable_error(shard_id_);
@@ -387,6 +388,7 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
   entry.set_transaction_id(transaction.id);
   entry.set_timestamp(outcome.get_commit_timestamp());
   replica_.defer_entry(entry.SerializeAsString());
+  environment_.loop.record_indirect_work();
   state_.apply_commit_early(transaction.id, outcome.get_commit_timestamp());
   end_transaction(transaction, outcome);
 }
@@ -426,6 +428,7 @@ Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
   const auto self = shared_from_this();
   record_commit(*transaction, commit_timestamp);
   for (uint32_t index = 0; index < transaction->commit.get_chunk_count(); ++index) {
+    co_await environment_.loop.yield_to_foreground();
     while (environment_.chunk_count >= kMaxChunksInFlight || environment_.store.is_overloaded()) {
       co_await environment_.chunk_finished.wait_for_notification(
           environment_.loop, environment_.loop.get_time() + kOverloadPollInterval);
@@ -473,7 +476,7 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
 Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transaction) {
   const auto self = shared_from_this();
   do {
-    co_await environment_.loop.yield_thread();
+    co_await environment_.loop.yield_to_foreground();
   } while (!locks_.release_locks(*transaction, kChunkRowCount));
 }
 

@@ -115,6 +115,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
 
   // Requires that the primary has not stopped.
   LogIndex append_entry(const proto::ShardEntry& entry) {
+    environment_.loop.record_indirect_work();
     return replica_.append_entry(entry.SerializeAsString());
   }
   // Returns false if the primary stopped first.

@@ -52,6 +52,8 @@ Task<> SpillMerger::merge_spill(SpillId id) {
   const bool is_reserved = pool.try_reserve(memory_size, /*headroom=*/pool.capacity / 2);
   memory.resize_caches();
   while (!primary_.is_stopped()) {
+    co_await environment.loop.yield_to_foreground();
+    if (primary_.is_stopped()) break;
     const Spill& spill = primary_.get_spills().get_spills().at(id);
     if (spill.relations.empty()) break;
     // A move must be able to catch up. The next primary continues the merge.

@@ -10,7 +10,7 @@ struct SpillOptions {
   // lacks the memory.
   size_t shard_memory_size = size_t{256} << 20;
   // The most rows of one SPILL or MERGE_SPILL entry.
-  size_t batch_row_count = 2048;
+  size_t batch_row_count = 1024;
 };
 
 }  // namespace tessera

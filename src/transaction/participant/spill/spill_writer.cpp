@@ -29,7 +29,7 @@ Task<> finish_evictions(EventLoop& loop, Evictions& evictions, size_t kept_count
     auto& [target, eviction] = evictions.front();
     co_await target->primary->wait_until_applied(eviction.get_last_index());
     while (target->transaction->commit.is_active() && !eviction.release_rows())
-      co_await loop.yield_thread();
+      co_await loop.yield_to_foreground();
   }
 }
 
@@ -158,7 +158,7 @@ Task<> SpillWriter::evict_rows(const Targets& targets) {
         co_await finish_evictions(loop, evictions, /*kept_count=*/1);
         co_await target.primary->wait_until_applied(eviction.get_last_index());
       }
-      co_await loop.yield_thread();
+      co_await loop.yield_to_foreground();
       co_await pace_entries(target);
     }
   }
