@@ -43,7 +43,11 @@ class BackgroundQueue {
                          bool has_indirect_work) {
     Duration cost = end_time - start_time;
     if (has_indirect_work) cost = kIndirectWorkFactor * std::max(cost, kTimeSliceLength);
-    pause_end_time_ = end_time + std::min(compute_pause(cost, share), kMaxDelay);
+    // A pause end in the past is credit.
+    const TimePoint earliest_time = start_time - compute_pause(kMaxBurstDuration, share);
+    pause_end_time_ = std::min(std::max(pause_end_time_, earliest_time) + (end_time - start_time) +
+                                   compute_pause(cost, share),
+                               end_time + kMaxDelay);
   }
   void drop_all() {
     short_tasks_.clear();
@@ -52,6 +56,8 @@ class BackgroundQueue {
 
  private:
   static constexpr Duration kMaxDelay = 50ms;
+  // After an idle period, long tasks run this long without a pause.
+  static constexpr Duration kMaxBurstDuration = 5ms;
   static constexpr int kIndirectWorkFactor = 4;
 
   std::deque<Callback> short_tasks_;

@@ -23,19 +23,24 @@ TEST(BackgroundQueueTest, OrdersTasksByUsedTimeWithoutStarvation) {
   EXPECT_EQ(order, (std::vector{2, 1, 3}));
 }
 
-TEST(BackgroundQueueTest, PausesOnlyLongTasks) {
+TEST(BackgroundQueueTest, PausesOnlyLongTasksAfterABurst) {
   BackgroundQueue queue;
-  const TimePoint now;
+  TimePoint now;
   queue.add_task(now, 1s, [] {});
-  queue.record_long_slice(now, now + 1ms, /*share=*/0.25, /*has_indirect_work=*/true);
-  EXPECT_EQ(queue.get_next_deadline(), now + 13ms);
-  queue.record_long_slice(now, now + 1ms, /*share=*/0.25, /*has_indirect_work=*/false);
-  EXPECT_EQ(queue.get_next_deadline(), now + 4ms);
+  const auto run_slice = [&](bool has_indirect_work) {
+    now = std::max(now, queue.get_next_deadline()) + 1ms;
+    queue.record_long_slice(now - 1ms, now, /*share=*/0.25, has_indirect_work);
+    return std::max(queue.get_next_deadline() - now, 0ns);
+  };
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(run_slice(false), 0ms);
+  EXPECT_EQ(run_slice(/*has_indirect_work=*/true), 12ms);
+  EXPECT_EQ(run_slice(/*has_indirect_work=*/false), 3ms);
+
   queue.add_task(now, kShortTaskDuration, [] {});
   EXPECT_LE(queue.get_next_deadline(), now);
   EXPECT_NE(queue.take_short_task(), nullptr);
-  EXPECT_EQ(queue.take_long_task(now + 3ms), nullptr);
-  EXPECT_NE(queue.take_long_task(now + 4ms), nullptr);
+  EXPECT_EQ(queue.take_long_task(now + 2ms), nullptr);
+  EXPECT_NE(queue.take_long_task(now + 3ms), nullptr);
 }
 
 class BackgroundShareTest : public testing::Test {

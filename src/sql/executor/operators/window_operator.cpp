@@ -118,6 +118,8 @@ class WindowOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     co_await context_.yield_if_needed();
+    if (!std::exchange(has_offsets_, true))
+      co_await ComputationStep(context_, [&] { partition_.evaluate_offsets(); });
     if (next_index_ == partition_.get_row_count()) co_await read_partition();
     const size_t input_column_count = input_.get_rows().get_column_count();
     batch.reset_rows(input_column_count + node_.calls.size());
@@ -261,6 +263,7 @@ class WindowOperator final : public Operator {
   // Parallel to the calls. Null for a call that is not an aggregate.
   std::vector<std::unique_ptr<SlidingAggregate>> aggregates_;
   size_t next_index_ = 0;
+  bool has_offsets_ = false;
   size_t step_count_ = 0;
 };
 

@@ -31,12 +31,10 @@ bool is_nan(const Value& value) {
 
 }  // namespace
 
-WindowPartition::WindowPartition(const WindowNode& node, ExecutionContext& context)
-    : node_(node),
-      context_(context),
-      start_offset_(evaluate_offset(node.frame.start, "starting")),
-      end_offset_(evaluate_offset(node.frame.end, "ending")),
-      memory_(context) {}
+void WindowPartition::evaluate_offsets() {
+  start_offset_ = evaluate_offset(node_.frame.start, "starting");
+  end_offset_ = evaluate_offset(node_.frame.end, "ending");
+}
 
 int64_t WindowPartition::evaluate_offset(const FrameBound& bound, std::string_view bound_name) {
   if (!bound.offset) return 0;

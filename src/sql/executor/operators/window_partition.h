@@ -18,9 +18,11 @@ class WindowPartition {
     size_t end = 0;
   };
 
-  // Evaluates the frame's offsets. Throws SqlError if one is NULL or negative.
-  WindowPartition(const WindowNode& node, ExecutionContext& context);
+  WindowPartition(const WindowNode& node, ExecutionContext& context)
+      : node_(node), context_(context), memory_(context) {}
 
+  // Call it before find_frame. Throws SqlError if an offset of the frame is NULL or negative.
+  void evaluate_offsets();
   void clear_rows();
   // Whether `row` has the partition keys of the rows so far.
   [[nodiscard]] bool accepts_row(std::span<const Value> row) const;
@@ -49,8 +51,8 @@ class WindowPartition {
 
   const WindowNode& node_;
   ExecutionContext& context_;
-  int64_t start_offset_;
-  int64_t end_offset_;
+  int64_t start_offset_ = 0;
+  int64_t end_offset_ = 0;
   MemoryReservation memory_;
   RowBatch rows_;
   std::vector<size_t> group_indexes_;
