@@ -72,3 +72,9 @@ load average near 100. No worker was suspected.
   short timeout. Coordinators keep theirs open, so an idle cluster still has observers.
 - A failover 1 ms after a kill chose replicas by lag reports that were up to 200 ms old. The request to
   probe now also triggers a heartbeat.
+
+## Overload
+
+A cluster of 4 workers and 2 coordinators shared 2 cores with its generator for 30 minutes, at b918eee. 256 clients ran in a closed
+loop, at 7,140 transactions/s. Compilers and tests used the same cores, at load averages of 40 to 440 on 32 cores. No worker was suspected, no primary
+changed, no transaction was retried, and the audit was exact. The slowest transaction took 1.3 s.

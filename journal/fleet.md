@@ -192,3 +192,12 @@ Heartbeats now have a connection without keepalives.
 
 The interval stops growing at 5 s, for 1,000 nodes. TCP's own keepalives, one per 30 s on each probe connection, are not
 simulated and remain linear. A worker that fails silently in an idle cluster of 1,000 is noticed after 20 s, or 1.5 s after the first request.
+
+## The first statement on hundreds of workers
+
+With 300 workers, the first statement on all shards failed with 40001 for shard 119, in three runs of three. Its detail
+was a TLS handshake that had timed out, and I first blamed the handshakes alone. But their timing could not give the same shard each time.
+The statement waited before the retry of each failed call in turn, and the delays of 120 calls add up to its timeout of 3 s. A call
+that was sent before the last delay is now repeated at once. This also applies to a statement that loses many workers in one failure.
+
+The handshakes had timed out in the coordinator's own queue. That time no longer counts toward their timeout.

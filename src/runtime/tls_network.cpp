@@ -68,7 +68,8 @@ class TlsNetwork : public Network {
 //
 // A client's handshake that times out is suspended, and the next attempt to connect to its address
 // resumes it. If each attempt started again, nodes whose handshakes queue for longer than the
-// timeout would complete none.
+// timeout would complete none. The time for which a step waits for this process's own pool does not
+// count, because it says nothing about the peer.
 class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
                               private StreamObserver {
  public:
@@ -106,12 +107,14 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
 
   void restart_timer(TimePoint deadline) {
     EventLoop& loop = network_.loop_;
+    deadline_ = deadline;
     const TimerId timer_id =
         loop.start_timer(deadline, [self = shared_from_this()] { self->handle_timeout(); });
     loop.cancel_timer(std::exchange(timer_id_, timer_id));
   }
 
   void handle_timeout() {
+    if (is_step_running_) return;
     if (is_server() || !callback_ || network_.loop_.get_time() >= resume_deadline_) {
       return finish_handshake(kTimeoutError);
     }
@@ -146,13 +149,19 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
 
   void start_step() {
     is_step_running_ = true;
+    step_start_time_ = network_.loop_.get_time();
     network_.pool_.submit_callback([self = shared_from_this(), &loop = network_.loop_]() mutable {
       self->run_step();
-      loop.post_callback([self = std::move(self)] {
-        self->is_step_running_ = false;
-        self->transfer_records();
-      });
+      loop.post_callback([self = std::move(self)] { self->finish_step(); });
     });
+  }
+
+  void finish_step() {
+    is_step_running_ = false;
+    const Duration duration = network_.loop_.get_time() - step_start_time_;
+    resume_deadline_ += duration;
+    restart_timer(add_saturating(deadline_, duration));
+    transfer_records();
   }
 
   // Runs on the pool.
@@ -206,7 +215,9 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   bool is_step_running_ = false;
   // Null while the handshake is suspended, and after it has finished.
   ConnectCallback callback_;
-  const TimePoint resume_deadline_;
+  TimePoint step_start_time_;
+  TimePoint deadline_;
+  TimePoint resume_deadline_;
   std::optional<SuspendedHandshakes::iterator> suspension_entry_;
   TimerId timer_id_ = 0;
 };

@@ -151,6 +151,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
                 transaction.has_home_participant();
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
+    call->retry_delay_count = retry_delay_count_;
     send_rpc(call, call->request);
     // Freeing these is cheaper now than after the response, when they have left the cache.
     call->can_commit = call->request.run_program().commits();
@@ -362,6 +363,12 @@ void RequestStream::record_failed_reads(const Call& call) {
   }
 }
 
+Task<bool> RequestStream::wait_before_retry(const Call& call) {
+  if (call.retry_delay_count < retry_delay_count_) co_return true;
+  ++retry_delay_count_;
+  co_return co_await retry_pacer_.wait_for_shard(call.request.shard_ids(0));
+}
+
 bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
   if (call.has_received_batch) return false;
   // A worker answers 40001 instead of a refusal if it has lost the transaction's state.
@@ -405,8 +412,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
-  if (!can_resend(call, status) || !co_await retry_pacer_.wait_for_shard(first_shard_id) ||
-      !can_resend(call, status) ||
+  if (!can_resend(call, status) || !co_await wait_before_retry(call) || !can_resend(call, status) ||
       (status == RpcStatus::kOutcomeUnknown && record_lost_read(call))) {
     throw make_unreachable_error(first_shard_id, error);
   }

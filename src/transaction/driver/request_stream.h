@@ -43,6 +43,8 @@ class RequestStream final : public ShardStream {
     bool has_received_batch = false;
     // It certainly had no effect, and no longer counts in the transaction's participants.
     bool is_refused = false;
+    // The stream's `retry_delay_count_` when the call was sent.
+    uint32_t retry_delay_count = 0;
     // Empty while an RPC is outstanding.
     std::optional<RpcResult<proto::ExecuteResponse>> result;
   };
@@ -66,6 +68,8 @@ class RequestStream final : public ShardStream {
   Task<CallPointer> wait_for_result();
   // Sends the call's shards again, or throws.
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
+  // Calls that fail together share one delay. Returns false if `call` must not be retried.
+  Task<bool> wait_before_retry(const Call& call);
   [[nodiscard]] bool can_resend(const Call& call, RpcStatus status) const;
   // For a read without a response. Returns true if it is the second one of this request during
   // which the primary of one shard was replaced: the read itself can be the cause.
@@ -97,6 +101,7 @@ class RequestStream final : public ShardStream {
   // Those whose primary was replaced while it had this read.
   std::vector<ShardId> failed_shard_ids_;
   RetryPacer retry_pacer_;
+  uint32_t retry_delay_count_ = 0;
 };
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -197,6 +198,21 @@ TEST(Failover, DoesNotResendAnAbandonedWrite) {
   cluster.simulator.run_for(1500ms);
   EXPECT_EQ(reply->value_or("timeout"), "error 08007");
   EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "2");
+}
+
+// One delay per failed call would add up to more than the timeout of an unavailable shard.
+TEST(Failover, RetriesTheCallsOfAStatementTogether) {
+  ScenarioCluster cluster({.worker_count = 20, .shard_count = 512, .loop_count = 8});
+  SqlClient& client = open_client(cluster);
+  const std::string query = "SELECT count(*) FROM accounts";
+  ASSERT_EQ(cluster.run_query(client, query), "64");
+  cluster.intercept_request<proto::ExecuteRequest>([&] {
+    cluster.simulator.schedule_event(
+        0ms, [&] { cluster.simulator.reset_connections(cluster.coordinators[0].process); });
+  });
+  const Duration start_time = cluster.simulator.get_elapsed_time();
+  EXPECT_EQ(cluster.run_query(client, query), "64");
+  EXPECT_LT(cluster.simulator.get_elapsed_time() - start_time, 100ms);
 }
 
 TEST(Failover, CoordinatorLearnsPlacementsFromWorkers) {
