@@ -35,7 +35,8 @@ For the last one, a worker first ran all chunks of a transaction in order of arr
 was sent again behind a later one whose results had not been fetched. Only chunks with a common shard now wait.
 
 A test compares random inputs with five invalid lines with PostgreSQL. It found that an input error was ranked before
-the last chunk had ended. Among several violations of foreign keys, the one reported is still arbitrary.
+the last chunk had ended. Foreign key values carry the position of their first row, and after a violation
+only earlier positions are checked.
 
 ## Fewer round trips
 

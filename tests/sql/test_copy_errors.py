@@ -30,14 +30,15 @@ def generate_input(generator, line_count):
     return "\n".join([*lines, lines[0], ""])
 
 
-def get_copy_error(connection, text, truncates):
+def get_copy_error(connection, text, truncates=False):
     with pytest.raises(psycopg.Error) as failure, connection.transaction():
         if truncates:
             connection.execute("TRUNCATE copied_rows")
         with connection.cursor().copy(COPY_ROWS) as copy:
             copy.write(text)
     diagnostic = failure.value.diag
-    return diagnostic.sqlstate, diagnostic.message_detail, diagnostic.context.split(":")[0]
+    position = (diagnostic.context or "").split(":")[0]
+    return diagnostic.sqlstate, diagnostic.message_detail, position
 
 
 @pytest.mark.parametrize("is_distributed", [False, True])
@@ -58,3 +59,25 @@ def test_first_error(shared_cluster, postgres, is_distributed, code_constraint, 
             expected = get_copy_error(reference, text, truncates)
             assert get_copy_error(connection, text, truncates) == expected
         connection.execute("DROP TABLE copied_rows")
+
+
+@pytest.mark.parametrize("line_count", [12, 150_000])
+def test_first_foreign_key_violation(shared_cluster, postgres, line_count):
+    """The values of the larger input are checked in several batches."""
+    generator = random.Random(line_count)
+    values = [[number, number] for number in reversed(range(line_count))]
+    for number in generator.sample(range(line_count), 6):
+        values[number][generator.randrange(2)] = -1 - generator.randrange(100)
+    text = "".join(f"{id}\t{code}\t1\t\n" for id, code in values)
+    with postgres.open_connection() as reference, shared_cluster.open_connection() as connection:
+        for server in (reference, connection):
+            server.execute(f"""
+                DROP TABLE IF EXISTS copied_rows, codes;
+                CREATE TABLE codes (code int PRIMARY KEY);
+                INSERT INTO codes SELECT generate_series(0, {line_count});
+                CREATE TABLE copied_rows (
+                    id int REFERENCES codes, code int REFERENCES codes, amount int, note text)""")
+        connection.execute("SELECT create_distributed_table('copied_rows', 'id')")
+        assert get_copy_error(connection, text) == get_copy_error(reference, text)
+        for server in (reference, connection):
+            server.execute("DROP TABLE copied_rows, codes")

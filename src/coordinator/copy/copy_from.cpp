@@ -161,7 +161,7 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   } catch (SqlError& error) {
     if (const std::optional<int64_t> ordinal = find_row_ordinal(error)) {
       error.context = input.describe_row(*ordinal);
-    } else if (error.context.empty()) {
+    } else if (error.context.empty() && error.sqlstate != SqlState::kForeignKeyViolation) {
       error.context = "COPY " + copy.relation->name;
     }
     throw;

@@ -24,16 +24,42 @@ constexpr size_t kMinSpilledSize = 4096;
 // Beyond that many values, one statement for all of them saves more CPU time than it adds latency.
 constexpr size_t kMaxConcurrentCheckCount = 32;
 
-// Calls `handle_values` with each set of `change` as its `values`, the oldest one first.
-template <typename Handler>
-Task<> for_each_value_set(ReferenceChange& change, Handler handle_values) {
-  absl::btree_set<std::string> newest_values = std::exchange(change.values, {});
-  for (const SpilledBlock& block : std::exchange(change.spilled_values, {})) {
-    change.values = co_await read_values(block);
-    co_await handle_values();
+// Makes each set of a change its `values` in turn, the oldest one first.
+class ValueSetReader {
+ public:
+  explicit ValueSetReader(ReferenceChange& change)
+      : change_(change),
+        blocks_(std::exchange(change.spilled_values, {})),
+        newest_values_(std::exchange(change.values, {})) {}
+
+  // Returns false if no set is left.
+  Task<bool> load_next_set() {
+    if (next_index_ < blocks_.size()) {
+      change_.values = co_await read_values(blocks_[next_index_++]);
+    } else {
+      change_.values = std::exchange(newest_values_, {});
+    }
+    co_return !change_.values.empty();
   }
-  change.values = std::move(newest_values);
-  if (!change.values.empty()) co_await handle_values();
+
+ private:
+  ReferenceChange& change_;
+  std::vector<SpilledBlock> blocks_;
+  size_t next_index_ = 0;
+  ReferenceChange::Values newest_values_;
+};
+
+// Runs a plan of KeyStatements::plan_lock_attempt, and counts its row.
+Task<> count_locked_row(SessionTransaction& transaction, std::shared_ptr<const StatementPlan> plan,
+                        Row value, size_t& locked_count) {
+  const auto execution = transaction.start_execution(std::move(plan), std::move(value),
+                                                     transaction.get_distributed_transaction(),
+                                                     /*allows_whole_statement=*/false);
+  try {
+    if (!(co_await read_all_rows(*execution)).empty()) ++locked_count;
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kStalePlan) throw;
+  }
 }
 
 KeyStatements create_statements(SessionContext& session, const ReferenceChange& change) {
@@ -52,11 +78,30 @@ KeyStatements create_statements(SessionContext& session, const ReferenceChange& 
 Task<std::vector<Row>> decode_values(SessionContext& session, const ReferenceChange& change) {
   std::vector<Row> values;
   values.reserve(change.values.size());
-  for (const std::string& value : change.values) {
+  for (const auto& [value, position] : change.values) {
     values.push_back(decode_row(value));
     if (values.size() % kBatchRowCount == 0) co_await session.transaction.yield_thread();
   }
   co_return values;
+}
+
+uint64_t get_position(const ReferenceChange& change, const Row& value) {
+  std::string encoded;
+  encode_row(value, encoded);
+  return change.values.at(encoded);
+}
+
+// Orders some of the values of `change` by their positions.
+void sort_by_position(const ReferenceChange& change, std::vector<Row>& values) {
+  std::vector<std::pair<uint64_t, Row>> entries;
+  entries.reserve(values.size());
+  for (Row& value : values) {
+    const uint64_t position = get_position(change, value);
+    entries.emplace_back(position, std::move(value));
+  }
+  std::ranges::sort(entries, {}, &std::pair<uint64_t, Row>::first);
+  for (size_t index = 0; index < values.size(); ++index)
+    values[index] = std::move(entries[index].second);
 }
 
 // Orders updates of referenced rows so that each one frees its old key before another takes it. A
@@ -195,11 +240,15 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes)
   const absl::Cleanup reset_state = [this] {
     queued_changes_.clear();
     queued_byte_count_ = 0;
+    first_violation_.reset();
     is_enforcing_ = has_run_action_ = false;
   };
   if (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1)
     co_await try_concurrent_checks();
-  while (!queued_changes_.empty()) co_await enforce_first_changes();
+  while (!queued_changes_.empty() &&
+         (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite))
+    co_await enforce_first_changes();
+  if (first_violation_) throw SqlError(first_violation_->error);
 }
 
 // The checks never wait, and a failure releases their locks. So a statement still waits for the
@@ -215,7 +264,8 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
     KeyStatements statements = create_statements(session_, change);
     const auto plan = co_await statements.plan_lock_attempt();
     if (!plan) break;
-    for (const std::string& value : change.values) checks.emplace_back(plan, decode_row(value));
+    for (const auto& [value, position] : change.values)
+      checks.emplace_back(plan, decode_row(value));
     ++change_count;
   }
   if (checks.size() < 2) co_return;
@@ -224,18 +274,9 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
   const uint32_t savepoint_id = distributed.get_savepoint_id();
   transaction.begin_statement(/*is_last_statement=*/false, get_check_level(session_));
   size_t found_count = 0;
-  const auto lock_row = [&](std::shared_ptr<const StatementPlan> plan, Row value) -> Task<> {
-    const auto execution =
-        transaction.start_execution(std::move(plan), std::move(value), distributed,
-                                    /*allows_whole_statement=*/false);
-    try {
-      if (!(co_await read_all_rows(*execution)).empty()) ++found_count;
-    } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kStalePlan) throw;
-    }
-  };
   TaskGroup tasks(session_.loop.event_loop);
-  for (auto& [plan, value] : checks) tasks.start_task(lock_row(plan, std::move(value)));
+  for (auto& [plan, value] : checks)
+    tasks.start_task(count_locked_row(transaction, plan, std::move(value), found_count));
   co_await tasks.wait_for_tasks();
   if (found_count == checks.size()) {
     for (; change_count > 0; --change_count) queued_changes_.pop_front();
@@ -272,7 +313,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
     change.values.clear();
     change.spilled_values.clear();
   }
-  co_await for_each_value_set(deletion, [&]() -> Task<> {
+  for (ValueSetReader reader(deletion); co_await reader.load_next_set();) {
     std::vector<Row> values = co_await decode_values(session_, deletion);
     std::ranges::sort(values, [](const Row& left, const Row& right) {
       return std::ranges::lexicographical_compare(
@@ -280,7 +321,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
           [](const Value& one, const Value& other) { return compare_values(one, other) < 0; });
     });
     co_await enforce_in_row_order(group, values);
-  });
+  }
 }
 
 // PostgreSQL runs all keys for one row before the next row. That matters only while a check would
@@ -298,7 +339,7 @@ Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange>
     for (const Row& value : values) {
       std::string encoded;
       encode_row(value, encoded);
-      change.values.insert(std::move(encoded));
+      change.values.emplace(std::move(encoded), 0);
     }
     co_await enforce_change(std::move(change));
   }
@@ -313,14 +354,22 @@ bool ForeignKeyEnforcer::is_immediate_check(const ReferenceChange& change) const
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
   const ReferentialAction action = get_action(change);
   if (is_immediate_check(change)) {
-    co_await for_each_value_set(change, [&] { return run_check(change, has_run_action_); });
+    for (ValueSetReader reader(change); co_await reader.load_next_set();) {
+      if (first_violation_) {
+        absl::erase_if(change.values, [&](const auto& entry) {
+          return entry.second >= first_violation_->position;
+        });
+      }
+      if (!change.values.empty()) co_await run_check(change, has_run_action_);
+    }
   } else if (action == ReferentialAction::kNoAction) {
     if (deferred_.get_memory_size() > kMaxPendingKeySize &&
         get_memory_size(change) > kMinSpilledSize)
       co_await spill_values(change, open_key_file());
     deferred_.add_check(std::move(change));
   } else {
-    co_await for_each_value_set(change, [&] { return run_action(change, action); });
+    for (ValueSetReader reader(change); co_await reader.load_next_set();)
+      co_await run_action(change, action);
   }
 }
 
@@ -350,10 +399,14 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
     if (values.empty()) co_return;
     if (is_serializable)
       co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);
+    sort_by_position(change, values);
     const Row* value = can_be_outdated
                            ? co_await find_unreferenced_value(statements, change.get_key(), values)
                            : values.data();
-    if (value != nullptr) throw statements.make_missing_row_error(*value);
+    if (value == nullptr) co_return;
+    if (!is_enforcing_) throw statements.make_missing_row_error(*value);
+    first_violation_ = std::make_unique<Violation>(statements.make_missing_row_error(*value),
+                                                   get_position(change, *value));
     co_return;
   }
   const Row* value = co_await statements.find_referenced_value(values);
@@ -371,9 +424,8 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
 Task<> ForeignKeyEnforcer::run_undeferred_checks() {
   for (ReferenceChange& check : deferred_.take_immediate_checks()) {
     if (is_key_dropped(session_.catalog, check)) continue;
-    co_await for_each_value_set(check, [&] {
-      return run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
-    });
+    for (ValueSetReader reader(check); co_await reader.load_next_set();)
+      co_await run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "common/sql_error.h"
 #include "coordinator/foreign_keys/deferred_checks.h"
 #include "runtime/event_loop.h"
 #include "sql/parser/ast_constraint.h"
@@ -31,6 +33,12 @@ class ForeignKeyEnforcer {
   DeferredChecks& get_deferred_checks() { return deferred_; }
 
  private:
+  // A referencing value without a row, and its position as in ReferenceChange::Values.
+  struct Violation {
+    SqlError error;
+    uint64_t position = 0;
+  };
+
   // If the queue starts with checks of a few referencing values, runs them in one round trip, and
   // dequeues them if all succeed. Otherwise it has no effect.
   Task<> try_concurrent_checks();
@@ -54,6 +62,8 @@ class ForeignKeyEnforcer {
   // Of the values that actions have added to the queue during this statement.
   size_t queued_byte_count_ = 0;
   std::shared_ptr<SpillFile> file_;
+  // The remaining referencing values are checked only if their rows precede this one.
+  std::unique_ptr<Violation> first_violation_;
   bool is_enforcing_ = false;
   bool has_run_action_ = false;
 };

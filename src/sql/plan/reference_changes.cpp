@@ -27,21 +27,22 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value>
 }
 
 void encode_change(RelationId relation_id, Kind kind, uint32_t key_index, const KeyValues& values,
-                   std::string& output) {
+                   uint64_t position, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(relation_id)), output);
   encode_value(Value::from_integer(static_cast<int64_t>(kind)), output);
   encode_value(Value::from_integer(key_index), output);
+  encode_value(Value::from_integer(static_cast<int64_t>(position)), output);
   encode_row(values, output);
 }
 
 void encode_referencing_write(const RelationDescriptor& relation, uint32_t key_index,
-                              std::span<const Value> row, std::string& output) {
+                              std::span<const Value> row, uint64_t position, std::string& output) {
   const ForeignKey& key = relation.foreign_keys[key_index];
   KeyValues values;
   append_columns(key.columns, row, values);
   const size_t null_count = std::ranges::count_if(values, &Value::is_null);
   if (null_count >= (key.is_match_full ? values.size() : 1)) return;
-  encode_change(relation.id, Kind::kReferencingWrite, key_index, values, output);
+  encode_change(relation.id, Kind::kReferencingWrite, key_index, values, position, output);
 }
 
 bool assigns_reference_column(const RelationDescriptor& relation,
@@ -122,21 +123,21 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
     if (std::ranges::any_of(values, &Value::is_null)) continue;
     if (!new_row.empty()) append_columns(columns, new_row, values);
     encode_change(relation.id, new_row.empty() ? Kind::kReferencedDelete : Kind::kReferencedUpdate,
-                  index, values, output);
+                  index, values, /*position=*/0, output);
   }
   for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
     if (!are_columns_equal(relation.foreign_keys[index].columns, old_row, new_row))
-      encode_referencing_write(relation, index, new_row, output);
+      encode_referencing_write(relation, index, new_row, /*position=*/0, output);
   }
 }
 
 // The check of a relocated row locks its referenced row, so that a referential action waits and
 // finds it on its new shard. It could fail only for a row that a NOT VALID key exempts.
 void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
-                                bool is_relocated, std::string& output) {
+                                bool is_relocated, uint64_t position, std::string& output) {
   for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
     if (!is_relocated || relation.foreign_keys[index].is_validated)
-      encode_referencing_write(relation, index, row, output);
+      encode_referencing_write(relation, index, row, position, output);
   }
 }
 
@@ -148,11 +149,14 @@ size_t decode_reference_changes(std::string_view input, const StatementPlan& pla
     const auto relation_id = static_cast<RelationId>(decode_value(input).get_integer());
     const auto kind = static_cast<Kind>(decode_value(input).get_integer());
     const auto key_index = static_cast<uint32_t>(decode_value(input).get_integer());
+    const auto position = static_cast<uint64_t>(decode_value(input).get_integer());
     std::string_view encoded = input;
     decode_next_row(input, values);
     encoded.remove_suffix(input.size());
     ReferenceChange& change = find_or_add_change(relation_id, kind, key_index, plan, changes);
-    if (change.values.emplace(encoded).second) byte_count += sizeof(std::string) + encoded.size();
+    const auto [entry, is_new] = change.values.emplace(encoded, position);
+    entry->second = std::min(entry->second, position);
+    if (is_new) byte_count += sizeof(*entry) + encoded.size();
   }
   return byte_count;
 }

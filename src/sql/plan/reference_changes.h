@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 #include <span>
@@ -39,13 +39,15 @@ struct ReferenceChange {
     kReferencingWrite,
   };
 
+  // From encode_row, each with the input position of the first inserted row that has it, or 0.
+  using Values = absl::btree_map<std::string, uint64_t>;
+
   // The table that has changed.
   std::shared_ptr<const RelationDescriptor> relation;
   Kind kind = Kind::kReferencingWrite;
   // In RelationDescriptor::foreign_keys for kReferencingWrite, and otherwise in `referencing_keys`.
   uint32_t key_index = 0;
-  // From encode_row.
-  absl::btree_set<std::string> values;
+  Values values;
   // Earlier sets of values, which can overlap.
   std::vector<SpilledBlock> spilled_values;
 
@@ -72,7 +74,7 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
 // The same for an insertion. With `is_relocated`, it completes an update that moves the row to
 // another shard, whose changes have been encoded.
 void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
-                                bool is_relocated, std::string& output);
+                                bool is_relocated, uint64_t position, std::string& output);
 // Adds the encoded changes of a statement with `plan` to `changes`. Returns the bytes that adds.
 size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,
                                 std::vector<ReferenceChange>& changes);

@@ -29,7 +29,7 @@ Task<bool> has_chained_updates(const ReferenceChange& change, ExecutionContext& 
   BudgetedSpool keys(context);
   const size_t column_count = change.get_key().columns.size();
   for (const SpilledBlock& block : change.spilled_values) {
-    for (const std::string& value : co_await read_values(block)) {
+    for (const auto& [value, position] : co_await read_values(block)) {
       const Row update = decode_row(value);
       for (const int64_t half_index : {0, 1}) {
         std::string key;
@@ -61,7 +61,7 @@ Task<bool> has_chained_updates(const ReferenceChange& change, ExecutionContext& 
 
 size_t get_memory_size(const ReferenceChange& change) {
   size_t byte_count = 0;
-  for (const std::string& value : change.values) byte_count += sizeof(std::string) + value.size();
+  for (const auto& entry : change.values) byte_count += sizeof(entry) + entry.first.size();
   return byte_count;
 }
 
@@ -73,16 +73,21 @@ bool is_update_cascade(const ReferenceChange& change) {
 Task<> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file) {
   if (change.values.empty()) co_return;
   std::string data;
-  for (const std::string& value : change.values) encode_value(Value::from_string(value), data);
+  for (const auto& [value, position] : change.values) {
+    encode_value(Value::from_string(value), data);
+    encode_value(Value::from_integer(static_cast<int64_t>(position)), data);
+  }
   change.spilled_values.push_back(co_await write_block(file, std::move(data)));
   change.values.clear();
 }
 
-Task<absl::btree_set<std::string>> read_values(const SpilledBlock& block) {
+Task<ReferenceChange::Values> read_values(const SpilledBlock& block) {
   const std::string data = co_await read_block(block);
-  absl::btree_set<std::string> values;
-  for (std::string_view input = data; !input.empty();)
-    values.emplace_hint(values.end(), decode_value(input).get_string());
+  ReferenceChange::Values values;
+  for (std::string_view input = data; !input.empty();) {
+    const Value value = decode_value(input);
+    values.emplace_hint(values.end(), value.get_string(), decode_value(input).get_integer());
+  }
   co_return values;
 }
 

@@ -18,7 +18,7 @@ bool is_update_cascade(const ReferenceChange& change);
 // Moves the `values` of `change` to a new block of its `spilled_values`.
 Task<> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& file);
 // The inverse for one block.
-Task<absl::btree_set<std::string>> read_values(const SpilledBlock& block);
+Task<ReferenceChange::Values> read_values(const SpilledBlock& block);
 
 // The keys of foreign keys and deferrable unique constraints that one statement has written, and
 // that are enforced when it ends.

@@ -71,7 +71,7 @@ class InsertOperator final : public Operator {
                                                std::move(stored_row))) {
           throw make_duplicate_key_error(relation_, row_, context_.functions);
         } else {
-          encode_inserted_references(relation_, row_, is_relocated,
+          encode_inserted_references(relation_, row_, is_relocated, get_row_position(ordinal_),
                                      context_.encoded_reference_changes);
           if (index_writer_.has_indexes())
             co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
@@ -114,7 +114,7 @@ class InsertOperator final : public Operator {
         throw make_duplicate_key_error(relation_, row_, context_.functions);
       }
       encode_inserted_references(relation_, row_, /*is_relocated=*/false,
-                                 context_.encoded_reference_changes);
+                                 get_row_position(ordinal_), context_.encoded_reference_changes);
       if (index_writer_.has_indexes())
         co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
       if (reports_key_changes_)
