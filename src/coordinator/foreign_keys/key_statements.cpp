@@ -103,7 +103,9 @@ Task<std::shared_ptr<const StatementPlan>> KeyStatements::plan_lock_attempt() {
   const std::string text = format_statement(Kind::kLockReferenced, Form::kSingle) + " SKIP LOCKED";
   std::shared_ptr<const StatementPlan> plan;
   try {
-    plan = (co_await compile_text(session_, text, value_types_))->compiled->plan;
+    const auto compiled = (co_await compile_text(session_, text, value_types_))->compiled;
+    if (!are_loaded_versions(compiled->relations)) co_return nullptr;
+    plan = compiled->plan;
   } catch (const SqlError&) {
     // run_statement handles or reports the error.
     co_return nullptr;
@@ -201,10 +203,6 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
   if (form != Form::kSingle) {
     for (DataType& type : parameter_types) type = get_array_type(type.id);
   }
-  const auto is_loaded_version = [this](const DescriptorPtr& table) {
-    return table->kind != RelationKind::kTable || is_same_version(table, table_) ||
-           is_same_version(table, referenced_table_);
-  };
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
     co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
     const std::string text = format_statement(kind, form);
@@ -214,8 +212,7 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     try {
       const auto compiled = (co_await compile_text(session_, text, parameter_types))->compiled;
       plan = compiled->plan;
-      // DDL since load_tables can have given the names in `text` to other tables or columns.
-      if (!std::ranges::all_of(compiled->relations, is_loaded_version)) continue;
+      if (!are_loaded_versions(compiled->relations)) continue;
       co_await session_.access_share_locks.lock_tables(plan->relations);
       const StatementView first_view{transaction.get_statement_view().snapshot, /*command_id=*/1};
       const auto execution =
@@ -249,6 +246,13 @@ Task<> KeyStatements::load_tables(bool bypasses_cache) {
       co_return;
   }
   throw make_changed_table_error(key_);
+}
+
+bool KeyStatements::are_loaded_versions(std::span<const DescriptorPtr> relations) const {
+  return std::ranges::all_of(relations, [this](const DescriptorPtr& table) {
+    return table->kind != RelationKind::kTable || is_same_version(table, table_) ||
+           is_same_version(table, referenced_table_);
+  });
 }
 
 std::string KeyStatements::format_key_table() const {

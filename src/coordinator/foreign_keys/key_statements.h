@@ -76,6 +76,8 @@ class KeyStatements {
   Task<std::vector<Row>> run_statement(Kind kind, Form form, Row parameters,
                                        std::optional<IsolationLevel> level);
   Task<> load_tables(bool bypasses_cache);
+  // DDL since load_tables can have given the names in a statement to other tables or columns.
+  [[nodiscard]] bool are_loaded_versions(std::span<const DescriptorPtr> relations) const;
   [[nodiscard]] std::string format_statement(Kind kind, Form form) const;
   [[nodiscard]] std::string format_action(bool is_update, Form form) const;
   [[nodiscard]] std::string format_validation() const;
