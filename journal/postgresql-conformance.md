@@ -101,3 +101,7 @@ coordinators, with `PARTITION BY` removed and at most 60 permutations each (12 i
 They found three faults: `ADD FOREIGN KEY` locked its tables in the opposite order (`alter-table-2`), a cycle
 through a lock's queue had a victim (`deadlock-soft-2`), and `ALTER SEQUENCE` did not wait for `nextval`
 (`sequence-ddl`, one of the five above).
+
+A later run of the specs that differed found no different row or error outside `EXPLAIN`. In `deadlock-hard`,
+`deadlock-soft-2` and `timeouts`, PostgreSQL's step is seen waiting until its timeout of 10 ms or its deadlock check.
+In `reindex-concurrently` and `drop-index-concurrently-1`, it waits for a reader, which Tessera does not need to.

@@ -71,6 +71,8 @@ Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionSta
   if (is_commit) {
     co_await commit_transaction(statement.is_chained);
   } else {
+    // The client can tell another session at once, whose NOWAIT must not find the locks.
+    co_await session_.transaction.get_distributed_transaction().wait_for_abort();
     abort_transaction(statement.is_chained);
   }
   if (statement.is_chained) reset_state(BlockStatus::kInBlock);

@@ -33,8 +33,8 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   register_method(&ParticipantService::report_load);
   register_method(&ParticipantService::allocate_id_block);
   rpc_node.register_handler<proto::FinishRequest>(
-      [this](proto::FinishRequest request, RpcCaller /*caller*/) {
-        rpc_node_.get_loop().spawn_task(finish_shards(std::move(request)));
+      [this](proto::FinishRequest request, RpcCaller caller) {
+        rpc_node_.get_loop().spawn_task(finish_shards(std::move(request), caller));
       });
   rpc_node.register_handler<proto::ActivityRequest>(
       [this](const proto::ActivityRequest& /*request*/, RpcCaller caller) {
@@ -232,7 +232,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   co_return response;
 }
 
-Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
+Task<> ParticipantService::finish_shards(proto::FinishRequest request, RpcCaller caller) {
   TimeSlice time_slice(rpc_node_.get_loop(),
                        choose_slice_mode(request.transaction_id(), request.shard_ids()));
   if (time_slice.is_long()) {
@@ -257,6 +257,7 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request) {
                                     ? TransactionOutcome::make_commit(request.commit_timestamp())
                                     : TransactionOutcome::make_abort());
   }
+  if (caller.request_id != 0) rpc_node_.send_response(caller, proto::FinishResponse());
 }
 
 bool ParticipantService::is_connection_in_use(ConnectionId connection_id) {

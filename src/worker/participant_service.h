@@ -41,7 +41,7 @@ class ParticipantService {
   Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
                        proto::PrepareResponse& response);
   Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
-  Task<> finish_shards(proto::FinishRequest request);
+  Task<> finish_shards(proto::FinishRequest request, RpcCaller caller);
   // Returns true if handle_disconnect would affect an execution or a transaction.
   bool is_connection_in_use(ConnectionId connection_id);
   void handle_disconnect(ConnectionId connection_id);

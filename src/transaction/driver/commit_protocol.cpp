@@ -11,6 +11,7 @@ namespace {
 // Every shard of a parallel commit logs a vote, even if it has no writes, and recovery needs them
 // all.
 constexpr size_t kMaxParallelShardCount = 6;
+constexpr Duration kAbortTimeout = 200ms;
 
 // Returns one request per worker event loop, which names its participants.
 template <typename Request>
@@ -33,6 +34,10 @@ void send_outcome(const TransactionRecord& transaction, Timestamp commit_timesta
     if (commit_timestamp != 0) request.set_commit_timestamp(commit_timestamp);
     peer->send_message(request);
   }
+}
+
+Task<> call_finish(RpcPeer& peer, const proto::FinishRequest& request) {
+  co_await peer.call_method<proto::FinishResponse>(request, kAbortTimeout);
 }
 
 // Returns the 40001 error for a request that was refused or not delivered.
@@ -145,6 +150,15 @@ Task<> commit_sequentially(DriverSession& session) {
 
 void send_abort(const TransactionRecord& transaction) {
   send_outcome(transaction, 0, /*includes_home=*/true);
+}
+
+Task<> call_abort(DriverSession& session) {
+  auto requests =
+      group_participants<proto::FinishRequest>(session.transaction, /*includes_home=*/true);
+  TaskGroup calls(session.context.loop);
+  for (const auto& [peer, request] : requests.get_groups())
+    calls.start_task(call_finish(*peer, request));
+  co_await calls.wait_for_tasks();
 }
 
 Task<> run_commit_protocol(DriverSession& session) {

@@ -18,6 +18,8 @@ Task<> run_commit_protocol(DriverSession& session);
 
 // Releases the locks of a transaction whose commit has not been requested, or has been refused.
 void send_abort(const TransactionRecord& transaction);
+// The same, but waits for the responses.
+Task<> call_abort(DriverSession& session);
 
 // Asks the home shard of `id` until it answers. Returns UNAVAILABLE after kUnavailableTimeout.
 Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, TransactionId id,

@@ -214,6 +214,10 @@ class SessionTransaction final : public DistributedTransaction {
     end_transaction();
   }
 
+  Task<> wait_for_abort() override {
+    if (!session_.transaction.is_committed) co_await call_abort(session_);
+  }
+
   std::unique_ptr<DistributedTransaction> create_group_member() override {
     auto group_member = std::make_unique<SessionTransaction>(session_.context, session_index_);
     session_.open_lock_group().members.push_back(&group_member->session_);

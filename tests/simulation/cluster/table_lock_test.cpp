@@ -163,6 +163,36 @@ TEST(TableLock, ConcurrentIndexOperationWaitsForTheOutcomeOfItsStep) {
             "0");
 }
 
+TEST(TableLock, LocksOfAnAcknowledgedCommitOrRollbackAreFree) {
+  const std::vector<std::pair<std::string, std::string>> kRequests{
+      {"SELECT bool_and(pg_try_advisory_xact_lock(key)) FROM generate_series(1, 4) key", "t"},
+      {"SELECT 1 FROM accounts WHERE id IN (0, 1, 2, 3) FOR UPDATE NOWAIT", "1"},
+      {"LOCK accounts IN EXCLUSIVE MODE NOWAIT", ""}};
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster, 0);
+  SqlClient& successor = open_client(cluster, 1);
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  bool delays_outcome = false;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    if (!delays_outcome || &frame.source != &coordinator ||
+        !frame.is_request<proto::FinishRequest>())
+      return;
+    cluster.simulator.block_link(coordinator, frame.target);
+    cluster.simulator.schedule_event(20ms, [&] { cluster.simulator.heal_partitions(); });
+  });
+  for (const char* ending : {"COMMIT", "ROLLBACK"}) {
+    for (const auto& [request, expected] : kRequests) {
+      ASSERT_EQ(cluster.run_query(holder, "BEGIN;" + request), expected);
+      delays_outcome = true;
+      ASSERT_EQ(cluster.run_query(holder, ending), "");
+      delays_outcome = false;
+      EXPECT_EQ(cluster.run_query(successor, "BEGIN;" + request), expected) << ending << request;
+      cluster.run_query(successor, "ROLLBACK");
+      cluster.simulator.run_for(1s);
+    }
+  }
+}
+
 // Crashes the primary of the shard that has the advisory lock `number` of a database.
 void fail_over_lock(ScenarioCluster& cluster, uint32_t database_oid, int64_t number) {
   const Value argument = Value::from_integer(number);

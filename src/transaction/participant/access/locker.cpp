@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
 constexpr Duration kMaxWindowWait = 1s;
+// A transaction that has been prepared for longer than this is probably in doubt.
+constexpr Duration kMaxOutcomeDelay = 200ms;
 
 bool is_locked_in_window(const RowEntry& row) {
   const auto has_window_lock = [&](const ShardTransaction* transaction) {
@@ -24,6 +26,34 @@ bool is_locked_in_window(const RowEntry& row) {
   return std::ranges::any_of(row.lock.get_holders(), has_window_lock, &Lock::Holder::transaction) ||
          std::ranges::any_of(row.provisional_versions,
                              [&](const auto& version) { return has_window_lock(version.writer); });
+}
+
+// Returns a holder that conflicts with `mode`, and whose commit can have been acknowledged.
+ShardTransactionPointer find_committing_holder(const Lock& lock, LockMode mode, TimePoint now) {
+  for (const Lock::Holder& holder : lock.get_holders()) {
+    const CommitState& commit = holder.transaction->commit;
+    if ((holder.modes & get_conflicting_modes(mode)) != 0 &&
+        (commit.get_phase() == CommitPhase::kApplying ||
+         (commit.is_prepared() && now < commit.get_prepare_time() + kMaxOutcomeDelay))) {
+      return holder.transaction->shared_from_this();
+    }
+  }
+  return nullptr;
+}
+
+// A client learns of a commit before its shards do. A request that would not wait must not find its
+// locks. `find_lock` returns the requested lock, or null.
+Task<> wait_for_committing_holders(RequestContext& context, const RequestTarget& target,
+                                   LockMode mode, absl::FunctionRef<const Lock*()> find_lock) {
+  while (const Lock* lock = find_lock()) {
+    const ShardTransactionPointer holder =
+        find_committing_holder(*lock, mode, context.environment.loop.get_time());
+    if (!holder) break;
+    const CommitState& commit = holder->commit;
+    co_await context.wait_for_transaction(
+        target, *holder,
+        commit.is_prepared() ? commit.get_prepare_time() + kMaxOutcomeDelay : TimePoint::max());
+  }
 }
 
 }  // namespace
@@ -35,6 +65,13 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
           ? static_cast<LockMode>(context_.request.locking().relation_lock_mode())
           : LockMode::kRowExclusive,
       context_.request.locking().is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
+  if (policy.wait_policy != LockWaitPolicy::kWait) {
+    co_await wait_for_committing_holders(context_, target, policy.mode, [&] {
+      const auto& locks = target.primary->get_locks().get_relation_locks();
+      const auto found = locks.find(relation_id);
+      return found == locks.end() ? nullptr : &found->second;
+    });
+  }
   Lock& lock = target.primary->get_locks().open_relation_lock(relation_id);
   const auto record_lock = [&] {
     target.transaction->locks.relations.push_back({.relation_id = relation_id, .lock = &lock});
@@ -214,6 +251,13 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   while (target.transaction->memory_charge.should_pause(context_.environment.loop)) {
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
     context_.check_target(target);
+  }
+  if (policy.wait_policy != LockWaitPolicy::kWait) {
+    co_await wait_for_committing_holders(context_, target, policy.mode, [&] {
+      const RowTable& rows = target.primary->get_locks().get_rows();
+      const auto found = rows.find(RowIdView(relation_id, key));
+      return found == rows.end() ? nullptr : &found->second.lock;
+    });
   }
   target.transaction->charge_memory(context_.environment.store.get_transaction_memory());
   if (!target.primary->get_spills().is_empty() &&
