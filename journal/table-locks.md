@@ -110,4 +110,12 @@ waits for their readers before it locks any catalog row. Other dependents are on
 table's own lock makes safe, and replacing a view locks its tables first, as in PostgreSQL.
 
 `DROP SCHEMA` announced each relation separately, with a catalog row, a broadcast and a polling task on every loop.
-One announcement now lists all relations of a statement, and its catalog row stands for all tables.
+One announcement now lists all relations of a statement, and its catalog row stands for all tables. Dropping 1,000
+tables with their sequences took 4.5 to 4.8 s before, and 0.45 to 0.61 s after (three runs each, on a loaded machine).
+
+## Locks after their transaction's acknowledgment
+
+A commit on several shards is acknowledged before its outcome reaches them, and `ROLLBACK` did not wait for them at all.
+A request that does not wait could then find the locks. Delaying the acknowledgment would cost every commit a round
+trip, so such a request waits for a prepared holder instead, until 200 ms after its vote. A shard cannot know that an
+abort is on its way, so `ROLLBACK` waits for the responses. The abort after an error still does not.

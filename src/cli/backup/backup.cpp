@@ -298,8 +298,11 @@ void save_cluster(const BackupOptions& options, const Manifest& base) {
 }
 
 bool is_transient(const std::runtime_error& error) {
-  if (const auto* query_error = dynamic_cast<const QueryError*>(&error))
-    return query_error->kind != bench::ErrorKind::kUnexpected;
+  // The second condition means that the exporting session has ended, or did not respond.
+  if (const auto* query_error = dynamic_cast<const QueryError*>(&error)) {
+    return query_error->kind != bench::ErrorKind::kUnexpected ||
+           absl::StrContains(error.what(), "invalid snapshot identifier");
+  }
   return dynamic_cast<const TableChangeError*>(&error) != nullptr ||
          dynamic_cast<const ProgramFailure*>(&error) != nullptr;
 }
