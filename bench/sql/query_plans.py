@@ -116,10 +116,12 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--seconds", type=int, default=2, help="duration of each pgbench run")
     parser.add_argument("--timeout", default="10s", help="statement_timeout of the queries")
+    parser.add_argument("--no-load", action="store_true", help="use the tables of an earlier run")
     arguments = parser.parse_args()
     connections = [psycopg.connect(server, autocommit=True) for server in arguments.servers]
     for connection in connections:
-        load_tables(connection, arguments.orders, arguments.distribute_orders_by)
+        if not arguments.no_load:
+            load_tables(connection, arguments.orders, arguments.distribute_orders_by)
         connection.execute("SELECT set_config('statement_timeout', %s, false)", [arguments.timeout])
         # Compiling 10,000 comparisons takes longer than running them.
         connection.execute("SET jit = off")
