@@ -93,7 +93,8 @@ QUERIES = {
         SELECT DISTINCT ON (customer_id) customer_id, id FROM orders
         WHERE customer_id BETWEEN 100 AND 199 ORDER BY customer_id, created_at DESC""",
     "grouped subquery": """
-        SELECT p.sku, s.stars FROM (SELECT product_id, sum(stars) AS stars FROM reviews GROUP BY 1) s
+        SELECT p.sku, s.stars
+        FROM (SELECT product_id, sum(stars) AS stars FROM reviews GROUP BY 1) s
         JOIN products p ON p.id = s.product_id WHERE p.category_id = 7""",
 }
 
@@ -118,9 +119,8 @@ def load_tables(connection: psycopg.Connection, order_count: int) -> None:
         ("payments", "n + n / 49, 'card', n % 97", order_count * 49 // 50),
         ("reviews", f"n, n * 31 % {product_count}, n % {customer_count}, n % 5", order_count // 5),
     ]:
-        connection.execute(
-            f"INSERT INTO {table} SELECT {values} FROM generate_series(0::bigint, {row_count - 1}) n"
-        )
+        numbers = f"generate_series(0::bigint, {row_count - 1}) AS n"
+        connection.execute(f"INSERT INTO {table} SELECT {values} FROM {numbers}")
     for index in INDEXES:
         connection.execute(f"CREATE INDEX ON {index}")
     connection.execute("VACUUM ANALYZE")

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/statistics/statistics_use.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
@@ -39,6 +40,10 @@ struct CompiledStatement {
   std::vector<RelationUse> relation_uses{};
   // The result of list_locked_relations for `plan`.
   std::vector<std::shared_ptr<const RelationDescriptor>> locked_relations{};
+  // What `plan` was chosen with.
+  std::vector<StatisticsUse> statistics_uses{};
+  // With literals instead of its parameters, the statement could get a much better plan.
+  bool has_parameter_dependent_plan = false;
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

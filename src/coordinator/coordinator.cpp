@@ -13,6 +13,8 @@
 #include "coordinator/settings.h"
 #include "coordinator/shared_address.h"
 #include "coordinator/sql_session.h"
+#include "coordinator/statistics/statistics_cache.h"
+#include "coordinator/statistics/table_analysis.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
 
@@ -49,6 +51,7 @@ struct Coordinator::Components {
   std::unique_ptr<ClusterClient> cluster_client;
   std::optional<IdBlockClient> id_allocator;
   SharedDescriptorCache shared_descriptor_cache;
+  StatisticsCache statistics_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
   std::unique_ptr<PgwireServer> pgwire_server;
 };
@@ -67,13 +70,15 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options)));
+        create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options),
+        components_->statistics_cache));
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
+    register_analyze_handler(loop);
     register_activity_handler(loop);
     register_progress_handler(loop);
     register_statistics_handlers(loop);

@@ -6,15 +6,17 @@
 
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/query_runner.h"
+#include "coordinator/statistics/planning_statistics.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/plan_statistics.h"
+#include "sql/planner/plan_estimates.h"
 
 namespace tessera {
 namespace {
 
 using Flags = std::map<std::string_view, std::optional<bool>>;
 
-// Plans have no costs, buffers or further detail, so those options change nothing.
+// Plans have no buffers or further detail, so those options change nothing.
 Flags parse_options(std::span<const ast::Option> options) {
   Flags flags = {{"analyze", {}}, {"verbose", {}}, {"costs", {}},  {"settings", {}},
                  {"buffers", {}}, {"wal", {}},     {"timing", {}}, {"summary", {}}};
@@ -71,6 +73,14 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
     options.execution_time = session.get_time() - start_time;
   const StatementPlan& plan =
       statistics.plan ? *statistics.plan : *target.statement->compiled->plan;
+  if (flags["costs"] != false) {
+    PlanningStatistics table_statistics(session.loop);
+    for (const DescriptorPtr& table : plan.relations) table_statistics.find_statistics(table);
+    co_await table_statistics.refresh_statistics();
+    BindingContext context = session.create_binding_context({});
+    context.statistics = &table_statistics;
+    options.estimates = estimate_plan_rows(plan, context);
+  }
   const uint32_t shard_count = session.loop.cluster_view.get_shard_count();
   const std::vector<std::string> lines =
       is_json_format(statement) ? std::vector{explain_plan_as_json(plan, shard_count, options)}

@@ -26,6 +26,7 @@ namespace tessera {
 
 class CatalogSnapshot;
 class SessionActivity;
+class StatisticsCache;
 
 struct CatalogState {
   // The catalog's initial rows are known to have been inserted.
@@ -51,6 +52,8 @@ struct LoopContext {
   UniqueIdAllocator& id_allocator;
   std::unique_ptr<TransactionDriver> transaction_driver;
   std::shared_ptr<const SettingValues> default_settings;
+  // Shared by the loops of the process.
+  StatisticsCache& statistics_cache;
   CatalogPlans catalog_plans{};
   CatalogState catalog_state{};
   DescriptorCache descriptor_cache{};

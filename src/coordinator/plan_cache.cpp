@@ -51,9 +51,9 @@ void PlanCache::insert_statement(const Key& key, uint64_t catalog_generation,
   select_generation(catalog_generation);
   const uint64_t hash = hash_key(key);
   const size_t weight = get_weight(*statement);
-  if (weight > capacity_ / kMinEntryCount || entries_by_hash_.contains(hash)) {
-    return;
-  }
+  if (weight > capacity_ / kMinEntryCount) return;
+  if (const auto old = entries_by_hash_.find(hash); old != entries_by_hash_.end())
+    erase_entry(old->second);
   entries_.push_front({hash,
                        key.scope_id,
                        key.is_template,
@@ -61,11 +61,13 @@ void PlanCache::insert_statement(const Key& key, uint64_t catalog_generation,
                        std::move(statement)});
   entries_by_hash_.emplace(hash, entries_.begin());
   total_weight_ += weight;
-  while (total_weight_ > capacity_) {
-    total_weight_ -= get_weight(*entries_.back().statement);
-    entries_by_hash_.erase(entries_.back().hash);
-    entries_.pop_back();
-  }
+  while (total_weight_ > capacity_) erase_entry(std::prev(entries_.end()));
+}
+
+void PlanCache::erase_entry(std::list<Entry>::iterator entry) {
+  total_weight_ -= get_weight(*entry->statement);
+  entries_by_hash_.erase(entry->hash);
+  entries_.erase(entry);
 }
 
 void PlanCache::select_generation(uint64_t catalog_generation) {

@@ -41,7 +41,8 @@ class PlanCache {
                                                           uint64_t catalog_generation);
   // Returns whether `key` has been missed recently too, and is therefore worth inserting.
   bool record_miss(const Key& key);
-  // `statement` was compiled from `key` with the descriptors of `catalog_generation`.
+  // `statement` was compiled from `key` with the descriptors of `catalog_generation`. It replaces
+  // an earlier one.
   void insert_statement(const Key& key, uint64_t catalog_generation,
                         std::shared_ptr<const CompiledStatement> statement);
 
@@ -54,6 +55,7 @@ class PlanCache {
     std::shared_ptr<const CompiledStatement> statement;
   };
 
+  void erase_entry(std::list<Entry>::iterator entry);
   void select_generation(uint64_t catalog_generation);
 
   const size_t capacity_;

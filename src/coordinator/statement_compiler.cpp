@@ -4,6 +4,7 @@
 
 #include "coordinator/ddl/enums.h"
 #include "coordinator/explain_runner.h"
+#include "coordinator/statistics/planning_statistics.h"
 #include "runtime/computation.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
@@ -51,6 +52,10 @@ void reject_copied_view(const CompiledStatement& compiled) {
       .with_hint("Try the COPY (SELECT ...) TO variant.");
 }
 
+bool has_outdated_statistics(const CompiledStatement& compiled) {
+  return std::ranges::any_of(compiled.statistics_uses, &StatisticsUse::is_outdated);
+}
+
 std::vector<ResultColumn> make_text_columns(std::initializer_list<std::string_view> names) {
   std::vector<ResultColumn> columns;
   for (const std::string_view name : names) {
@@ -94,7 +99,8 @@ PreparedStatementPtr StatementCompiler::find_cached_statement(const PlanCache::K
   if (generation == 0) return nullptr;
   auto compiled = session_.loop.plan_cache.find_statement(
       add_scope(key), session_.loop.descriptor_cache.get_generation());
-  return compiled ? std::make_shared<PreparedStatement>(std::move(compiled), generation) : nullptr;
+  if (!compiled || has_outdated_statistics(*compiled)) return nullptr;
+  return std::make_shared<PreparedStatement>(std::move(compiled), generation);
 }
 
 void StatementCompiler::cache_statement(const PlanCache::Key& key, uint64_t generation,
@@ -123,8 +129,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
                            compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
-    PlannedStatement planned = co_await plan_query(*query, declared_types, policy,
-                                                   compiled->relations, &compiled->relation_uses);
+    PlannedStatement planned = co_await plan_query(*query, declared_types, policy, *compiled);
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
@@ -135,9 +140,9 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
     // Its query is planned again when it runs.
-    std::vector<DescriptorPtr> tables;
+    CompiledStatement query_part;
     const PlannedStatement planned =
-        co_await plan_query(*create->query, declared_types, policy, tables);
+        co_await plan_query(*create->query, declared_types, policy, query_part);
     compiled->parameter_types = planned.plan->parameter_types;
     compiled->is_cacheable = false;
   } else {
@@ -153,21 +158,29 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
 Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
                                                      std::span<const DataType> declared_types,
                                                      ParameterPolicy policy,
-                                                     std::vector<DescriptorPtr>& tables,
-                                                     std::vector<RelationUse>* uses) {
+                                                     CompiledStatement& compiled) {
   SessionCatalog& catalog = session_.catalog;
+  std::vector<DescriptorPtr>& tables = compiled.relations;
   tables = co_await catalog.find_tables(query.referenced_tables);
   for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
     std::exception_ptr error;
     try {
-      BindingContext context = session_.create_binding_context(tables, uses);
-      if (uses != nullptr) uses->clear();
+      BindingContext context = session_.create_binding_context(tables, &compiled.relation_uses);
       // The cache belongs to the loop's thread.
       if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
+      PlanningStatistics statistics(session_.loop);
+      context.statistics = &statistics;
       PlannedStatement planned;
-      co_await run_compilation(session_.loop.event_loop, query.source_length, [&] {
+      const auto make_plan = [&] {
+        compiled.relation_uses.clear();
         planned = plan_statement(query, context, declared_types, policy);
-      });
+      };
+      co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
+      if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics())
+        co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
+      // Planning it again would interpret its date and time literals anew.
+      if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
+      compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();
       co_return planned;
     } catch (const SqlError&) {
       if (!is_from_cache) throw;
@@ -215,8 +228,13 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
   const std::vector<DataType> parameter_types =
       co_await refresh_enum_types(session_.catalog, old->parameter_types);
+  if (!old->statistics_uses.empty()) {
+    PlanningStatistics statistics(session_.loop);
+    for (const StatisticsUse& use : old->statistics_uses) statistics.find_statistics(use.table);
+    co_await statistics.refresh_statistics();
+  }
   if (!std::ranges::equal(tables, old->relations, is_same_version) ||
-      parameter_types != old->parameter_types) {
+      has_outdated_statistics(*old) || parameter_types != old->parameter_types) {
     const PreparedStatementPtr replanned =
         co_await (statement.literal_text.empty()
                       ? compile_statement(old->source, old->syntax, parameter_types,

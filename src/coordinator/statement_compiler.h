@@ -59,9 +59,12 @@ class StatementCompiler {
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {
     return statement.catalog_generation != 0 && !statement.compiled->has_unchecked_names &&
-           statement.catalog_generation == session_.catalog.get_generation();
+           statement.catalog_generation == session_.catalog.get_generation() &&
+           std::ranges::all_of(statement.compiled->statistics_uses, [&](const StatisticsUse& use) {
+             return use.is_current(session_.get_time());
+           });
   }
-  // Plans `statement` again if one of its tables has changed.
+  // Plans `statement` again if one of its tables has changed, or their statistics have much.
   Task<> refresh_statement(PreparedStatement& statement);
 
   // The empty name is the unnamed statement. Throws 42P05 if another name is in use.
@@ -76,11 +79,10 @@ class StatementCompiler {
   void remove_named_statements() { named_statements_.clear(); }
 
  private:
-  // Sets `tables` to the descriptors that the plan is made from.
+  // Records in `compiled` the relations and the statistics that the plan is made from.
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,
-                                    ParameterPolicy policy, std::vector<DescriptorPtr>& tables,
-                                    std::vector<RelationUse>* uses = nullptr);
+                                    ParameterPolicy policy, CompiledStatement& compiled);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
     key.scope_id = session_.catalog.get_scope_id();
     return key;

@@ -3,29 +3,36 @@
 #include <algorithm>
 
 #include "coordinator/setting_definitions.h"
+#include "coordinator/statistics/table_analysis.h"
 #include "coordinator/system_catalogs/system_table.h"
 #include "transaction/vacuum.pb.h"
 
 namespace tessera {
 namespace {
 
-// Checks the options, and returns the value of FULL.
-bool parse_options(const ast::VacuumStatement& statement) {
+struct VacuumOptions {
+  bool is_full = false;
+  bool analyzes_tables = false;
+};
+
+VacuumOptions parse_options(const ast::VacuumStatement& statement) {
   constexpr std::string_view kCommonOptions[] = {"verbose", "skip_locked"};
   constexpr std::string_view kVacuumOptions[] = {
       "analyze",       "freeze",        "full",     "disable_page_skipping",
       "index_cleanup", "process_toast", "truncate", "parallel"};
-  std::optional<bool> is_full = false;
+  VacuumOptions options{.analyzes_tables = !statement.is_vacuum};
   for (const ast::Option& option : statement.options) {
     if (std::ranges::count(kCommonOptions, option.name) == 0 &&
         !(statement.is_vacuum && std::ranges::count(kVacuumOptions, option.name) > 0)) {
       throw SqlError(SqlState::kSyntaxError, R"(unrecognized {} option "{}")",
                      statement.is_vacuum ? "VACUUM" : "ANALYZE", option.name);
     }
-    if (option.name == "full") is_full = parse_boolean_word(option.value.value_or("true"));
-    if (!is_full) throw SqlError(SqlState::kSyntaxError, "full requires a Boolean value");
+    if (option.name != "full" && option.name != "analyze") continue;
+    const std::optional<bool> value = parse_boolean_word(option.value.value_or("true"));
+    if (!value) throw SqlError(SqlState::kSyntaxError, "{} requires a Boolean value", option.name);
+    (option.name == "full" ? options.is_full : options.analyzes_tables) = *value;
   }
-  return *is_full;
+  return options;
 }
 
 Task<std::vector<DescriptorPtr>> find_named_tables(SessionContext& session,
@@ -77,21 +84,22 @@ Task<> call_workers(SessionContext& session, const proto::VacuumRequest& request
 Task<> run_vacuum(SessionContext& session, TransactionBlock& block,
                   const ast::VacuumStatement& statement) {
   proto::VacuumRequest request;
-  request.set_is_full(parse_options(statement));
+  const VacuumOptions options = parse_options(statement);
+  request.set_is_full(options.is_full);
   if (statement.is_vacuum) block.reject_inside_block("VACUUM");
   std::vector<DescriptorPtr> tables = co_await find_named_tables(session, statement);
-  if (!statement.is_vacuum) co_return;
   if (statement.tables.empty()) tables = co_await session.catalog.list_entries();
   const RoleRights rights = co_await session.access.load_rights();
   for (const DescriptorPtr& table : tables) {
     if (table->kind != RelationKind::kTable) continue;
     if (rights.has_rights_of(get_owner_oid(*table))) {
-      add_relation_ids(*table, request);
+      if (statement.is_vacuum) add_relation_ids(*table, request);
+      if (options.analyzes_tables) co_await analyze_table(session, table);
     } else {
       session.send_notice(
           NoticeSeverity::kWarning,
-          SqlError(SqlState::kWarning, R"(skipping "{}" --- only its owner can vacuum it)",
-                   table->name));
+          SqlError(SqlState::kWarning, R"(skipping "{}" --- only its owner can {} it)", table->name,
+                   statement.is_vacuum ? "vacuum" : "analyze"));
     }
   }
   if (request.relation_ids().empty()) co_return;

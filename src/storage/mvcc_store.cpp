@@ -64,6 +64,12 @@ class BufferedMvccStore final : public MvccStore {
     return row_reader_.scan_rows(table, range, snapshot, max_row_count, rows, nullptr);
   }
 
+  Task<std::optional<std::string>> scan_uncached_rows(TableShard table, const KeyRange& range,
+                                                      Timestamp snapshot, size_t max_row_count,
+                                                      RowBuffer& rows) override {
+    return row_reader_.scan_uncached_rows(table, range, snapshot, max_row_count, rows);
+  }
+
   Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
                                     size_t key_count) override {
     return version_reader_.find_tail_start(table, range, key_count);

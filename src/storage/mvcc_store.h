@@ -78,6 +78,13 @@ class MvccStore {
                                                      Timestamp snapshot, size_t max_row_count,
                                                      RowBuffer& rows) = 0;
 
+  // Like scan_rows, but it neither reads nor fills the row cache. `range` is no single key.
+  virtual Task<std::optional<std::string>> scan_uncached_rows(TableShard table,
+                                                              const KeyRange& range,
+                                                              Timestamp snapshot,
+                                                              size_t max_row_count,
+                                                              RowBuffer& rows) = 0;
+
   // Returns a key of `range` from which on it has about `key_count` rows, deleted ones included, or
   // its start. `range` is no single key, and `key_count` is at least 1.
   virtual Task<std::string> find_tail_start(TableShard table, const KeyRange& range,

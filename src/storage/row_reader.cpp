@@ -203,6 +203,17 @@ void RowReader::collect_tombstones(const Scan& scan, const CachePage& page) {
   }
 }
 
+Task<std::optional<std::string>> RowReader::scan_uncached_rows(TableShard table,
+                                                               const KeyRange& range,
+                                                               Timestamp snapshot,
+                                                               size_t max_row_count,
+                                                               RowBuffer& rows) {
+  Scan scan(range, snapshot, max_row_count, rows);
+  while (!scan.is_done() && scan.round_count < kMaxScanRoundCount)
+    co_await run_uncached_round(scan, make_table_prefix(table), nullptr);
+  co_return scan.take_remainder();
+}
+
 Task<std::optional<std::string>> RowReader::scan_records(std::string prefix, const KeyRange& range,
                                                          RowBuffer& records) {
   Scan scan(range, std::nullopt, SIZE_MAX, records);

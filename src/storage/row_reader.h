@@ -18,12 +18,15 @@ class RowReader {
  public:
   RowReader(EngineContext& context, size_t loop_index, VersionReader& version_reader);
 
-  // See MvccStore for these three.
+  // See MvccStore for these four.
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot);
   // Reads from `source` if it is not null.
   Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
                                              Timestamp snapshot, size_t max_row_count,
                                              RowBuffer& rows, ShardSnapshot* source);
+  Task<std::optional<std::string>> scan_uncached_rows(TableShard table, const KeyRange& range,
+                                                      Timestamp snapshot, size_t max_row_count,
+                                                      RowBuffer& rows);
   Task<std::optional<std::string>> scan_records(std::string prefix, const KeyRange& range,
                                                 RowBuffer& records);
 

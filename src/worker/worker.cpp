@@ -5,6 +5,7 @@
 #include "sql/executor/spill/spill_storage.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
+#include "worker/sample_service.h"
 #include "worker/vacuum_service.h"
 
 namespace tessera {
@@ -62,6 +63,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_checksum_service(rpc_node, loop.participant.get_shards());
+    register_sample_service(rpc_node, loop.participant.get_shards());
     register_vacuum_handler(rpc_node, cluster_view, store, loop.clock, index,
                             runtime.get_loop_count());
     loop.participant.get_shards().get_environment().spill_options = options.spill;

@@ -13,6 +13,6 @@ def test_json_plan_is_a_tree_with_statistics(database):
         return [node["Node Type"]] + [
             title for child in node.get("Plans", []) for title in list_titles(child)]
 
-    lines = [line for (line,) in database.fetch_rows(f"EXPLAIN {query}")]
+    lines = [line for (line,) in database.fetch_rows(f"EXPLAIN (COSTS off) {query}")]
     assert list_titles(result["Plan"]) == [lines[0]] + [
         line.split("->  ")[1] for line in lines if "->  " in line]

@@ -76,7 +76,8 @@ def test_error_removes_the_files(shared_cluster: LocalCluster, connection: Conne
 
 def test_explain_analyze_counts_rows_and_shards(connection: Connection) -> None:
     def explain_first_line(statement: str) -> object:
-        return connection.execute(f"EXPLAIN (ANALYZE, TIMING off) {statement}").fetchall()[0][0]
+        command = f"EXPLAIN (ANALYZE, COSTS off, TIMING off) {statement}"
+        return connection.execute(command).fetchall()[0][0]
 
     assert explain_first_line("SELECT * FROM lines WHERE id > 10") == (
         f"Gather (shards: all 32) (actual rows={ROW_COUNT - 10} loops=1 requests=1 shards=32)")

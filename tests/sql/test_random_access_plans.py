@@ -301,7 +301,7 @@ def test_outer_limit_stops_locking_subquery(
 def test_ordered_join_reads_few_rows(cursors: tuple[Cursor, Cursor]) -> None:
     _, cursor = cursors
     cursor.execute(
-        "EXPLAIN (ANALYZE, TIMING OFF) SELECT * FROM purchases p LEFT JOIN buyers b"
+        "EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) SELECT * FROM purchases p LEFT JOIN buyers b"
         " ON b.id = p.buyer_id ORDER BY p.day LIMIT 20"
     )
     assert any("Paged Read (actual rows=20 loops=1)" in line for (line,) in cursor.fetchall())

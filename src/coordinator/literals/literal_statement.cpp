@@ -60,7 +60,8 @@ bool needs_constants(const DescriptorPtr& relation) {
 
 // The modifier of an interval selects the unit of a literal, but not that of a parameter.
 bool is_equivalent(const CompiledStatement& generic, const CompiledStatement& specific) {
-  return generic.is_cacheable && generic.result_columns == specific.result_columns &&
+  return generic.is_cacheable && !generic.has_parameter_dependent_plan &&
+         generic.result_columns == specific.result_columns &&
          generic.plan->scans.size() == specific.plan->scans.size() &&
          !absl::c_linear_search(generic.parameter_types, DataType(TypeId::kInterval)) &&
          (generic.plan->scans.empty() || absl::c_none_of(generic.plan->relations, needs_constants));

@@ -4,6 +4,7 @@
 
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/session_context.h"
+#include "coordinator/statistics/statistics_cache.h"
 #include "sql/functions/quoting.h"
 
 namespace tessera {
@@ -59,14 +60,24 @@ BindingContext CatalogReader::create_binding_context() const {
   return context;
 }
 
+std::shared_ptr<const TableStatistics> CatalogReader::find_statistics(
+    const RelationDescriptor& table) const {
+  return session_.loop.statistics_cache.find_statistics(table.id);
+}
+
 CachedRows& CatalogReader::get_cached_rows(const SystemTable& table) const {
   // Sessions choose their search paths, so the number of those is not bounded.
   constexpr size_t kMaxCachedTableCount = 256;
   auto& cache = snapshot_->cached_rows;
   if (cache.size() > kMaxCachedTableCount) cache.clear();
   // Only views show qualified names, and the name of the database.
-  return cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0,
-                roles_->get_list().revision()}];
+  CachedRows& cached =
+      cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0,
+             roles_->get_list().revision()}];
+  const uint64_t sample_count =
+      table.shows_statistics ? session_.loop.statistics_cache.get_sample_count() : 0;
+  if (cached.sample_count != sample_count) cached = {.sample_count = sample_count};
+  return cached;
 }
 
 const RelationObject* CatalogReader::find_relation(std::string_view schema,

@@ -12,6 +12,8 @@
 
 namespace tessera {
 
+struct TableStatistics;
+
 // A snapshot as one session sees it through its search path. Lookups return null if there is no
 // such object.
 class CatalogReader {
@@ -36,6 +38,9 @@ class CatalogReader {
   [[nodiscard]] std::string_view get_database_name() const;
   // The existing schemas of search_path. `includes_implicit` adds pg_catalog if it is not listed.
   [[nodiscard]] std::vector<std::string_view> list_schemas(bool includes_implicit) const;
+  // Returns null unless this coordinator has sampled `table`.
+  [[nodiscard]] std::shared_ptr<const TableStatistics> find_statistics(
+      const RelationDescriptor& table) const;
   // For stored expressions. The result refers to this object.
   [[nodiscard]] BindingContext create_binding_context() const;
   // Call it only on the loop's thread. The result is valid until the next call.

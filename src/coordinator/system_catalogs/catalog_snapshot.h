@@ -110,6 +110,9 @@ struct CachedRows {
   std::shared_ptr<const SystemRows> rows;
   // How often the rows of only a few relations have been written instead.
   int partial_write_count = 0;
+  // For SystemTable::shows_statistics: StatisticsCache::get_sample_count before `rows` were
+  // written.
+  uint64_t sample_count = 0;
 };
 
 // Objects with stable addresses, in the order of their OIDs.

@@ -121,12 +121,6 @@ void add_empty_catalogs(SystemTableList& list) {
                 "schemaname name, tablename name, rulename name, definition text");
   list.add_view(kSystemSchemaName, "pg_user_mappings",
                 "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions _text");
-  list.add_view(
-      kSystemSchemaName, "pg_stats",
-      "schemaname name, tablename name, attname name, inherited bool, null_frac float4, "
-      "avg_width int4, n_distinct float4, most_common_vals text, most_common_freqs _float4, "
-      "histogram_bounds text, correlation float4, most_common_elems text, "
-      "most_common_elem_freqs _float4, elem_count_histogram _float4");
   list.add_catalog(6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem");
   list.add_view(
       kInformationSchemaName, "domains",

@@ -2,6 +2,7 @@
 
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/type_properties.h"
+#include "sql/planner/table_statistics.h"
 #include "types/array.h"
 
 namespace tessera {
@@ -60,6 +61,8 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
     // Clients test it to find the relations with columns. pg_type has no such row.
     if (relation.has_rows()) rows.set_fields({{"reltype", oid + kRowTypeOidOffset}});
     if (relation.kind != Kind::kTable) continue;
+    if (const auto statistics = catalog.find_statistics(descriptor))
+      rows.set_fields({{"reltuples", double{static_cast<float>(statistics->row_count)}}});
     rows.set_fields({{"relam", kHeapMethodOid},
                      {"relhasindex", relation.has_indexes()},
                      {"relchecks", descriptor.check_constraints.size()},
@@ -154,6 +157,7 @@ void add_relation_catalogs(SystemTableList& list) {
       "relfrozenxid xid, relminmxid xid, relacl _aclitem, reloptions _text, "
       "relpartbound pg_node_tree",
       write_relations);
+  list.tables.back().shows_statistics = true;
   list.add_catalog(
       1249, "pg_attribute",
       "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, "

@@ -39,6 +39,8 @@ struct SystemTable {
   SessionRowWriter write_session_rows = nullptr;
   // A column with the OID or name of a relation, if the writer calls SystemRows::needs_relation.
   std::optional<uint32_t> relation_column;
+  // The CatalogRowWriter also calls CatalogReader::find_statistics.
+  bool shows_statistics = false;
 };
 
 // `columns` has the form "name type, name type=default". The default of a column without one is
@@ -70,6 +72,7 @@ void add_cluster_views(SystemTableList& list);
 void add_activity_view(SystemTableList& list);
 void add_statistics_views(SystemTableList& list);
 void add_lock_views(SystemTableList& list);
+void add_column_statistics_view(SystemTableList& list);
 void add_hot_key_view(SystemTableList& list);
 void add_empty_catalogs(SystemTableList& list);
 void add_relation_catalogs(SystemTableList& list);

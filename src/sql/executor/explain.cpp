@@ -444,6 +444,7 @@ Description describe_tree(const PlanNode& node, uint32_t shard_count,
   }
   Description result =
       NodeDescriber(node, inputs[0].columns, inputs[1].columns, shard_count).describe_node();
+  result.node.plan_node = &node;
   if (statistics != nullptr && statistics->nodes.contains(&node))
     result.node.statistics = &statistics->nodes.at(&node);
   for (size_t index = 0; index < node.inputs.size(); ++index)

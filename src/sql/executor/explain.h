@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -12,12 +14,15 @@ namespace tessera {
 struct NodeStatistics;
 struct PlanStatistics;
 
+using RowCountEstimates = absl::flat_hash_map<const PlanNode*, double>;
+
 struct NodeDescription {
   std::string title;
   std::vector<std::pair<std::string, std::string>> properties{};
   std::vector<NodeDescription> inputs{};
   // Null unless the node has been measured.
   const NodeStatistics* statistics = nullptr;
+  const PlanNode* plan_node = nullptr;
 };
 
 struct PlanDescription {
@@ -36,6 +41,7 @@ struct ExplainOptions {
   const PlanStatistics* statistics = nullptr;
   bool shows_timing = true;
   std::optional<Duration> execution_time = std::nullopt;
+  RowCountEstimates estimates{};
 };
 
 // Return the lines of EXPLAIN, and the value of EXPLAIN (FORMAT JSON).

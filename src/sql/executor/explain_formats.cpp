@@ -10,6 +10,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr double kMaxJsonRowCount = 1e18;
+
 double convert_to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
@@ -30,6 +32,9 @@ std::string format_statistics(const NodeStatistics& statistics, const ExplainOpt
 void append_lines(const NodeDescription& node, const std::string& prefix,
                   const ExplainOptions& options, std::vector<std::string>& lines) {
   lines.push_back(prefix + node.title);
+  if (const auto estimate = options.estimates.find(node.plan_node);
+      estimate != options.estimates.end())
+    lines.back() += fmt::format(" (estimated rows={:.0f})", estimate->second);
   if (node.statistics != nullptr) lines.back() += format_statistics(*node.statistics, options);
   const std::string indentation(prefix.size(), ' ');
   for (const auto& [name, value] : node.properties)
@@ -52,6 +57,9 @@ void add_statistics(const NodeStatistics& statistics, const ExplainOptions& opti
 
 Json convert_to_json(const NodeDescription& node, const ExplainOptions& options) {
   Json json = {{"Node Type", node.title}};
+  if (const auto estimate = options.estimates.find(node.plan_node);
+      estimate != options.estimates.end())
+    json["Plan Rows"] = std::llround(std::min(estimate->second, kMaxJsonRowCount));
   if (node.statistics != nullptr) add_statistics(*node.statistics, options, json);
   for (const auto& [name, value] : node.properties) json[name] = value;
   for (const NodeDescription& input : node.inputs)

@@ -97,6 +97,8 @@ struct PagedReadNode {
 // Outputs the rows of its second input for each chunk, which a WorkTableNode in it reads.
 struct ForEachChunkNode {
   uint32_t work_table_index = 0;
+  // Of the first chunk.
+  uint32_t min_row_count = 16;
 };
 
 // The rows of a Subquery::Kind::kBroadcast, in a fragment.

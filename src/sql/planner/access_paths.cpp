@@ -12,6 +12,10 @@
 namespace tessera {
 namespace {
 
+// Any method is fast for a small table, so it keeps the one that is likely to suit it once it
+// grows.
+constexpr double kMaxSmallRowCount = 1000;
+
 // What the operators above a node tell about it.
 struct Position {
   // A Limit that counts the node's rows, or those of them that can be locked.
@@ -48,7 +52,7 @@ bool is_affected(const BoundIndex& index, const RelationDescriptor& table,
 
 class IndexPlanner {
  public:
-  explicit IndexPlanner(const BindingContext& context) : context_(context) {}
+  explicit IndexPlanner(const Estimator& estimator) : estimator_(estimator) {}
 
   void plan_node(PlanNodePtr& node, Position position = {}) {
     PlanOperation& operation = node->operation;
@@ -79,8 +83,11 @@ class IndexPlanner {
         (table.indexes.empty() && order.keys.empty() && !has_global_primary_key(table))) {
       return false;
     }
-    return choose_scan_method(scan, bind_table_indexes(scan.relation, context_), order,
-                              position.selects_shards);
+    ScanMethods methods(scan.relation, scan.filter, order, position.selects_shards, estimator_);
+    if (methods.has_choice() &&
+        estimator_.estimate_table(scan.relation).row_count > kMaxSmallRowCount)
+      methods.use_statistics();
+    return methods.apply_best_method(scan);
   }
 
   // Returns false, without any change, unless the input of the Sort `node` is a projected Scan.
@@ -100,7 +107,9 @@ class IndexPlanner {
     const LimitNode* limit = position.limit;
     const bool is_single_shard = is_single_shard_scan(*scan);
     if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
-    if (!plan_scan(*scan, {keys, limit != nullptr}, position)) return true;
+    OrderRequest order{keys};
+    if (limit != nullptr) order.row_limit = count_limited_rows(limit->count, limit->offset);
+    if (!plan_scan(*scan, order, position)) return true;
     if (is_single_shard) {
       node = PlanNodePtr(std::move(node->inputs[0]));
     } else if (limit->tie_keys.empty()) {
@@ -131,7 +140,7 @@ class IndexPlanner {
                         {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value})}),
         ordered_scan.filter);
     const SortKey key{.expression = value, .is_descending = is_maximum};
-    if (!plan_scan(ordered_scan, {{&key, 1}, /*has_limit=*/true}, position)) return false;
+    if (!plan_scan(ordered_scan, {{&key, 1}, /*row_limit=*/1}, position)) return false;
     ordered_scan.shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8);
     *scan = std::move(ordered_scan);
     return true;
@@ -140,7 +149,7 @@ class IndexPlanner {
   [[nodiscard]] IndexList list_maintained_indexes(
       const std::shared_ptr<const RelationDescriptor>& table) const {
     if (table->indexes.empty() && !has_global_primary_key(*table)) return {};
-    IndexList indexes = bind_table_indexes(table, context_);
+    IndexList indexes = bind_table_indexes(table, estimator_.get_context());
     std::erase_if(indexes, [](const BoundIndex& index) {
       return index.is_primary_key() && !index.is_global;
     });
@@ -161,13 +170,13 @@ class IndexPlanner {
     }
   }
 
-  const BindingContext& context_;
+  const Estimator& estimator_;
 };
 
 }  // namespace
 
-void apply_indexes(StatementDefinition& definition, const BindingContext& context) {
-  IndexPlanner planner(context);
+void apply_indexes(StatementDefinition& definition, const Estimator& estimator) {
+  IndexPlanner planner(estimator);
   planner.plan_node(definition.root);
   for (Subquery& subquery : definition.subqueries) {
     if (subquery.root) planner.plan_node(subquery.root);

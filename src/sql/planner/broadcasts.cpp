@@ -6,31 +6,23 @@
 #include "sql/plan/plan_traversal.h"
 
 namespace tessera {
-namespace {
 
-// A broadcast is read once, before everything else in the statement.
-bool can_evaluate_first(const ExpressionPtr& filter) {
+bool can_evaluate_first(const ExpressionList& filters) {
   using enum ExpressionKind;
-  return is_movable(*filter) &&
-         absl::c_none_of(std::array{kVariable, kSubquery, kInSubquery, kSessionCall},
-                         [&](ExpressionKind kind) { return filter->contains_kind(kind); });
+  return absl::c_all_of(filters, [](const ExpressionPtr& filter) {
+    return is_movable(*filter) &&
+           absl::c_none_of(std::array{kVariable, kSubquery, kInSubquery, kSessionCall},
+                           [&](ExpressionKind kind) { return filter->contains_kind(kind); });
+  });
 }
 
-}  // namespace
-
-bool is_reference_table(const BoundFromItem& item) {
-  const auto* table = std::get_if<BoundTable>(&item.source);
-  return table != nullptr && table->relation->placement.is_reference;
-}
-
-bool can_broadcast(const Pipeline& left, const BoundFromItem& item, const ExpressionList& filters,
+bool can_broadcast(const Pipeline& left, const ExpressionList& filters,
                    const ExpressionList& conditions) {
-  if (!is_reference_table(item) || left.get_location() != Pipeline::Location::kSeveralShards)
-    return false;
+  if (left.get_location() != Pipeline::Location::kSeveralShards) return false;
   // Listed keys select few rows, for which lookups are cheaper.
   const ScanNode& scan = *find_scan(left.get_root());
   return !is_equality(find_restriction(scan, scan.relation->placement.distribution_column)) &&
-         absl::c_all_of(filters, can_evaluate_first) &&
+         can_evaluate_first(filters) &&
          absl::c_none_of(conditions, [](const ExpressionPtr& condition) {
            return needs_coordinator(*condition);
          });

@@ -35,15 +35,13 @@ class JoinGraph {
   JoinGraph(BoundFromItem& root, ExpressionList conditions, uint32_t& next_column,
             PlanningContext& context);
 
-  [[nodiscard]] bool has_members() const { return !members_.empty(); }
-  // Removes the member that is expected to add the fewest rows to those taken so far.
-  // With `postpones_references`, a reference table comes later if it can then be broadcast.
-  Member take_best_member(bool postpones_references = false);
-  // Removes the table that has all columns of `keys`, as the first member, if joining its rows
-  // chunk by chunk is possible, and no member is expected to have only a few rows.
-  std::optional<Member> take_ordering_member(std::span<const SortKey> keys);
-  // Removes the first member that has side effects and needs no other, if there is one.
-  std::optional<Member> take_effectful_member(const PlanningContext& context);
+  // In the order of the text, which is always a possible one.
+  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
+  [[nodiscard]] const std::vector<Condition>& get_conditions() const { return conditions_; }
+  // Returns the first member that has side effects and needs no other, or null.
+  [[nodiscard]] const BoundFromItem* find_effectful_item(const PlanningContext& context) const;
+  Member take_member(const BoundFromItem* item);
+  void add_conditions(ExpressionList conditions);
   // Removes the movable conditions whose columns are all in `item`.
   ExpressionList take_item_conditions(const BoundFromItem& item);
   // Removes the movable conditions over the members taken so far.
@@ -56,20 +54,18 @@ class JoinGraph {
   void add_item(BoundFromItem& item, ExpressionList& conditions);
   void add_member(JoinKind kind, BoundFromItem& item, ExpressionList conditions);
   void add_derived_conditions(ExpressionList& conditions);
-  Member take_member(size_t index);
-  // Whether the conditions on the table `item` limit it to a key prefix or to listed shards.
-  [[nodiscard]] bool has_key_prefix(const BoundFromItem& item) const;
   ExpressionList take_conditions(absl::FunctionRef<bool(const Condition&)> predicate);
   [[nodiscard]] bool is_available(uint32_t column_index) const;
-  // Whether a distributed member exists, and no member has a key that `item` gives values for.
-  [[nodiscard]] bool is_worth_broadcasting(const BoundFromItem& item) const;
-  [[nodiscard]] int rank_member(const Member& member) const;
 
   std::vector<Member> members_;
   std::vector<Condition> conditions_;
   std::vector<const BoundFromItem*> taken_items_;
   std::forward_list<BoundFromItem> subquery_items_;
 };
+
+// Whether `member` is a semi-join that only equates columns of its item with the other members. It
+// is then an inner join with the distinct values of those columns.
+bool can_start_with_semi_join(const JoinGraph::Member& member);
 
 // Returns the join that `item` is, or nullptr for any other source.
 BoundJoin* find_nested_join(BoundFromItem& item);

@@ -5,8 +5,6 @@
 #include "common/sql_error.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
-#include "sql/planner/paging.h"
-#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -82,11 +80,9 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   ExpressionList values;
   for (const auto& [index, column] : columns) values.push_back(column);
   select.lock_policy.reset();
-  std::vector<SortKey> limited_order = list_limited_order(select);
-  const bool has_limited_order = !limited_order.empty();
-  Pipeline pipeline = plan_joins(std::move(select.source), select.where, list_uses(values), context,
-                                 &limited_order, derive_source_demand(select, demand));
-  const bool is_sorted = has_limited_order && limited_order.empty();
+  const bool is_ordered =
+      demand != RowDemand::kAllRows || !select.order_by.empty() || select.limit != nullptr;
+  Pipeline pipeline = plan_query_joins(select, list_uses(values), context, demand);
   pipeline.project_rows(std::move(values));
   pipeline.gather_rows();
   for (ExpressionPtr& output : select.outputs) output = map_columns(output);
@@ -94,7 +90,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   for (const BoundSortKey& key : select.order_by) {
     sort.keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
   }
-  if (!sort.keys.empty() && !is_sorted) pipeline.add_operator(std::move(sort));
+  if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
 
   for (const auto& [relation, first_column] : join.tables) {
     KeyedScanBuilder scan(relation, first_column, where, context);
@@ -107,8 +103,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
     for (const ExpressionPtr& input : scan.get_inputs()) inputs.push_back(map_columns(input));
     pipeline.project_rows(std::move(inputs));
     pipeline.add_keyed_gather(
-        {.is_ordered =
-             demand != RowDemand::kAllRows || !select.order_by.empty() || select.limit != nullptr},
+        {.is_ordered = is_ordered},
         make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, scan.take_scan())));
   }
   return pipeline;

@@ -6,7 +6,7 @@
 #include "sql/executor/restrictions.h"
 #include "sql/planner/broadcasts.h"
 #include "sql/planner/correlated_lookups.h"
-#include "sql/planner/join_graph.h"
+#include "sql/planner/join_order.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/row_demand.h"
@@ -16,6 +16,9 @@ namespace tessera {
 namespace {
 
 constexpr uint32_t kMinPageRowCount = 32;
+constexpr double kMaxFirstChunkRowCount = 4096;
+// Relative to the estimate, if the join removes rows. A second page costs more than this margin.
+constexpr double kFirstChunkFactor = 1.5;
 
 // A pipeline, and the index in the FROM clause of each of its columns.
 struct JoinedRows {
@@ -138,13 +141,11 @@ bool has_one_row(const PlanNode& node) {
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  JoinPlanner(PlanningContext& context, bool allows_broadcasts, RowDemand demand)
-      : context_(context), allows_broadcasts_(allows_broadcasts), demand_(demand) {}
+  JoinPlanner(PlanningContext& context, RowDemand demand) : context_(context), demand_(demand) {}
 
-  // Clears `limited_order`, the keys of an ORDER BY with a small LIMIT, if the result has that
-  // order.
+  // Clears `goal.order` if the result has that order.
   Pipeline plan_source(BoundSource source, const ExpressionPtr& condition,
-                       const ExpressionUses& uses, std::vector<SortKey>& limited_order) {
+                       const ExpressionUses& uses, JoinGoal& goal) {
     if (auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
       (*join)->has_own_numbering = false;
     }
@@ -155,15 +156,12 @@ class JoinPlanner {
     ColumnSet used_columns;
     for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
-    const auto ordering_member =
-        limited_order.empty() ? std::nullopt : graph.take_ordering_member(limited_order);
-    const auto effectful_member =
-        demand_ == RowDemand::kAllRows ? std::nullopt : graph.take_effectful_member(context_);
-    JoinedRows rows =
-        ordering_member    ? plan_in_order(graph, *ordering_member->item,
-                                           std::exchange(limited_order, {}), used_columns)
-        : effectful_member ? plan_on_demand(graph, *effectful_member->item, used_columns)
-                           : plan_graph(graph, used_columns);
+    if (demand_ != RowDemand::kAllRows) goal.first_item = graph.find_effectful_item(context_);
+    const JoinOrder order = choose_join_order(graph, goal, context_);
+    JoinedRows rows = order.ordered_row_count > 0  ? plan_in_order(graph, order, goal, used_columns)
+                      : goal.first_item != nullptr ? plan_on_demand(graph, order, used_columns)
+                                                   : plan_graph(graph, order, used_columns);
+    if (order.ordered_row_count > 0) goal.order = {};
     for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
     return std::move(rows.pipeline);
   }
@@ -172,45 +170,60 @@ class JoinPlanner {
   JoinedRows plan_tree(BoundFromItem& root, ExpressionList conditions,
                        const ColumnSet& used_columns) {
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
-    return plan_graph(graph, used_columns);
+    return plan_graph(graph, choose_join_order(graph, {}, context_), used_columns);
   }
 
-  JoinedRows plan_graph(JoinGraph& graph, const ColumnSet& used_columns) {
-    BoundFromItem& first_item = *graph.take_best_member(allows_broadcasts_).item;
-    ExpressionList filters = graph.take_item_conditions(first_item);
-    JoinedRows rows =
-        plan_inner_member(first_item, std::move(filters), list_later_columns(graph, used_columns));
-    return join_remaining_members(graph, std::move(rows), used_columns);
+  JoinedRows plan_graph(JoinGraph& graph, const JoinOrder& order, const ColumnSet& used_columns) {
+    JoinedRows rows = plan_first_member(graph, order, used_columns, RowDemand::kAllRows);
+    return join_remaining_members(graph, order, std::move(rows), used_columns);
   }
 
-  // Reads no row of `first_item` before the result's reader needs it.
-  JoinedRows plan_on_demand(JoinGraph& graph, BoundFromItem& first_item,
+  // Reads no row of the first member before the result's reader needs it.
+  JoinedRows plan_on_demand(JoinGraph& graph, const JoinOrder& order,
                             const ColumnSet& used_columns) {
-    ExpressionList filters = graph.take_item_conditions(first_item);
-    JoinedRows rows = plan_inner_member(first_item, std::move(filters),
-                                        list_later_columns(graph, used_columns), demand_);
+    JoinedRows rows = plan_first_member(graph, order, used_columns, demand_);
     rows.is_read_on_demand = true;
     rows.pipeline.gather_rows();
-    return join_remaining_members(graph, std::move(rows), used_columns);
+    return join_remaining_members(graph, order, std::move(rows), used_columns);
   }
 
-  JoinedRows join_remaining_members(JoinGraph& graph, JoinedRows rows,
+  JoinedRows plan_first_member(JoinGraph& graph, const JoinOrder& order,
+                               const ColumnSet& used_columns, RowDemand demand) {
+    JoinGraph::Member member = graph.take_member(order.steps[0].item);
+    BoundFromItem& item = *member.item;
+    if (member.kind == JoinKind::kInner) {
+      ExpressionList filters = graph.take_item_conditions(item);
+      return plan_inner_member(item, std::move(filters), list_later_columns(graph, used_columns),
+                               demand);
+    }
+    graph.add_conditions(std::move(member.conditions));
+    ExpressionList filters = graph.take_item_conditions(item);
+    std::vector<uint32_t> columns;
+    BoundSelect keys =
+        project_item(item, std::move(filters), list_later_columns(graph, {}), columns);
+    keys.is_distinct = true;
+    return {plan_query(std::move(keys), context_), std::move(columns)};
+  }
+
+  JoinedRows join_remaining_members(JoinGraph& graph, const JoinOrder& order, JoinedRows rows,
                                     const ColumnSet& used_columns) {
-    while (graph.has_members()) {
-      JoinGraph::Member member = graph.take_best_member();
+    for (const JoinStep& step : std::span(order.steps).subspan(1)) {
+      JoinGraph::Member member = graph.take_member(step.item);
       if (member.kind == JoinKind::kInner) member.conditions = graph.take_available_conditions();
-      rows =
-          join_member(std::move(rows), std::move(member), list_later_columns(graph, used_columns));
+      rows = join_member(std::move(rows), std::move(member), step, order.clause,
+                         list_later_columns(graph, used_columns));
       filter_rows(graph.take_available_conditions(), rows);
     }
     filter_rows(graph.take_remaining_conditions(), rows);
     return rows;
   }
 
-  // Reads `first_item` in the order of `keys`. A join does not keep the order of its rows, so each
-  // chunk of them is joined and sorted by itself.
-  JoinedRows plan_in_order(JoinGraph& graph, BoundFromItem& first_item, std::vector<SortKey> keys,
+  // Reads the first member in the order of `goal`. A join does not keep the order of its rows, so
+  // each chunk of them is joined and sorted by itself.
+  JoinedRows plan_in_order(JoinGraph& graph, const JoinOrder& order, const JoinGoal& goal,
                            const ColumnSet& used_columns) {
+    BoundFromItem& first_item = *graph.take_member(order.steps[0].item).item;
+    std::vector<SortKey> keys(goal.order.begin(), goal.order.end());
     ExpressionList filters = graph.take_item_conditions(first_item);
     std::vector<uint32_t> columns;
     BoundSelect select = project_item(first_item, std::move(filters),
@@ -220,21 +233,26 @@ class JoinPlanner {
           {static_cast<uint32_t>(select.outputs.size()), key.is_descending, key.is_nulls_first});
       select.outputs.push_back(shift_columns(key.expression, -int64_t{first_item.first_column}));
     }
-    const PagedReadNode read{context_.variable_count++, kMinPageRowCount};
+    ForEachChunkNode loop{context_.work_table_count++};
+    if (order.ordered_row_count > kFirstChunkFactor * goal.row_limit) {
+      loop.min_row_count = static_cast<uint32_t>(
+          std::min(kFirstChunkFactor * order.ordered_row_count, kMaxFirstChunkRowCount));
+    }
+    const PagedReadNode read{context_.variable_count++,
+                             std::max(kMinPageRowCount, loop.min_row_count)};
     select.limit = make_page_limit(read.limit_variable);
     std::vector<Pipeline> inputs;
     inputs.push_back(plan_query(std::move(select), context_));
     inputs[0].gather_rows();
     inputs[0].add_operator(read);
 
-    const WorkTableNode chunk{context_.work_table_count++, static_cast<uint32_t>(columns.size())};
+    const WorkTableNode chunk{loop.work_table_index, static_cast<uint32_t>(columns.size())};
     JoinedRows rows =
-        join_remaining_members(graph, {Pipeline(chunk), std::move(columns)}, used_columns);
+        join_remaining_members(graph, order, {Pipeline(chunk), std::move(columns)}, used_columns);
     for (SortKey& key : keys) key.expression = map_columns(key.expression, rows.columns);
     rows.pipeline.add_operator(SortNode{std::move(keys)});
     inputs.push_back(std::move(rows.pipeline));
-    return {Pipeline(ForEachChunkNode{chunk.work_table_index}, std::move(inputs)),
-            std::move(rows.columns)};
+    return {Pipeline(loop, std::move(inputs)), std::move(rows.columns)};
   }
 
   JoinedRows plan_inner_member(BoundFromItem& item, ExpressionList filters,
@@ -265,6 +283,7 @@ class JoinPlanner {
 
   // Joins `lookup` instead of the LATERAL item of `member`, under new column indexes.
   JoinedRows join_batched_lookup(JoinedRows left, const JoinGraph::Member& member,
+                                 const JoinStep& step, const RowEstimate& clause,
                                  BatchedLookup lookup, const ColumnSet& used_columns) {
     const BoundFromItem& lateral_item = *member.item;
     const uint32_t offset = lookup.item.first_column - lateral_item.first_column;
@@ -283,16 +302,18 @@ class JoinPlanner {
     JoinedRows rows = join_member(
         std::move(left),
         {.kind = member.kind, .item = &lookup.item, .conditions = std::move(lookup.conditions)},
-        columns);
+        step, clause, columns);
     for (uint32_t& index : rows.columns) index -= lookup.item.has_column(index) ? offset : 0;
     return rows;
   }
 
-  JoinedRows join_member(JoinedRows left, JoinGraph::Member member, const ColumnSet& used_columns) {
+  JoinedRows join_member(JoinedRows left, JoinGraph::Member member, const JoinStep& step,
+                         const RowEstimate& clause, const ColumnSet& used_columns) {
     BoundFromItem& item = *member.item;
     if (!member.bindings.empty() && !has_one_row(left.pipeline.get_root())) {
       if (auto lookup = batch_lateral_lookup(item.source, member.bindings, next_column_))
-        return join_batched_lookup(std::move(left), member, std::move(*lookup), used_columns);
+        return join_batched_lookup(std::move(left), member, step, clause, std::move(*lookup),
+                                   used_columns);
     }
     ExpressionList filters;
     std::erase_if(member.conditions, [&](const ExpressionPtr& condition) {
@@ -303,8 +324,8 @@ class JoinPlanner {
       return true;
     });
     const ColumnSet right_columns = add_columns(used_columns, member.conditions);
-    const bool is_broadcast = allows_broadcasts_ && member.bindings.empty() &&
-                              can_broadcast(left.pipeline, item, filters, member.conditions);
+    const bool is_broadcast =
+        step.is_broadcast && can_broadcast(left.pipeline, filters, member.conditions);
     JoinNode node;
     node.kind = member.kind;
     if (member.bindings.empty()) node.keys = take_join_keys(member.conditions, left, item);
@@ -317,6 +338,9 @@ class JoinPlanner {
     for (JoinKey& key : node.keys) {
       const uint32_t index = context_.add_key_set();
       key.key_set_index = index;
+      context_.estimator.set_value_count(
+          index, std::max(1.0, std::min(step.left_row_count,
+                                        clause.get_column(*key.left).distinct_count)));
       filters.push_back(
           make_expression(ExpressionKind::kInSubquery, TypeId::kBool, {key.right}, index));
     }
@@ -359,32 +383,32 @@ class JoinPlanner {
 
   uint32_t next_column_ = 0;
   PlanningContext& context_;
-  bool allows_broadcasts_;
   RowDemand demand_;
 };
 
 }  // namespace
 
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
-                    PlanningContext& context, std::vector<SortKey>* limited_order,
-                    RowDemand demand) {
-  std::vector<SortKey> no_order;
-  return JoinPlanner(context, /*allows_broadcasts=*/false, demand)
-      .plan_source(std::move(source), condition, uses,
-                   limited_order != nullptr ? *limited_order : no_order);
+                    PlanningContext& context) {
+  JoinGoal goal;
+  return JoinPlanner(context, RowDemand::kAllRows)
+      .plan_source(std::move(source), condition, uses, goal);
 }
 
-Pipeline plan_query_joins(BoundSelect& select, PlanningContext& context, RowDemand source_demand) {
-  // Workers would send on only aggregates or the top rows, so broadcasts pay off.
-  const bool is_reduced =
-      select.grouping || select.is_distinct || (select.limit && !select.order_by.empty());
-  std::vector<SortKey> order = list_limited_order(select);
-  const bool has_limited_order = !order.empty();
+Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, PlanningContext& context,
+                          RowDemand demand) {
+  const RowDemand source_demand = derive_source_demand(select, demand);
+  const std::vector<SortKey> order = list_limited_order(select);
+  JoinGoal goal{
+      .order = order,
+      .row_limit = order.empty() ? 0 : count_limited_rows(select.limit, select.offset),
+      .is_reduced =
+          select.grouping || select.is_distinct || (select.limit && !select.order_by.empty()),
+      .allows_broadcasts = context.allows_broadcasts && source_demand == RowDemand::kAllRows};
   Pipeline pipeline =
-      JoinPlanner(context, is_reduced && context.allows_broadcasts, source_demand)
-          .plan_source(std::move(select.source), std::exchange(select.where, nullptr),
-                       list_source_uses(select), order);
-  if (has_limited_order && order.empty()) select.order_by.clear();
+      JoinPlanner(context, source_demand)
+          .plan_source(std::move(select.source), std::exchange(select.where, nullptr), uses, goal);
+  if (goal.order.size() < order.size()) select.order_by.clear();
   return pipeline;
 }
 

@@ -10,6 +10,7 @@
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/query_estimates.h"
 #include "sql/planner/relocation.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
@@ -182,7 +183,8 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   const bool can_use_semi_joins =
       bind_again && statement.variable_count == 0 &&
       std::ranges::any_of(statement.subqueries, &BoundSubquery::is_joinable);
-  PlanningContext context{.subqueries = std::move(statement.subqueries),
+  PlanningContext context{.estimator = Estimator(binding_context),
+                          .subqueries = std::move(statement.subqueries),
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count,
                           .work_table_count = statement.work_table_count};
@@ -195,6 +197,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   }
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
+  estimate_nested_queries(context);
   StatementDefinition definition = plan_command(statement.node, context, demand);
   plan_nested_queries(definition, context);
   if (!context.broadcasts.empty()) {
@@ -207,7 +210,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   definition.variable_count = context.variable_count;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
-  apply_indexes(definition, binding_context);
+  apply_indexes(definition, context.estimator);
   return create_statement_plan(std::move(definition));
 }
 
@@ -249,10 +252,10 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {
   BoundCopy copy = bind_copy_from(statement, context);
   auto relation = copy.insert.relation;
-  PlanningContext planning_context;
+  PlanningContext planning_context{.estimator = Estimator(context)};
   StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
   definition.command = CommandKind::kCopy;
-  apply_indexes(definition, context);
+  apply_indexes(definition, planning_context.estimator);
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};
 }

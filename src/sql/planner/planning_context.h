@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sql/binder/bound_statement.h"
+#include "sql/planner/estimator.h"
 
 namespace tessera {
 
@@ -19,10 +20,13 @@ enum class RowDemand : uint8_t {
 struct CteUse {
   bool has_side_effects = false;
   RowDemand demand = RowDemand::kAllRows;
+  // Empty for a modification.
+  std::optional<RowEstimate> rows;
 };
 
 // What the planners of all queries of one statement share.
 struct PlanningContext {
+  Estimator estimator;
   // A planner that makes one of these part of its own tree moves it out.
   std::vector<BoundSubquery> subqueries;
   std::vector<BoundCte> ctes;

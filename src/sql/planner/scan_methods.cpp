@@ -2,175 +2,203 @@
 
 #include <absl/algorithm/container.h>
 
-#include <optional>
-
 #include "sql/binder/implication.h"
+#include "sql/binder/index_definition.h"
 #include "sql/executor/restrictions.h"
+#include "sql/planner/costs.h"
+#include "sql/planner/index_order.h"
 #include "sql/planner/restrictions.h"
 
 namespace tessera {
 namespace {
 
-// There are no statistics, so costs are assumed fractions of the cost of reading the whole table.
-constexpr double kUniqueKeySelectivity = 1e-7;
-constexpr double kValueSelectivity = 0.005;
-constexpr double kBooleanSelectivity = 0.2;
-constexpr double kClosedRangeSelectivity = 0.01;
-constexpr double kOpenRangeSelectivity = 0.2;
-constexpr double kPredicateSelectivity = 0.1;
-// The part of an ordered scan that LIMIT reads.
+// Without statistics: the rows in a partial index, and the part of an ordered scan that LIMIT
+// reads.
+constexpr double kPredicateFraction = 0.1;
 constexpr double kLimitFraction = 0.1;
-// The cost of a row that is found through an index entry, relative to that of a scanned one.
-constexpr double kIndexedRowCost = 4;
-constexpr double kSortCost = 1.1;
-// The assumed number of values in a subquery or in a key set of a join.
-constexpr double kSetSize = 4;
-
-struct ScanMethod {
-  // Empty for the table's own order.
-  std::optional<IndexAccess> access;
-  double cost = 1;
-  bool has_all_key_values = false;
-  bool is_ordered = false;
-  bool is_backward = false;
-};
-
-double count_values(const ColumnRestriction& restriction) {
-  if (!restriction.equal_values.empty())
-    return static_cast<double>(restriction.equal_values.size());
-  return restriction.is_null && !is_equality(&restriction) ? 1 : kSetSize;
-}
-
-double estimate_selectivity(const ColumnRestriction& restriction, TypeId type) {
-  if (is_equality(&restriction) && type != TypeId::kBool) {
-    // Any list is assumed to be more selective than a range with one bound.
-    return std::min(count_values(restriction) * kValueSelectivity, kOpenRangeSelectivity / 2);
-  }
-  if (is_equality(&restriction) || restriction.is_null) return kBooleanSelectivity;
-  return restriction.like_pattern || (restriction.lower_bound && restriction.upper_bound)
-             ? kClosedRangeSelectivity
-             : kOpenRangeSelectivity;
-}
-
-class MethodChooser {
- public:
-  MethodChooser(const ScanNode& scan, const OrderRequest& order)
-      : scan_(scan), table_(*scan.relation), order_(order) {}
-
-  [[nodiscard]] ScanMethod evaluate_index(const BoundIndex& index) const {
-    IndexAccess access{.index = index};
-    ScanMethod method{.cost = index.predicate ? kPredicateSelectivity : 1};
-    size_t value_count = 0;
-    for (const ExpressionPtr& key : index.keys) {
-      ColumnRestriction restriction = derive_restriction(scan_.filter, *key);
-      if (!is_restricted(restriction)) {
-        // An ordered scan must not start with many NULLs.
-        if (restriction.is_not_null && !order_.keys.empty())
-          access.restrictions.push_back(std::move(restriction));
-        break;
-      }
-      method.cost *= estimate_selectivity(restriction, key->type.id);
-      const ColumnRestriction& added = access.restrictions.emplace_back(std::move(restriction));
-      if (is_equality(&added)) {
-        ++value_count;
-      } else if (!added.is_null) {
-        break;
-      }
-    }
-    method.has_all_key_values = value_count == index.keys.size();
-    if (method.has_all_key_values && index.descriptor.is_unique) {
-      method.cost = kUniqueKeySelectivity;
-      for (const auto& restriction : access.restrictions) method.cost *= count_values(restriction);
-    }
-    if (!index.is_primary_key()) method.cost *= kIndexedRowCost;
-    apply_order(index, method);
-    method.access = std::move(access);
-    return method;
-  }
-
- private:
-  // Whether all rows that pass the filter have the same value of `expression`.
-  [[nodiscard]] bool has_one_value(const Expression& expression) const {
-    const ColumnRestriction restriction = derive_restriction(scan_.filter, expression);
-    return restriction.equal_values.size() == 1 || restriction.is_null;
-  }
-
-  [[nodiscard]] bool can_be_null(const Expression& expression) const {
-    return (expression.kind != ExpressionKind::kColumn ||
-            !table_.columns[expression.index].is_not_null) &&
-           !derive_restriction(scan_.filter, expression).is_not_null;
-  }
-
-  // Returns the order of the entries of `index`, without the keys that have one value.
-  [[nodiscard]] std::vector<SortKey> list_stored_order(const BoundIndex& index) const {
-    std::vector<SortKey> keys;
-    for (size_t position = 0; position < index.keys.size(); ++position) {
-      const IndexKey& key = index.descriptor.keys[position];
-      keys.push_back({index.keys[position], key.is_descending, key.has_nulls_first});
-    }
-    for (const uint32_t column : table_.primary_key) {
-      const auto is_key = [&](const IndexKey& key) { return key.column == column; };
-      if (absl::c_any_of(index.descriptor.keys, is_key)) continue;
-      keys.push_back({.expression = make_column(column, table_.columns[column].type)});
-    }
-    std::erase_if(keys, [&](const SortKey& key) { return has_one_value(*key.expression); });
-    return keys;
-  }
-
-  void apply_order(const BoundIndex& index, ScanMethod& method) const {
-    if (order_.keys.empty()) return;
-    const std::vector<SortKey> stored_keys = list_stored_order(index);
-    size_t position = 0;
-    bool is_backward = false;
-    method.is_ordered = absl::c_all_of(order_.keys, [&](const SortKey& key) {
-      // With a primary key, the stored keys identify a row.
-      if (position == stored_keys.size() && !table_.primary_key.empty()) return true;
-      if (has_one_value(*key.expression)) return true;
-      if (position == stored_keys.size()) return false;
-      const SortKey& stored = stored_keys[position];
-      if (position++ == 0) is_backward = key.is_descending != stored.is_descending;
-      return are_expressions_equal(*key.expression, *stored.expression) &&
-             is_backward == (key.is_descending != stored.is_descending) &&
-             (is_backward == (key.is_nulls_first != stored.is_nulls_first) ||
-              !can_be_null(*key.expression));
-    });
-    // Without a limit, a forward scan and a sort are faster than a backward scan.
-    if (is_backward && !order_.has_limit) method.is_ordered = false;
-    method.is_backward = method.is_ordered && is_backward;
-    method.cost *= !method.is_ordered ? kSortCost : order_.has_limit ? kLimitFraction : 1;
-  }
-  const ScanNode& scan_;
-  const RelationDescriptor& table_;
-  const OrderRequest& order_;
-};
+// The rows that pass a filter are rarely spread evenly over the order.
+constexpr double kOneShardLimitFactor = 2;
+// Each worker event loop finds its own first rows, and replaces some of them with later shards'.
+constexpr double kSeveralShardLimitFactor = 20;
+constexpr double kMaxLookupFraction = 0.99;
 
 }  // namespace
 
-bool choose_scan_method(ScanNode& scan, const IndexList& indexes, const OrderRequest& order,
-                        bool can_select_shards) {
-  const RelationDescriptor& table = *scan.relation;
-  can_select_shards &= table.is_hash_distributed() &&
-                       !is_equality(find_restriction(scan, table.placement.distribution_column));
-  const auto selects_shards = [&](const ScanMethod& method) {
-    return can_select_shards && method.has_all_key_values && method.access->index.is_global;
-  };
-  const MethodChooser chooser(scan, order);
-  ScanMethod best{.cost = order.keys.empty() ? 1 : kSortCost};
-  for (const BoundIndex& index : indexes) {
-    if (index.descriptor.state != IndexState::kValid ||
-        !implies_predicate(scan.filter, index.predicate)) {
-      continue;
-    }
-    ScanMethod method = chooser.evaluate_index(index);
-    if (selects_shards(method)) method.cost *= kValueSelectivity;
-    if (method.cost < best.cost || index.is_primary_key()) best = std::move(method);
+ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, ExpressionPtr filter,
+                         const OrderRequest& order, bool can_select_shards,
+                         const Estimator& estimator)
+    : table_(std::move(table)),
+      filter_(std::move(filter)),
+      order_(order),
+      can_select_shards_(can_select_shards),
+      estimator_(estimator),
+      rows_(assume_table_rows(*table_)) {
+  if (table_->is_hash_distributed()) {
+    const uint32_t index = table_->placement.distribution_column;
+    distribution_key_ = make_key(*make_column(index, table_->columns[index].type));
   }
-  if (!best.access) return false;
-  if (selects_shards(best)) {
-    scan.shard_lookup = best.access;
+  if (table_->primary_key.empty()) methods_.emplace_back();
+  for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
+    if (index.descriptor.state != IndexState::kValid ||
+        !implies_predicate(filter_, index.predicate))
+      continue;
+    const ScanDirection direction = find_scan_direction(*table_, index, filter_, order.keys);
+    Method& method = methods_.emplace_back();
+    for (const ExpressionPtr& key : index.keys) method.keys.push_back(make_key(*key));
+    // Without a limit, a forward scan and a sort are faster than a backward scan.
+    method.is_backward = direction == ScanDirection::kBackward && order.row_limit;
+    method.is_ordered = direction == ScanDirection::kForward || method.is_backward;
+    method.index = std::move(index);
+  }
+  estimate_keys();
+}
+
+ScanMethods::Key ScanMethods::make_key(const Expression& expression) const {
+  Key key{.restriction = derive_restriction(filter_, expression)};
+  if (expression.kind == ExpressionKind::kColumn) key.column_index = expression.index;
+  key.range_count = estimator_.count_key_ranges(key.restriction);
+  return key;
+}
+
+void ScanMethods::estimate_keys() {
+  const auto estimate_key = [&](Key& key, TypeId type) {
+    if (!is_restricted(key.restriction)) return;
+    const ColumnEstimate column = key.column_index ? rows_.columns[*key.column_index]
+                                                   : ColumnEstimate{nullptr, rows_.row_count};
+    key.fraction = estimator_.estimate_key_ranges(key.restriction, type, column);
+  };
+  if (const auto index = distribution_key_.column_index)
+    estimate_key(distribution_key_, table_->columns[*index].type.id);
+  for (Method& method : methods_) {
+    if (!method.index) continue;
+    for (size_t position = 0; position < method.keys.size(); ++position)
+      estimate_key(method.keys[position], method.index->keys[position]->type.id);
+    if (!method.index->predicate) continue;
+    method.predicate_fraction =
+        match_count_ ? estimator_.estimate_selectivity(method.index->predicate, rows_)
+                     : kPredicateFraction;
+  }
+}
+
+void ScanMethods::use_statistics() {
+  rows_ = estimator_.estimate_table(table_);
+  match_count_ = std::max(1.0, rows_.row_count * estimator_.estimate_selectivity(filter_, rows_));
+  estimate_keys();
+}
+
+bool ScanMethods::has_choice() const {
+  const auto is_secondary = [](const Method& method) {
+    return method.index && !method.index->is_primary_key();
+  };
+  if (!filter_ || absl::c_none_of(methods_, is_secondary) || selects_one_row(*table_, filter_))
+    return false;
+  return absl::c_any_of(methods_, [&](const Method& method) {
+    if (!is_secondary(method)) return false;
+    if (method.is_ordered && !is_equality(&distribution_key_.restriction)) return true;
+    for (const Key& key : method.keys) {
+      if (!is_restricted(key.restriction)) break;
+      if (!key.column_index || key.column_index != distribution_key_.column_index) return true;
+    }
+    return false;
+  });
+}
+
+ScanMethods::Key ScanMethods::add_lookup(const Key& key,
+                                         std::span<const LookupKey> lookup_keys) const {
+  const auto lookup = std::ranges::find(lookup_keys, key.column_index, &LookupKey::column_index);
+  if (lookup == lookup_keys.end() || is_equality(&key.restriction)) return key;
+  const double distinct_count = rows_.columns[lookup->column_index].distinct_count;
+  return {.restriction = {.subquery_index = 0},
+          .column_index = key.column_index,
+          .fraction = std::min(key.fraction, lookup->value_count / distinct_count),
+          .range_count = lookup->value_count};
+}
+
+ScanMethods::Cost ScanMethods::estimate_method(const Method& method,
+                                               std::span<const LookupKey> keys) const {
+  const double total_shard_count = table_->is_hash_distributed() ? estimator_.get_shard_count() : 1;
+  const Key distribution_key = add_lookup(distribution_key_, keys);
+  const bool is_routed = is_equality(&distribution_key.restriction);
+  double shard_count =
+      std::min(total_shard_count, is_routed ? distribution_key.range_count : total_shard_count);
+  double row_count = rows_.row_count * method.predicate_fraction;
+  double range_count = 1;
+  size_t value_key_count = 0;
+  bool has_routed_ranges = false;
+  bool has_key_set = false;
+  for (const Key& filter_key : method.keys) {
+    const Key key = add_lookup(filter_key, keys);
+    if (!is_restricted(key.restriction)) break;
+    row_count *= key.fraction;
+    range_count *= key.range_count;
+    if (is_equality(&key.restriction)) {
+      ++value_key_count;
+      has_key_set |= is_key_set(key.restriction);
+      has_routed_ranges |= is_routed && key.column_index == distribution_key.column_index;
+    } else if (!key.restriction.is_null) {
+      break;
+    }
+  }
+  const double shard_fraction =
+      is_routed ? std::max(distribution_key.fraction, shard_count / total_shard_count) : 1;
+  if (!has_routed_ranges) row_count *= shard_fraction;
+  const bool has_all_values = method.index && value_key_count == method.keys.size();
+  if (has_all_values && method.index->descriptor.is_unique)
+    row_count = std::min(row_count, range_count);
+
+  Cost cost{.selects_shards = can_select_shards_ && table_->is_hash_distributed() && !is_routed &&
+                              has_all_values && method.index->is_global};
+  double seek_count = has_routed_ranges ? range_count : range_count * shard_count;
+  if (cost.selects_shards) {
+    shard_count = std::min(shard_count, row_count);
+    seek_count = range_count + std::min(seek_count, row_count);
+  }
+  if (method.is_ordered && order_.row_limit) {
+    const double factor = shard_count > 1 ? kSeveralShardLimitFactor : kOneShardLimitFactor;
+    row_count *=
+        match_count_ ? std::min(1.0, *order_.row_limit * factor / *match_count_) : kLimitFraction;
+  }
+  const bool is_secondary = method.index && !method.index->is_primary_key();
+  const double row_cost = (is_secondary ? kIndexedRowCost : 1) +
+                          (order_.keys.empty() || method.is_ordered ? 0 : kSortedRowCost);
+  // Between many ranges, a scan passes the entries instead of seeking.
+  const double range_cost =
+      std::min(seek_count * kSeekCost,
+               shard_count * kSeekCost + rows_.row_count * shard_fraction * kSkippedEntryCost);
+  cost.total = shard_count * kShardCost + range_cost + row_count * row_cost;
+  // A join stops its lookups once they cost more than a scan, so they are always the better start.
+  if (has_key_set) {
+    cost.total = std::min(cost.total, total_shard_count * (kShardCost + kSeekCost) +
+                                          rows_.row_count * kMaxLookupFraction);
+  }
+  return cost;
+}
+
+double ScanMethods::estimate_cost(std::span<const LookupKey> keys) const {
+  double cost = std::numeric_limits<double>::max();
+  for (const Method& method : methods_) cost = std::min(cost, estimate_method(method, keys).total);
+  return cost;
+}
+
+bool ScanMethods::apply_best_method(ScanNode& scan) {
+  Method& best = *std::ranges::min_element(
+      methods_, {}, [&](const Method& method) { return estimate_method(method, {}).total; });
+  if (!best.index) return false;
+  const bool selects_shards = estimate_method(best, {}).selects_shards;
+  IndexAccess access{.index = std::move(*best.index)};
+  for (Key& key : best.keys) {
+    ColumnRestriction& restriction = key.restriction;
+    const bool allows_next_key = is_equality(&restriction) || restriction.is_null;
+    // An ordered scan must not start with many NULLs.
+    if (is_restricted(restriction) || (restriction.is_not_null && !order_.keys.empty()))
+      access.restrictions.push_back(std::move(restriction));
+    if (!allows_next_key) break;
+  }
+  if (selects_shards) {
+    scan.shard_lookup = access;
     scan.input_use = ScanNode::InputUse::kRangeNumbers;
   }
-  if (!best.access->index.is_primary_key()) scan.index = std::move(best.access);
+  if (!access.index.is_primary_key()) scan.index = std::move(access);
   scan.is_ordered = best.is_ordered;
   scan.is_backward = best.is_backward;
   return best.is_ordered;

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
-#include "sql/plan/plan.h"
+#include "sql/planner/estimator.h"
 
 namespace tessera {
 
@@ -10,13 +11,70 @@ namespace tessera {
 struct OrderRequest {
   // Over the table's columns.
   std::span<const SortKey> keys;
-  // Only the first rows in that order are used.
-  bool has_limit = false;
+  // If set, only this many rows in that order are expected to be used.
+  std::optional<double> row_limit = std::nullopt;
 };
 
-// Sets the index and the direction of `scan`. Returns whether its rows then have the requested
-// order within each shard. `can_select_shards` tells that the scan selects its fragment's shards.
-bool choose_scan_method(ScanNode& scan, const IndexList& indexes, const OrderRequest& order,
-                        bool can_select_shards);
+// A column for which a join would give the scan `value_count` values.
+struct LookupKey {
+  uint32_t column_index = 0;
+  double value_count = 1;
+};
+
+// The ways to find the rows of a table that pass a filter, and their costs.
+class ScanMethods {
+ public:
+  // `filter` can be null. `can_select_shards` tells that the scan selects its fragment's shards.
+  // The arguments must outlive this object.
+  ScanMethods(std::shared_ptr<const RelationDescriptor> table, ExpressionPtr filter,
+              const OrderRequest& order, bool can_select_shards, const Estimator& estimator);
+
+  // Returns the cost of the best method if the filter also had `keys`.
+  [[nodiscard]] double estimate_cost(std::span<const LookupKey> keys = {}) const;
+  // Sets the index and the direction of `scan`. Returns whether its rows then have the requested
+  // order within each shard.
+  bool apply_best_method(ScanNode& scan);
+  // Without this call, the costs are from assumptions.
+  void use_statistics();
+  // Whether the best method can depend on the statistics.
+  [[nodiscard]] bool has_choice() const;
+
+ private:
+  // What the filter implies about one key of an index.
+  struct Key {
+    ColumnRestriction restriction;
+    std::optional<uint32_t> column_index;
+    double fraction = 1;
+    double range_count = 1;
+  };
+  struct Method {
+    // Empty for a table without a primary key.
+    std::optional<BoundIndex> index;
+    std::vector<Key> keys{};
+    double predicate_fraction = 1;
+    bool is_ordered = false;
+    bool is_backward = false;
+  };
+  struct Cost {
+    double total = 0;
+    bool selects_shards = false;
+  };
+
+  [[nodiscard]] Key make_key(const Expression& expression) const;
+  void estimate_keys();
+  [[nodiscard]] Key add_lookup(const Key& key, std::span<const LookupKey> lookup_keys) const;
+  [[nodiscard]] Cost estimate_method(const Method& method, std::span<const LookupKey> keys) const;
+
+  std::shared_ptr<const RelationDescriptor> table_;
+  ExpressionPtr filter_;
+  OrderRequest order_;
+  bool can_select_shards_;
+  const Estimator& estimator_;
+  RowEstimate rows_;
+  // The rows that pass the filter. Empty without statistics.
+  std::optional<double> match_count_;
+  Key distribution_key_;
+  std::vector<Method> methods_;
+};
 
 }  // namespace tessera

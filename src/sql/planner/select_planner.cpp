@@ -149,7 +149,7 @@ class SelectPlanner {
       return pipeline;
     }
     if (is_join || has_subquery_test(select.where, context))
-      return plan_query_joins(select, context, source_demand);
+      return plan_query_joins(select, list_source_uses(select), context, demand);
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = std::move(select.where);
       select.where = split_coordinator_conjuncts(filter);

@@ -51,8 +51,9 @@ class PagedReadOperator final : public Operator {
   };
 
   void start_page(size_t max_row_count) {
-    page_limit_ = page_limit_ ? *page_limit_ * kGrowthFactor
-                              : std::max<size_t>(2 * max_row_count, read_.min_row_count);
+    page_limit_ = page_limit_
+                      ? *page_limit_ * kGrowthFactor
+                      : std::max<size_t>(max_row_count + max_row_count / 4, read_.min_row_count);
     if (*page_limit_ > kMaxPageLimit ||
         memory_.get_byte_count() * kGrowthFactor > context_.work_memory / 4) {
       page_limit_.reset();
@@ -104,7 +105,9 @@ class ForEachChunkOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (!body_) {
       co_await context_.yield_if_needed();
-      chunk_row_count_ = std::max({chunk_row_count_ * kGrowthFactor, max_row_count, kMinRowCount});
+      chunk_row_count_ =
+          std::max({chunk_row_count_ * kGrowthFactor, max_row_count,
+                    size_t{std::get<ForEachChunkNode>(node_.operation).min_row_count}});
       chunk_.clear_rows();
       co_await chunk_.buffer_rows(chunk_row_count_, /*obeys_budget=*/true);
       chunk_row_count_ = chunk_.get_row_count();
@@ -116,7 +119,6 @@ class ForEachChunkOperator final : public Operator {
 
  private:
   static constexpr size_t kGrowthFactor = 4;
-  static constexpr size_t kMinRowCount = 16;
 
   OperatorPtr create_body() {
     const uint32_t index = std::get<ForEachChunkNode>(node_.operation).work_table_index;

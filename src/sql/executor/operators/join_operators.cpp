@@ -88,7 +88,7 @@ class RowPairing {
   size_t batch_byte_count_ = 0;
 };
 
-// Plans have no row estimates, so the join chooses its method from the rows that it has read. It
+// Estimates can be far off, so the join chooses its method from the rows that it has read. It
 // runs in passes, each of which indexes buffered rows of one input and streams the other:
 //
 // - A chunk of left rows is joined with the right input restricted to the chunk's keys. That is the

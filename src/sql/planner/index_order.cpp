@@ -1,0 +1,64 @@
+#include "sql/planner/index_order.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/planner/restrictions.h"
+
+namespace tessera {
+namespace {
+
+// Whether all rows that pass `filter` have the same value of `expression`.
+bool has_one_value(const ExpressionPtr& filter, const Expression& expression) {
+  const ColumnRestriction restriction = derive_restriction(filter, expression);
+  return restriction.equal_values.size() == 1 || restriction.is_null;
+}
+
+bool can_be_null(const RelationDescriptor& table, const ExpressionPtr& filter,
+                 const Expression& expression) {
+  return (expression.kind != ExpressionKind::kColumn ||
+          !table.columns[expression.index].is_not_null) &&
+         !derive_restriction(filter, expression).is_not_null;
+}
+
+// Returns the order of the entries of `index`, without the keys that have one value.
+std::vector<SortKey> list_stored_order(const RelationDescriptor& table, const BoundIndex& index,
+                                       const ExpressionPtr& filter) {
+  std::vector<SortKey> keys;
+  for (size_t position = 0; position < index.keys.size(); ++position) {
+    const IndexKey& key = index.descriptor.keys[position];
+    keys.push_back({index.keys[position], key.is_descending, key.has_nulls_first});
+  }
+  for (const uint32_t column : table.primary_key) {
+    const auto is_key = [&](const IndexKey& key) { return key.column == column; };
+    if (absl::c_any_of(index.descriptor.keys, is_key)) continue;
+    keys.push_back({.expression = make_column(column, table.columns[column].type)});
+  }
+  std::erase_if(keys, [&](const SortKey& key) { return has_one_value(filter, *key.expression); });
+  return keys;
+}
+
+}  // namespace
+
+ScanDirection find_scan_direction(const RelationDescriptor& table, const BoundIndex& index,
+                                  const ExpressionPtr& filter, std::span<const SortKey> keys) {
+  if (keys.empty()) return ScanDirection::kNone;
+  const std::vector<SortKey> stored_keys = list_stored_order(table, index, filter);
+  size_t position = 0;
+  bool is_backward = false;
+  const bool is_ordered = absl::c_all_of(keys, [&](const SortKey& key) {
+    // With a primary key, the stored keys identify a row.
+    if (position == stored_keys.size() && !table.primary_key.empty()) return true;
+    if (has_one_value(filter, *key.expression)) return true;
+    if (position == stored_keys.size()) return false;
+    const SortKey& stored = stored_keys[position];
+    if (position++ == 0) is_backward = key.is_descending != stored.is_descending;
+    return are_expressions_equal(*key.expression, *stored.expression) &&
+           is_backward == (key.is_descending != stored.is_descending) &&
+           (is_backward == (key.is_nulls_first != stored.is_nulls_first) ||
+            !can_be_null(table, filter, *key.expression));
+  });
+  if (!is_ordered) return ScanDirection::kNone;
+  return is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
+}
+
+}  // namespace tessera
