@@ -24,6 +24,8 @@ constexpr size_t kPathCount = 128;
 constexpr size_t kMaxPathLength = 40;
 constexpr size_t kProbeRowCount = 32;
 constexpr size_t kMaxValueMemorySize = 160;
+constexpr Duration kMaxCommitWait = 5s;
+constexpr Duration kCommitPollInterval = 2ms;
 
 // Returns a key that is about midway between `low` and the greater `high`.
 std::string find_middle_key(std::string_view low, std::string_view high) {
@@ -46,7 +48,8 @@ std::string find_middle_key(std::string_view low, std::string_view high) {
 class TableSampler {
  public:
   TableSampler(EventLoop& loop, ShardSet& shards, const proto::TableSampleRequest& request)
-      : shards_(shards),
+      : loop_(loop),
+        shards_(shards),
         store_(shards.get_environment().store),
         request_(request),
         time_slice_(loop, TimeSlice::Mode::kLong) {}
@@ -55,7 +58,9 @@ class TableSampler {
     proto::TableSampleResponse response;
     for (const ShardId shard_id : request_.shard_ids()) {
       if (row_count_ >= kEnoughRowCount) break;
-      if (!shards_.find_primary(shard_id)) continue;
+      const auto primary = shards_.find_primary(shard_id);
+      if (!primary) continue;
+      co_await wait_for_earlier_commits(*primary);
       table_ = {.relation_id = request_.relation_id(), .shard_id = shard_id};
       co_await sample_shard();
       response.set_shard_count(response.shard_count() + 1);
@@ -78,6 +83,20 @@ class TableSampler {
     std::string stored_row{};
     std::vector<int> long_columns{};
   };
+
+  // A load that has just been acknowledged can still be prepared, or be in a spill.
+  Task<> wait_for_earlier_commits(ShardParticipant& primary) {
+    const KeyRange all_keys;
+    while (loop_.get_time() < commit_deadline_ && !primary.is_stopped() &&
+           !primary
+                .find_undecided_writers(request_.relation_id(), {&all_keys, 1}, start_timestamp_,
+                                        /*includes_increments=*/false)
+                .empty()) {
+      co_await loop_.sleep_for(kCommitPollInterval);
+    }
+    if (!primary.is_stopped())
+      co_await primary.get_spill_merger().merge_range(request_.relation_id(), all_keys);
+  }
 
   Task<> sample_shard() {
     KeyRange range;
@@ -145,10 +164,13 @@ class TableSampler {
     std::ranges::push_heap(rows_, {}, &SampledRow::rank);
   }
 
+  EventLoop& loop_;
   ShardSet& shards_;
   MvccStore& store_;
   const proto::TableSampleRequest& request_;
   TimeSlice time_slice_;
+  const Timestamp start_timestamp_ = shards_.get_environment().clock.generate_timestamp();
+  const TimePoint commit_deadline_ = loop_.get_time() + kMaxCommitWait;
   // The same rows give the same sample, and so the same plans.
   std::mt19937_64 random_{request_.relation_id()};
   TableShard table_;

@@ -44,7 +44,7 @@ def check_indexes(connection: psycopg.Connection) -> int:
          "Index Scan using", "global"),
         ("(weight) WITH (global = true)", "UPDATE parcels SET label = '' WHERE weight = 1",
          "global index tested", "Seq Scan"),
-        ("(weight) WITH (global = true)", "SELECT * FROM parcels WHERE weight > 1",
+        ("(weight) WITH (global = true)", "SELECT * FROM parcels WHERE weight > 95",
          "Index Scan using", "global"),
         ("(lower(label))", "SELECT * FROM parcels WHERE lower(label) LIKE 'l1%' FOR UPDATE",
          "Index Scan using", "Seq Scan"),

@@ -143,8 +143,11 @@ def test_side_effects_beside_an_oversized_broadcast_happen_once(cluster):
         SELECT create_distributed_table('orders', 'id');
         CREATE TABLE codes (code text);
         SELECT create_reference_table('codes');
-        INSERT INTO codes SELECT repeat('x', 1000) FROM generate_series(1, 2000);
+        INSERT INTO orders SELECT n, 'x' FROM generate_series(1, 5000) AS n;
+        INSERT INTO codes SELECT repeat('x', 20000) FROM generate_series(1, 100);
         CREATE TABLE reports (id int)""")
+    # Statistics do not tell how long the long values are.
+    session.run_query("ANALYZE orders, codes")
     join = "SELECT count(*) FROM orders JOIN codes USING (code)"
     assert "Broadcast" in str(session.run_query(f"EXPLAIN {join}"))
     for columns in (f"(TABLE added), ({join})", f"({join}), (TABLE added)"):

@@ -64,6 +64,8 @@ CURSOR_QUERIES = [
     "SELECT id, nextval('task_numbers'), pg_try_advisory_xact_lock(77, id) FROM {0} WHERE id > 4",
     "SELECT t.id FROM {0} LEFT JOIN notes ON task_id = t.id",
 ]
+ADVISORY_LOCK_QUERY = """
+SELECT objid::int FROM pg_locks WHERE locktype = 'advisory' AND classid = 77 ORDER BY 1"""
 # A session that runs the statements, and one that observes their effects.
 Sessions = tuple[Cursor, Cursor]
 
@@ -116,10 +118,7 @@ def observe_effects(sessions: Sessions, statements: list[str]) -> list[Any]:
         rows = fetch_rows(session, statement)
         free_rows = fetch_rows(observer, "SELECT id FROM tasks FOR UPDATE SKIP LOCKED")
         if "advisory" in statements[0]:
-            effects.append(fetch_rows(
-                observer,
-                "SELECT n FROM generate_series(1, 20) n WHERE NOT pg_try_advisory_xact_lock(77, n)",
-            ))
+            effects.append(fetch_rows(observer, ADVISORY_LOCK_QUERY))
         effects.append((rows, sorted(set(range(1, 301)) - {row[0] for row in free_rows})))
     session.execute("ROLLBACK")
     return effects + fetch_rows(session, "SELECT currval('task_numbers')")

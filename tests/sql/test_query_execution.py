@@ -56,7 +56,8 @@ def test_lookups_stop_if_both_inputs_are_large(connection: Connection, kind: str
         CREATE TEMPORARY TABLE parents (id int PRIMARY KEY);
         INSERT INTO parents SELECT 2 * n FROM generate_series(1, 100000) n;
         SET work_mem = '1MB'""")
-    query = f"""SELECT count(*), sum(id) FROM generate_series(1, 200000) n
+    # The subquery makes the planner expect few rows.
+    query = f"""SELECT count(*), sum(id) FROM generate_series(1, (SELECT 200000)) n
                 {kind} JOIN parents ON id = n"""
     row_count = 200_000 if kind == "LEFT" else 100_000
     assert connection.execute(query).fetchall() == [(row_count, 100_000 * 100_001)]

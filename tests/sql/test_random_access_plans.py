@@ -16,7 +16,7 @@ from query_generator import Statement
 from seeds import list_seeds
 from test_random_queries import Cursor, compare_statement, open_cursor
 
-SEEDS = list_seeds(150)
+SEEDS = list_seeds(280)
 SCHEMA = """
 DROP TABLE IF EXISTS buyers, purchases, goods;
 CREATE TABLE buyers (id int PRIMARY KEY, region int, name varchar(10));
@@ -198,11 +198,90 @@ class PlanQueryGenerator:
             )
         return Statement(text)
 
+    def generate_keyset_page(self) -> Statement:
+        day, other_day = (self.generate_integer(59, null_probability=0.05) for _ in range(2))
+        operator = self.choose_text("<", ">")
+        first = self.choose_text(f"day {operator} {day}", f"day {operator}= {day}")
+        second = self.choose_text(
+            f"day = {day} AND id {operator} 700", f"day = {other_day}", "day IS NULL",
+            f"day {operator} {other_day} AND amount > 50", f"day BETWEEN 5 AND {other_day}",
+        )
+        direction = self.generate_direction()
+        return Statement(
+            f"SELECT * FROM purchases WHERE ({first} OR {second})"
+            f"{self.choose_text('', ' AND day > 20', ' AND day < 30')}"
+            f" ORDER BY day{direction}, id{direction} {self.generate_limit()}",
+            is_ordered=True,
+        )
+
+    def generate_grouped_page(self) -> Statement:
+        joins = self.choose_text("LEFT", "LEFT", "INNER") + " JOIN purchases p ON b.id = buyer_id"
+        joins += self.choose_text("", " AND p.day < 3", " LEFT JOIN goods g ON g.id = p.good_id")
+        order = self.choose_text("", f"b.region{self.generate_direction()}, ", "2 DESC, ")
+        condition = self.choose_text(self.generate_buyer_filter(), "p.amount IS DISTINCT FROM 7")
+        grouping = self.choose_text("", "", ", p.day % 2", " HAVING count(p.id) > 6")
+        return Statement(
+            f"SELECT b.name, count(p.id), b.id FROM buyers b {joins} WHERE {condition}"
+            f" GROUP BY b.id{grouping} ORDER BY {order}b.id DESC{', 2' * ('%' in grouping)}"
+            f" {self.generate_limit()}",
+            is_ordered=True,
+        )
+
+    def generate_extreme_values(self) -> Statement:
+        calls = [
+            f"{self.choose_text('min', 'max')}({self.choose_text('id', 'day', 'code', 'buyer_id')})"
+            for _ in range(self.random.randint(2, 4))
+        ]
+        ending = self.choose_text("", "", "HAVING max(day) > 58", "HAVING min(id) > 1", "OFFSET 1")
+        return Statement(f"SELECT {', '.join(calls)} FROM purchases {ending}")
+
+    def generate_reordered_join(self) -> Statement:
+        """The filters decide between the join orders, broadcasts and semi-joins that come first."""
+        tables = ["buyers b", "purchases p", "goods g"]
+        conditions = [
+            "b.id = p.buyer_id", self.choose_text("g.id = p.good_id", "g.price = p.amount"),
+            self.generate_buyer_filter(), self.generate_filter(),
+            self.choose_text("true", "g.id = 7", "g.price > 3"),
+        ]
+        if self.random.random() < 0.5:
+            tables.append(self.choose_text(
+                "purchases q", "(SELECT buyer_id, max(id) AS id FROM purchases GROUP BY 1) q",
+                "(purchases q LEFT JOIN goods h ON h.id = q.good_id AND h.price > 2)",
+            ))
+            conditions += ["q.buyer_id = b.id", self.choose_text("true", "q.id < 90")]
+        correlation = self.choose_text(
+            "s.buyer_id = b.id", "s.day = b.region", "s.day = p.day AND s.buyer_id = b.id",
+            "s.good_id = g.id + 1", "s.buyer_id = b.id AND s.amount > p.amount",
+        )
+        selection = self.choose_text("s.id < 9", "s.day = 4", "s.code = 'c20'", "s.amount > 98")
+        conditions.append(self.choose_text(
+            "true", f"NOT EXISTS (SELECT FROM purchases s WHERE {correlation} AND {selection})",
+            f"EXISTS (SELECT FROM purchases s WHERE {correlation} AND {selection})",
+            f"EXISTS (SELECT FROM purchases s JOIN goods t ON t.id = s.good_id"
+            f" WHERE {correlation} AND {selection})",
+        ))
+        self.random.shuffle(tables)
+        source = f"FROM {', '.join(tables)} WHERE {' AND '.join(conditions)}"
+        return Statement(self.choose_text(
+            f"SELECT p.id, b.name {source}", f"SELECT g.price, count(*) {source} GROUP BY 1",
+        ))
+
+    def generate_key_list_lookup(self) -> Statement:
+        column, step = self.choose_text("buyer_id", "day"), self.random.choice([1, 2, 7, 29])
+        first = self.random.randint(0, 30)
+        values = [first + step * index for index in range(self.random.randint(8, 12))]
+        codes = ", ".join(f"'c{value}'" for value in values)
+        return Statement("SELECT * FROM purchases WHERE " + self.choose_text(
+            f"{column} IN {tuple(values)}", f"code IN ({codes})"
+        ))
+
     def generate_statement(self) -> Statement:
         generators: list[Callable[[], Statement]] = [
             self.generate_disjunction_statement, self.generate_list_statement,
             self.generate_ordered_join, self.generate_ordered_join, self.generate_locking_query,
-            self.generate_correlated_query, self.generate_lateral_join,
+            self.generate_correlated_query, self.generate_lateral_join, self.generate_keyset_page,
+            self.generate_grouped_page, self.generate_extreme_values, self.generate_reordered_join,
+            self.generate_reordered_join, self.generate_key_list_lookup,
         ]
         return self.random.choice(generators)()
 
@@ -223,6 +302,7 @@ def cursors(
             else:
                 cursor.execute("SELECT create_distributed_table(%s, %s)", [table, column])
         cursor.execute(ROWS)
+        cursor.execute("ANALYZE buyers, purchases, goods")
         yield oracle, cursor
         for server in (oracle, cursor):
             server.execute("DROP TABLE buyers, purchases, goods")

@@ -83,10 +83,7 @@ void split_disjunction(BoundSelect& select) {
   const RelationDescriptor& table = *source->relation;
   ExpressionList filters = split_filter(table, select.where);
   if (filters.empty()) return;
-  ExpressionList columns;
-  for (const auto& column : table.columns)
-    columns.push_back(make_column(columns.size(), column.type));
-  absl::c_copy(make_row_identity(table, 0), std::back_inserter(columns));
+  const ExpressionList columns = list_scan_columns(table);
   auto operation = std::make_unique<BoundSetOperation>();
   for (ExpressionPtr& filter : filters) {
     operation->operands.emplace_back(project_source(*source, columns)).where = std::move(filter);

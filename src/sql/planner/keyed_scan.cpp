@@ -20,6 +20,14 @@ ExpressionList make_row_identity(const RelationDescriptor& relation, uint32_t fi
   return {make_column(shard_column, TypeId::kInt4), make_column(shard_column + 1, TypeId::kBytea)};
 }
 
+ExpressionList list_scan_columns(const RelationDescriptor& relation) {
+  ExpressionList columns;
+  for (const auto& column : relation.columns)
+    columns.push_back(make_column(columns.size(), column.type));
+  absl::c_copy(make_row_identity(relation, 0), std::back_inserter(columns));
+  return columns;
+}
+
 KeyedScanBuilder::KeyedScanBuilder(std::shared_ptr<const RelationDescriptor> relation,
                                    uint32_t first_column, const ExpressionPtr& where,
                                    PlanningContext& context)

@@ -49,5 +49,7 @@ class KeyedScanBuilder {
 
 // Returns the shard and key columns of the table at `first_column`.
 ExpressionList make_row_identity(const RelationDescriptor& relation, uint32_t first_column);
+// Returns all columns of a Scan of `relation`.
+ExpressionList list_scan_columns(const RelationDescriptor& relation);
 
 }  // namespace tessera

@@ -82,10 +82,39 @@ class RestrictionBuilder {
     ExpressionList values;
     for (const ExpressionPtr& branch : branches) {
       ExpressionList branch_values = derive_restriction(*branch).equal_values;
-      if (branch_values.empty()) return;
+      if (branch_values.empty()) return add_common_bound(branches, restriction);
       absl::c_move(branch_values, std::back_inserter(values));
     }
     add_equal_values(std::move(values), restriction);
+  }
+
+  // For keyset pagination, such as a > 5 OR (a = 5 AND b > 7). Branches that are closed ranges are
+  // left to split_disjunction.
+  void add_common_bound(const ExpressionList& branches, ColumnRestriction& restriction) const {
+    constexpr size_t kMaxBranchCount = 8;
+    if (branches.size() > kMaxBranchCount) return;
+    ExpressionList lower_bounds;
+    ExpressionList upper_bounds;
+    for (const ExpressionPtr& branch : branches) {
+      // Nested disjunctions would be derived twice at each level.
+      if (branch->height > kMaxBranchCount) return;
+      const ColumnRestriction part = derive_restriction(*branch);
+      const bool has_value = part.equal_values.size() == 1;
+      lower_bounds.push_back(has_value ? part.equal_values[0] : part.lower_bound);
+      upper_bounds.push_back(has_value ? part.equal_values[0] : part.upper_bound);
+    }
+    const auto are_comparable = [](const ExpressionList& bounds) {
+      return absl::c_all_of(bounds, [&](const ExpressionPtr& bound) {
+        return bound && bound->type.id == bounds[0]->type.id;
+      });
+    };
+    const bool is_lower = are_comparable(lower_bounds);
+    ExpressionPtr& bound = is_lower ? restriction.lower_bound : restriction.upper_bound;
+    if (bound || is_lower == are_comparable(upper_bounds)) return;
+    const ExpressionList& bounds = is_lower ? lower_bounds : upper_bounds;
+    bound = make_expression(is_lower ? ExpressionKind::kLeast : ExpressionKind::kGreatest,
+                            bounds[0]->type.id, bounds);
+    restriction.is_not_null = true;
   }
 
   void add_comparison(const Expression& operand, ComparisonKind comparison,

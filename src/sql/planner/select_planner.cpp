@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/planner/aggregate_rewrites.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_locking.h"
@@ -455,6 +456,8 @@ class SelectPlanner {
 
 Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
+  limit_grouped_table(select);
+  split_extreme_values(select);
   join_lookup_subqueries(select, context);
   split_disjunction(select);
   return SelectPlanner(select, context, demand).plan_clauses();

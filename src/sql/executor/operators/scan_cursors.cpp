@@ -6,15 +6,14 @@
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operators/backward_cursor.h"
+#include "sql/executor/operators/skipping_cursor.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
 
 namespace tessera {
 namespace {
 
-// A scan reads about this many rows in the time that it takes to find no entry in a key range.
-constexpr size_t kScannedRowsPerRange = 4;
-constexpr size_t kMinRangeCountForTableScan = 8;
+constexpr size_t kMinSkippingRangeCount = 8;
 constexpr size_t kMaxSmallShardSize = size_t{4} << 20;
 constexpr uint64_t kMaxTrackedKeyCount = 16384;
 // An index scan first tries to read the table instead after this many batches without an entry. One
@@ -171,34 +170,6 @@ class IndexCursor final : public RowCursor {
 
 }  // namespace
 
-// Each shard must look up all keys of a long list or of a join, of which it has few. Reading all
-// rows of a small shard is faster, and its size is found by trying.
-class ScanCursors::SmallShardCursor final : public RowCursor {
- public:
-  SmallShardCursor(ScanCursors& owner, size_t shard_index)
-      : owner_(owner), shard_index_(shard_index) {}
-
-  Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override {
-    if (!index_cursor_) {
-      ShardAccess& access = *owner_.context_.access;
-      const size_t row_count = owner_.key_ranges_.get_ranges().size() * kScannedRowsPerRange;
-      if (co_await read_small_shard(access, access.get_shards()[shard_index_],
-                                    owner_.scan_.relation->id, row_count, rows)) {
-        co_return false;
-      }
-      owner_.has_small_shards_ = false;
-      rows.clear_rows();
-      index_cursor_ = owner_.open_range_cursor(shard_index_);
-    }
-    co_return index_cursor_&& co_await index_cursor_->read_rows(max_row_count, rows);
-  }
-
- private:
-  ScanCursors& owner_;
-  size_t shard_index_;
-  std::unique_ptr<RowCursor> index_cursor_;
-};
-
 ScanCursors::ScanCursors(const ScanNode& scan, ExecutionContext& context)
     : scan_(scan),
       context_(context),
@@ -209,11 +180,17 @@ ScanCursors::ScanCursors(const ScanNode& scan, ExecutionContext& context)
       first_keys_(ScanOrder{scan.is_backward}) {}
 
 std::unique_ptr<RowCursor> ScanCursors::open_shard_cursor(size_t shard_index) {
-  if (reads_index_ && has_small_shards_ && !scan_.is_ordered &&
-      scan_.input_use == ScanNode::InputUse::kNone && context_.access->get_shards().size() > 1 &&
-      !key_ranges_.has_range_shards() &&
-      key_ranges_.get_ranges().size() >= kMinRangeCountForTableScan) {
-    return std::make_unique<SmallShardCursor>(*this, shard_index);
+  const std::span<const KeyRange> ranges = key_ranges_.get_ranges();
+  ShardAccess& access = *context_.access;
+  if (reads_index_ && is_skipping_worthwhile_ && !scan_.is_ordered &&
+      scan_.input_use == ScanNode::InputUse::kNone && access.get_shards().size() > 1 &&
+      !key_ranges_.has_range_shards() && ranges.size() >= kMinSkippingRangeCount) {
+    const ShardId shard_id = access.get_shards()[shard_index];
+    return std::make_unique<IndexCursor>(
+        scan_, shard_id,
+        open_skipping_cursor(access, shard_id, get_read_relation_id(), ranges,
+                             is_skipping_worthwhile_),
+        context_);
   }
   return open_range_cursor(shard_index);
 }

@@ -34,7 +34,6 @@ class ScanCursors {
   void record_output_row(std::string_view key, std::string_view stored_row);
 
  private:
-  class SmallShardCursor;
   struct ScanOrder {
     bool operator()(const std::string& left, const std::string& right) const {
       return is_backward ? right < left : left < right;
@@ -60,8 +59,8 @@ class ScanCursors {
   absl::InlinedVector<size_t, 1> shard_order_;
   size_t next_position_ = 0;
   bool is_order_complete_ = false;
-  // Cleared by the first shard that is too large to read instead of its index.
-  bool has_small_shards_ = true;
+  // See open_skipping_cursor.
+  bool is_skipping_worthwhile_ = true;
 };
 
 }  // namespace tessera
