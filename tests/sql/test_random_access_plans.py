@@ -378,6 +378,18 @@ def test_outer_limit_stops_locking_subquery(
     assert sorted(locked_rows + unlocked_rows) == [(number,) for number in range(1, 101)]
 
 
+def test_pages_follow_rows_that_one_shard_has(cursors: tuple[Cursor, Cursor]) -> None:
+    for server in cursors:
+        server.execute(
+            "INSERT INTO purchases (id, buyer_id, day) SELECT n, 1, -n / 50"
+            " FROM generate_series(2001, 4000) AS n"
+        )
+    for ending in ("LIMIT 100", "LIMIT 7 OFFSET 1990", "LIMIT 3000", "LIMIT 900 FOR UPDATE"):
+        for outputs, order in (("day", "day"), ("id", "day, id DESC")):
+            query = f"SELECT {outputs} FROM purchases ORDER BY {order} {ending}"
+            assert compare_statement(*cursors, Statement(query, is_ordered=True)) == "results"
+
+
 def test_ordered_join_reads_few_rows(cursors: tuple[Cursor, Cursor]) -> None:
     _, cursor = cursors
     cursor.execute(

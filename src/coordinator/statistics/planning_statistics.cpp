@@ -25,7 +25,14 @@ Task<> run_sample(LoopContext& loop, DescriptorPtr table,
 }  // namespace
 
 PlanningStatistics::PlanningStatistics(LoopContext& loop)
-    : loop_(loop), shard_count_(loop.cluster_view.get_shard_count()) {}
+    : loop_(loop), map_(loop.cluster_view.share_map()) {}
+
+uint32_t PlanningStatistics::count_worker_loops() const {
+  uint32_t count = 0;
+  for (const auto& [id, node] : map_->nodes)
+    count += node.role == NodeRole::kWorker && node.is_alive ? node.loop_count : 0;
+  return count;
+}
 
 const TableStatistics* PlanningStatistics::find_statistics(const DescriptorPtr& table) {
   for (const StatisticsCache::Lookup& lookup : lookups_) {

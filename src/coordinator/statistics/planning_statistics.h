@@ -13,7 +13,8 @@ class PlanningStatistics final : public StatisticsSource {
  public:
   explicit PlanningStatistics(LoopContext& loop);
 
-  [[nodiscard]] uint32_t get_shard_count() const override { return shard_count_; }
+  [[nodiscard]] uint32_t get_shard_count() const override { return map_->shards.size(); }
+  [[nodiscard]] uint32_t count_worker_loops() const override;
   const TableStatistics* find_statistics(const DescriptorPtr& table) override;
   void record_parameter_dependence() override { has_parameter_dependence_ = true; }
 
@@ -26,7 +27,7 @@ class PlanningStatistics final : public StatisticsSource {
 
  private:
   LoopContext& loop_;
-  uint32_t shard_count_;
+  std::shared_ptr<const ClusterMap> map_;
   std::vector<StatisticsCache::Lookup> lookups_;
   bool has_parameter_dependence_ = false;
 };

@@ -258,6 +258,7 @@ class FragmentEncoder {
     limit.set_count(encode_expression(node.count));
     limit.set_offset(encode_expression(node.offset));
     limit.set_is_partial(node.is_partial);
+    limit.set_marks_last_row(node.marks_last_row);
     encode_expressions(node.tie_keys, *limit.mutable_tie_keys());
   }
 

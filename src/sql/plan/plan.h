@@ -35,8 +35,8 @@
 //                                Aggregate(partial) > Scan
 //     DISTINCT aggregates        Aggregate(complete) > Gather > Project > Scan
 //     FOR UPDATE                 Gather > Project > Lock > Scan
-//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > PagedRead > Limit > Sort > Gather >
-//                                Project > Limit(partial) > Sort > Scan
+//     FOR UPDATE, ORDER BY/LIMIT Project > Limit > RoutedLock > PagedRead > Sort > Gather >
+//                                Limit(partial) > Project > Sort > Scan
 //   INSERT ... VALUES            RoutedInsert > Values
 //   INSERT ... SELECT            RoutedInsert > Project > (the query, e.g. FunctionScan)
 //   COPY FROM                    RoutedInsert > Project > CopySource
@@ -228,6 +228,8 @@ struct LimitNode {
   bool is_partial = false;
   // WITH TIES: it also passes the following rows that equal the last one in these keys.
   ExpressionList tie_keys{};
+  // For a PagedReadNode: the row that reaches the count gets TRUE in its last column.
+  bool marks_last_row = false;
 };
 
 // FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent

@@ -84,13 +84,16 @@ struct WorkTableNode {
   uint32_t column_count = 0;
 };
 
-// Outputs all rows of a sorted input whose LIMIT is a variable, for a parent that probably needs
-// only the first ones. Each time that the parent has read all rows of a page, the input runs again
-// with a larger limit, and finally with NULL. The input must have the same rows in each run.
+// Outputs all rows of a sorted input, for a parent that probably needs only the first ones. Each
+// worker event loop sends its first rows, up to a variable LIMIT with LimitNode::marks_last_row, so
+// a page is complete up to the first marked row. If the parent reads on, the input runs again with
+// a larger limit, and finally with NULL. The input must have the same rows in each run.
 struct PagedReadNode {
   uint32_t limit_variable = 0;
-  // The least limit of the first run.
+  // The least size of the first page.
   uint32_t min_row_count = 0;
+  // How many event loops are expected to share each page's rows.
+  uint32_t source_count = 1;
 };
 
 // Divides its first input into consecutive chunks of growing size, as the parent requests rows.

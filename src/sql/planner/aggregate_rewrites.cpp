@@ -5,6 +5,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/restrictions.h"
 
 namespace tessera {
 namespace {
@@ -42,12 +43,7 @@ bool identify_rows(const ExpressionList& keys, const RelationDescriptor& table,
 bool is_indexed_extreme(const AggregateCall& call, const RelationDescriptor& table) {
   if ((call.function->name != "min" && call.function->name != "max") || call.filter) return false;
   const Expression* column = find_plain_column(*call.arguments[0]);
-  return column != nullptr &&
-         ((!table.primary_key.empty() && table.primary_key[0] == column->index) ||
-          absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
-            return index.state == IndexState::kValid && index.predicate.empty() &&
-                   index.keys[0].column == column->index;
-          }));
+  return column != nullptr && is_leading_key_column(table, column->index);
 }
 
 }  // namespace

@@ -189,6 +189,11 @@ double Estimator::get_shard_count() const {
   return context_->statistics != nullptr ? context_->statistics->get_shard_count() : kShardCount;
 }
 
+uint32_t Estimator::count_worker_loops() const {
+  const StatisticsSource* source = context_->statistics;
+  return source == nullptr ? 1 : std::clamp(source->count_worker_loops(), 1U, source->get_shard_count());
+}
+
 RowEstimate Estimator::estimate_table(
     const std::shared_ptr<const RelationDescriptor>& table) const {
   const TableStatistics* statistics =

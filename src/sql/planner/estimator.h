@@ -54,6 +54,8 @@ class Estimator {
 
   [[nodiscard]] const BindingContext& get_context() const { return *context_; }
   [[nodiscard]] double get_shard_count() const;
+  // The event loops that answer a request to all shards. At least 1.
+  [[nodiscard]] uint32_t count_worker_loops() const;
   // Requests the statistics. The result has the columns of a Scan.
   [[nodiscard]] RowEstimate estimate_table(
       const std::shared_ptr<const RelationDescriptor>& table) const;

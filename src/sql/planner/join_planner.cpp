@@ -222,33 +222,29 @@ class JoinPlanner {
   // each chunk of them is joined and sorted by itself.
   JoinedRows plan_in_order(JoinGraph& graph, const JoinOrder& order, const JoinGoal& goal,
                            const ColumnSet& used_columns) {
-    BoundFromItem& first_item = *graph.take_member(order.steps[0].item).item;
+    ColumnSet first_columns = used_columns;
     std::vector<SortKey> keys(goal.order.begin(), goal.order.end());
-    ExpressionList filters = graph.take_item_conditions(first_item);
-    std::vector<uint32_t> columns;
-    BoundSelect select = project_item(first_item, std::move(filters),
-                                      list_later_columns(graph, used_columns), columns);
-    for (const SortKey& key : keys) {
-      select.order_by.push_back(
-          {static_cast<uint32_t>(select.outputs.size()), key.is_descending, key.is_nulls_first});
-      select.outputs.push_back(shift_columns(key.expression, -int64_t{first_item.first_column}));
-    }
+    for (const SortKey& key : keys) collect_columns(key.expression, first_columns);
+    JoinedRows first = plan_first_member(graph, order, first_columns, RowDemand::kAllRows);
     ForEachChunkNode loop{context_.work_table_count++};
     if (order.ordered_row_count > kFirstChunkFactor * goal.row_limit) {
       loop.min_row_count = static_cast<uint32_t>(
           std::min(kFirstChunkFactor * order.ordered_row_count, kMaxFirstChunkRowCount));
     }
-    const PagedReadNode read{context_.variable_count++,
-                             std::max(kMinPageRowCount, loop.min_row_count)};
-    select.limit = make_page_limit(read.limit_variable);
+    std::vector<SortKey> first_keys = keys;
+    for (SortKey& key : first_keys) key.expression = map_columns(key.expression, first.columns);
+    const ColumnSet later_columns = list_later_columns(graph, first_columns);
+    ExpressionList values;
+    for (const uint32_t index : first.columns)
+      values.push_back(make_column(values.size(), later_columns.at(index)->type));
+    read_in_pages(first.pipeline, std::move(first_keys), list_uses(values),
+                  std::max(kMinPageRowCount, loop.min_row_count), context_);
+    first.pipeline.project_rows(std::move(values));
     std::vector<Pipeline> inputs;
-    inputs.push_back(plan_query(std::move(select), context_));
-    inputs[0].gather_rows();
-    inputs[0].add_operator(read);
+    inputs.push_back(std::move(first.pipeline));
 
-    const WorkTableNode chunk{loop.work_table_index, static_cast<uint32_t>(columns.size())};
-    JoinedRows rows =
-        join_remaining_members(graph, order, {Pipeline(chunk), std::move(columns)}, used_columns);
+    const WorkTableNode chunk{loop.work_table_index, static_cast<uint32_t>(first.columns.size())};
+    JoinedRows rows = join_remaining_members(graph, order, {Pipeline(chunk), std::move(first.columns)}, first_columns);
     for (SortKey& key : keys) key.expression = map_columns(key.expression, rows.columns);
     rows.pipeline.add_operator(SortNode{std::move(keys)});
     inputs.push_back(std::move(rows.pipeline));

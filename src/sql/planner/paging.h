@@ -2,9 +2,10 @@
 
 #include <vector>
 
-#include "sql/binder/bound_statement.h"
+#include "sql/planner/pipeline.h"
+#include "sql/planner/planning_context.h"
 
-// The conditions under which a query reads a table with a PagedReadNode.
+// When and how a query reads a table with a PagedReadNode.
 namespace tessera {
 
 // Whether `select` has a LIMIT that is not known to be large.
@@ -14,7 +15,14 @@ bool has_small_limit(const BoundSelect& select);
 // first rows of its source in that order. Otherwise returns none.
 std::vector<SortKey> list_limited_order(const BoundSelect& select);
 
-// Returns the LIMIT for PagedReadNode::limit_variable.
-ExpressionPtr make_page_limit(uint32_t limit_variable);
+// Whether reading the first rows of `scan` for `select` is much cheaper if each worker event loop
+// sends only its share of them.
+bool should_share_limit(const BoundSelect& select, const ScanNode& scan);
+
+// Brings the rows of `pipeline` to the coordinator in the order of `keys`, page by page, and
+// replaces each of `uses` with a reference to its column. The expressions and the pipeline's
+// conditions must be movable.
+void read_in_pages(Pipeline& pipeline, std::vector<SortKey> keys, ExpressionUses uses,
+                   uint32_t min_row_count, PlanningContext& context);
 
 }  // namespace tessera

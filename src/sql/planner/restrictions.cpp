@@ -204,6 +204,13 @@ std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
   return std::nullopt;
 }
 
+bool is_leading_key_column(const RelationDescriptor& table, uint32_t column_index) {
+  return (!table.primary_key.empty() && table.primary_key[0] == column_index) ||
+         absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
+           return covers_all_rows(index) && index.keys[0].column == column_index;
+         });
+}
+
 bool selects_one_row(const RelationDescriptor& table, const ExpressionPtr& filter) {
   const auto has_one_value = [&](std::optional<uint32_t> column) {
     return column && derive_column_restriction(table, filter, *column).equal_values.size() == 1;

@@ -18,6 +18,8 @@ bool is_restricted(const ColumnRestriction& restriction);
 // `filter` limits to listed values or to a closed range, if there is one.
 std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
                                               const ExpressionPtr& filter);
+// Whether the primary key or an index of all rows starts with the column.
+bool is_leading_key_column(const RelationDescriptor& table, uint32_t column_index);
 // Whether `filter` gives one value for each column of a unique key.
 bool selects_one_row(const RelationDescriptor& table, const ExpressionPtr& filter);
 

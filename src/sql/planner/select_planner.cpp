@@ -19,7 +19,7 @@ namespace {
 using Location = Pipeline::Location;
 
 // The first page of a locking query has room for the rows that other consumers of a queue hold.
-constexpr uint32_t kMinLockedPageRowCount = 128;
+constexpr uint32_t kMinLockedPageRowCount = 64;
 
 [[noreturn]] void throw_unsupported_locking(std::string_view construct) {
   throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE with {} is not supported", construct);
@@ -381,6 +381,9 @@ class SelectPlanner {
     if (absl::c_any_of(select_.order_by, [&](const auto& key) { return needs_projection(key); })) {
       pipeline_.compute_uses(list_uses(select_.outputs));
     }
+    if (const ScanNode* scan = pipeline_.find_top_scan(); scan != nullptr && should_share_limit(select_, *scan)) {
+      return read_in_pages(pipeline_, list_sort_keys(), list_uses(select_.outputs), /*min_row_count=*/0, context_);
+    }
     if (is_on_several_shards()) {
       if (select_.limit && select_.limit->is_row_independent() &&
           (!select_.offset || select_.offset->is_row_independent())) {
@@ -419,24 +422,18 @@ class SelectPlanner {
     ExpressionPtr shard_column = make_column(column_count, TypeId::kInt4);
     ExpressionPtr key_column = make_column(column_count + 1, TypeId::kBytea);
     ExpressionUses uses = {&shard_column, &key_column};
-    for (SortKey& key : keys) uses.push_back(&key.expression);
     // Rows can be skipped or stop matching, so the workers cannot apply LIMIT itself.
     const bool is_paged =
         derive_limit_demand(select_, demand_) == RowDemand::kFewRows &&
         (!scan.filter || is_movable(*scan.filter)) &&
         absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
-    const uint32_t limit_variable = is_paged ? context_.variable_count++ : 0;
-    const ExpressionPtr page_limit = make_page_limit(limit_variable);
     if (is_paged) {
-      add_sort(keys);
-      pipeline_.add_operator(LimitNode{.count = page_limit, .is_partial = true});
-    }
-    pipeline_.compute_uses(uses);
-    pipeline_.gather_rows();
-    add_sort(std::move(keys));
-    if (is_paged) {
-      pipeline_.add_operator(LimitNode{.count = page_limit});
-      pipeline_.add_operator(PagedReadNode{limit_variable, kMinLockedPageRowCount});
+      read_in_pages(pipeline_, std::move(keys), uses, kMinLockedPageRowCount, context_);
+    } else {
+      for (SortKey& key : keys) uses.push_back(&key.expression);
+      pipeline_.compute_uses(uses);
+      pipeline_.gather_rows();
+      add_sort(std::move(keys));
     }
     pipeline_.add_operator(RoutedLockNode{.relation = scan.relation,
                                           .filter = scan.filter,

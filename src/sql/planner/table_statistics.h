@@ -58,6 +58,7 @@ class StatisticsSource {
  public:
   virtual ~StatisticsSource() = default;
   [[nodiscard]] virtual uint32_t get_shard_count() const = 0;
+  [[nodiscard]] virtual uint32_t count_worker_loops() const = 0;
   // Returns null if there are none. The result is valid as long as this object.
   virtual const TableStatistics* find_statistics(
       const std::shared_ptr<const RelationDescriptor>& table) = 0;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <string>
 #include <utility>
@@ -31,18 +32,23 @@ class PagedReadOperator final : public Operator {
       start_page(max_row_count);
     }
     if (!co_await page_->read_batch(batch, max_row_count)) page_.reset();
-    page_row_count_ += batch.get_row_count();
     size_t kept_count = 0;
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      if (record_row(batch.get_row(index))) batch.move_row(index, kept_count++);
+    bool has_next_page = false;
+    for (size_t index = 0; index < batch.get_row_count() && !has_next_page; ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      has_next_page = std::exchange(row.back(), Value()).is_true() && page_size_;
+      if (record_row(row)) batch.move_row(index, kept_count++);
     }
     batch.truncate_rows(kept_count);
-    co_return page_ || page_row_count_ == page_limit_;
+    if (has_next_page) page_.reset();
+    co_return page_ || has_next_page;
   }
+
+  void set_row_limit(uint64_t row_count) override { row_limit_ = row_count; }
 
  private:
   static constexpr size_t kGrowthFactor = 16;
-  static constexpr size_t kMaxPageLimit = 65536;
+  static constexpr size_t kMaxPageSize = 65536;
 
   // Of the rows with the same values.
   struct RowCounts {
@@ -51,16 +57,21 @@ class PagedReadOperator final : public Operator {
   };
 
   void start_page(size_t max_row_count) {
-    page_limit_ = page_limit_
-                      ? *page_limit_ * kGrowthFactor
-                      : std::max<size_t>(max_row_count + max_row_count / 4, read_.min_row_count);
-    if (*page_limit_ > kMaxPageLimit ||
-        memory_.get_byte_count() * kGrowthFactor > context_.work_memory / 4) {
-      page_limit_.reset();
+    page_size_ = page_size_ ? *page_size_ * kGrowthFactor
+                            : row_limit_.value_or(std::max<size_t>(max_row_count, read_.min_row_count));
+    // Hashed rows rarely put more than three standard deviations above its share on a source.
+    const double share = static_cast<double>(*page_size_) / read_.source_count;
+    const double limit = share + 3 * std::sqrt(share) + 4;
+    const bool is_last_page = *page_size_ > kMaxPageSize ||
+                              (row_limit_ && limit >= static_cast<double>(*row_limit_)) ||
+                              memory_.get_byte_count() * kGrowthFactor > context_.work_memory / 4;
+    Value& variable = context_.variables[read_.limit_variable];
+    if (is_last_page) {
+      page_size_.reset();
+      variable = row_limit_ && *row_limit_ <= INT64_MAX ? Value::from_integer(static_cast<int64_t>(*row_limit_)) : Value();
+    } else {
+      variable = Value::from_integer(static_cast<int64_t>(limit));
     }
-    context_.variables[read_.limit_variable] =
-        page_limit_ ? Value::from_integer(static_cast<int64_t>(*page_limit_)) : Value();
-    page_row_count_ = 0;
     for (auto& [key, counts] : row_counts_) counts.page_count = 0;
     page_ = create_operator(*node_.inputs[0], context_);
   }
@@ -71,7 +82,7 @@ class PagedReadOperator final : public Operator {
     for (const Value& value : row) encode_value(value, key_);
     auto entry = row_counts_.find(key_);
     if (entry == row_counts_.end()) {
-      if (!page_limit_) return true;
+      if (!page_size_) return true;
       memory_.reserve_bytes(sizeof(*entry) + key_.size());
       entry = row_counts_.try_emplace(key_).first;
     }
@@ -87,9 +98,10 @@ class PagedReadOperator final : public Operator {
   MemoryReservation memory_;
   // Null between pages.
   OperatorPtr page_;
-  // Empty before the first page, and for a last page without a limit.
-  std::optional<size_t> page_limit_;
-  size_t page_row_count_ = 0;
+  // The rows that the page should have. Empty before the first page, and for one that is certain to
+  // be the last.
+  std::optional<size_t> page_size_;
+  std::optional<uint64_t> row_limit_;
   // By the encoded row.
   absl::flat_hash_map<std::string, RowCounts> row_counts_;
   std::string key_;
