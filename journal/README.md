@@ -69,6 +69,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [planner](planner.md), [executor](executor.md) | Three representations of a statement, and one executor for both roles. |
 | [values](values.md), [arrays-and-json](arrays-and-json.md) | How values are represented and encoded. |
 | [literal-statements](literal-statements.md) | Statements that differ in literals share a plan. |
+| [statistics](statistics.md) | Sampling tables outside transactions, and choosing plans by cost. |
 | [partial-reads](partial-reads.md) | Plans that stop at a `LIMIT`, split an `OR` or batch correlated lookups. |
 | [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |
 | [indexes](indexes.md), [on-conflict](on-conflict.md) | Index entries are rows, local or global. |

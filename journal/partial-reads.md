@@ -59,4 +59,16 @@ freeing the expression on each worker event loop.
 
 ## Not built
 
-Join order and index choice from table sizes, and batches for `LATERAL` aggregates.
+Batches for `LATERAL` aggregates. [statistics.md](statistics.md) continues this entry.
+
+## Locks and side effects of nested queries
+
+PostgreSQL locks a nested query's rows as they are fetched. The first fix here set a flag for one shape, a
+subquery directly below a `LIMIT`. A test of 6 inner by 19 outer queries, each as a subquery and as a `WITH` query,
+now compares the locked rows, advisory locks and sequence values with PostgreSQL. The flag missed `WITH`, joins,
+`UNION ALL`, `EXISTS`, cursors, an inner `LIMIT` above the outer one, and outer conditions, which PostgreSQL moves into a
+locking or volatile subquery. `RowDemand` now passes down through every clause that streams.
+
+Locking lazily everywhere was rejected, because it costs a request for each row where all are read anyway. A join reads an
+input with side effects one row at a time: chunks of the `LIMIT`'s size lock too many rows as soon as one has
+two matches. Windows and set-returning functions above such an input still read ahead.

@@ -169,7 +169,8 @@ class FragmentDecoder {
       case Message::Operation::kLimit:
         return LimitNode{find_expression(message.limit().count()),
                          find_expression(message.limit().offset()), message.limit().is_partial(),
-                         get_expressions(message.limit().tie_keys()), message.limit().marks_last_row()};
+                         get_expressions(message.limit().tie_keys()),
+                         message.limit().marks_last_row()};
       case Message::Operation::kBroadcastScan: {
         const Message::BroadcastScan& scan = message.broadcast_scan();
         check_field(scan.subquery_index() < program_.subquery_count() && scan.column_count() > 0,

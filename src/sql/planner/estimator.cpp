@@ -191,7 +191,9 @@ double Estimator::get_shard_count() const {
 
 uint32_t Estimator::count_worker_loops() const {
   const StatisticsSource* source = context_->statistics;
-  return source == nullptr ? 1 : std::clamp(source->count_worker_loops(), 1U, source->get_shard_count());
+  return source == nullptr
+             ? 1
+             : std::clamp(source->count_worker_loops(), 1U, source->get_shard_count());
 }
 
 RowEstimate Estimator::estimate_table(

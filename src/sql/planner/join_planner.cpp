@@ -244,7 +244,8 @@ class JoinPlanner {
     inputs.push_back(std::move(first.pipeline));
 
     const WorkTableNode chunk{loop.work_table_index, static_cast<uint32_t>(first.columns.size())};
-    JoinedRows rows = join_remaining_members(graph, order, {Pipeline(chunk), std::move(first.columns)}, first_columns);
+    JoinedRows rows = join_remaining_members(
+        graph, order, {Pipeline(chunk), std::move(first.columns)}, first_columns);
     for (SortKey& key : keys) key.expression = map_columns(key.expression, rows.columns);
     rows.pipeline.add_operator(SortNode{std::move(keys)});
     inputs.push_back(std::move(rows.pipeline));

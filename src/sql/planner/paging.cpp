@@ -49,8 +49,10 @@ bool should_share_limit(const BoundSelect& select, const ScanNode& scan) {
 void read_in_pages(Pipeline& pipeline, std::vector<SortKey> keys, ExpressionUses uses,
                    uint32_t min_row_count, PlanningContext& context) {
   if (!keys.empty()) pipeline.add_operator(SortNode{keys});
-  if (pipeline.get_location() == Pipeline::Location::kCoordinator) return pipeline.compute_uses(uses);
-  const bool needs_merge = pipeline.get_location() == Pipeline::Location::kSeveralShards && !keys.empty();
+  if (pipeline.get_location() == Pipeline::Location::kCoordinator)
+    return pipeline.compute_uses(uses);
+  const bool needs_merge =
+      pipeline.get_location() == Pipeline::Location::kSeveralShards && !keys.empty();
   PagedReadNode read{context.variable_count++, min_row_count};
   if (reads_all_shards(*find_scan(pipeline.get_root())))
     read.source_count = context.estimator.count_worker_loops();

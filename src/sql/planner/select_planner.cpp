@@ -381,8 +381,10 @@ class SelectPlanner {
     if (absl::c_any_of(select_.order_by, [&](const auto& key) { return needs_projection(key); })) {
       pipeline_.compute_uses(list_uses(select_.outputs));
     }
-    if (const ScanNode* scan = pipeline_.find_top_scan(); scan != nullptr && should_share_limit(select_, *scan)) {
-      return read_in_pages(pipeline_, list_sort_keys(), list_uses(select_.outputs), /*min_row_count=*/0, context_);
+    if (const ScanNode* scan = pipeline_.find_top_scan();
+        scan != nullptr && should_share_limit(select_, *scan)) {
+      return read_in_pages(pipeline_, list_sort_keys(), list_uses(select_.outputs),
+                           /*min_row_count=*/0, context_);
     }
     if (is_on_several_shards()) {
       if (select_.limit && select_.limit->is_row_independent() &&

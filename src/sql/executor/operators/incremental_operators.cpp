@@ -57,8 +57,9 @@ class PagedReadOperator final : public Operator {
   };
 
   void start_page(size_t max_row_count) {
-    page_size_ = page_size_ ? *page_size_ * kGrowthFactor
-                            : row_limit_.value_or(std::max<size_t>(max_row_count, read_.min_row_count));
+    page_size_ = page_size_
+                     ? *page_size_ * kGrowthFactor
+                     : row_limit_.value_or(std::max<size_t>(max_row_count, read_.min_row_count));
     // Hashed rows rarely put more than three standard deviations above its share on a source.
     const double share = static_cast<double>(*page_size_) / read_.source_count;
     const double limit = share + 3 * std::sqrt(share) + 4;
@@ -68,12 +69,15 @@ class PagedReadOperator final : public Operator {
     Value& variable = context_.variables[read_.limit_variable];
     if (is_last_page) {
       page_size_.reset();
-      variable = row_limit_ && *row_limit_ <= INT64_MAX ? Value::from_integer(static_cast<int64_t>(*row_limit_)) : Value();
+      variable = row_limit_ && *row_limit_ <= INT64_MAX
+                     ? Value::from_integer(static_cast<int64_t>(*row_limit_))
+                     : Value();
     } else {
       variable = Value::from_integer(static_cast<int64_t>(limit));
     }
     for (auto& [key, counts] : row_counts_) counts.page_count = 0;
     page_ = create_operator(*node_.inputs[0], context_);
+    if (is_last_page && row_limit_) page_->set_row_limit(*row_limit_);
   }
 
   // Returns false if an earlier page has output `row`.

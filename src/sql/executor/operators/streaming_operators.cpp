@@ -139,7 +139,8 @@ class LimitOperator final : public Operator {
                                    : std::min<uint64_t>(remaining_count_, max_row_count);
     const bool has_more = co_await input_->read_batch(batch, row_count);
     remaining_count_ -= batch.get_row_count();
-    if (remaining_count_ == 0 && std::get<LimitNode>(node_.operation).marks_last_row && batch.get_column_count() > 0)
+    if (remaining_count_ == 0 && std::get<LimitNode>(node_.operation).marks_last_row &&
+        batch.get_column_count() > 0)
       batch.get_row(batch.get_row_count() - 1).back() = Value::from_bool(true);
     if (remaining_count_ == 0 && !tie_keys_.empty()) {
       last_key_.resize(tie_keys_.size());
