@@ -53,6 +53,3 @@ For the same reason a table of up to 1,000 rows keeps the index that the assumpt
 - **Many keys on all shards** either sought each key on each shard or read the whole table. The scan now reads the index
   from the first key to the last, and changes to seeks if it passes too many entries.
 - An `OR` of bounds gives a key range, `LIMIT` moves below a grouping by the first table's key, and several extremes read one index each.
-
-## Measurements
-

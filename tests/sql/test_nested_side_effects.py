@@ -109,18 +109,25 @@ def fetch_rows(cursor: Cursor, statement: str) -> list[Any]:
     return list(cursor.fetchall()) if cursor.description else []
 
 
+def roll_back(cursor: Cursor) -> None:
+    """Shards release locks after the acknowledgment, but before the session's next read."""
+    cursor.execute("ROLLBACK TO first; SELECT count(*) FROM tasks; ROLLBACK")
+
+
 def observe_effects(sessions: Sessions, statements: list[str]) -> list[Any]:
     """Returns the rows of each statement, with the ids that are locked after it."""
     session, observer = sessions
-    session.execute("SELECT setval('task_numbers', 1); BEGIN")
+    session.execute("SELECT setval('task_numbers', 1); BEGIN; SAVEPOINT first")
     effects: list[Any] = []
     for statement in statements:
         rows = fetch_rows(session, statement)
+        observer.execute("BEGIN; SAVEPOINT first")
         free_rows = fetch_rows(observer, "SELECT id FROM tasks FOR UPDATE SKIP LOCKED")
+        roll_back(observer)
         if "advisory" in statements[0]:
             effects.append(fetch_rows(observer, ADVISORY_LOCK_QUERY))
         effects.append((rows, sorted(set(range(1, 301)) - {row[0] for row in free_rows})))
-    session.execute("ROLLBACK")
+    roll_back(session)
     return effects + fetch_rows(session, "SELECT currval('task_numbers')")
 
 
@@ -149,7 +156,10 @@ def test_cursor_has_effects_of_postgres(servers: list[Sessions]) -> None:
         "DELETE FROM tasks WHERE id = 9", "FETCH 8 task_cursor",
     ]
     # PostgreSQL's cursor keeps the advisory locks of a FETCH that is rolled back.
-    rollback = ["SAVEPOINT s", "FETCH task_cursor", "ROLLBACK TO s", "FETCH 2 task_cursor"]
+    rollback = [
+        "SAVEPOINT s", "FETCH task_cursor", "ROLLBACK TO s; SELECT count(*) FROM tasks",
+        "FETCH 2 task_cursor",
+    ]
     assert_equal_effects(servers, [
         [f"DECLARE task_cursor CURSOR FOR {query}", *steps, *rollback * ("advisory" not in query)]
         for inner_query in INNER_QUERIES[:4] for outer_query in CURSOR_QUERIES

@@ -71,7 +71,7 @@ TEST_F(Planner, RunsOperatorsOnWorkersWherePossible) {
       {"SELECT c FROM t WHERE a = 1 ORDER BY c LIMIT 1 FOR UPDATE",
        "Gather Project Limit Lock Sort Scan"},
       {"SELECT c FROM t ORDER BY c LIMIT 1 FOR UPDATE",
-       "Project Limit RoutedLock PagedRead Limit Sort Gather Project Limit Sort Scan"},
+       "Project Limit RoutedLock PagedRead Sort Gather Limit Project Sort Scan"},
       {"SELECT pg_sleep(b) FROM t WHERE a = 1", "Project Gather Project Scan"},
       {"SELECT current_user, b FROM t WHERE a = 1", "Gather Project Scan"},
       {"INSERT INTO t VALUES (1, 1)", "RoutedInsert Values"},
