@@ -14,8 +14,11 @@ constexpr double kIncreasePerWindow = 0.01;
 // In short requests per millisecond. Between the two, the minimum share falls from 1 to 0.
 constexpr double kLowRequestRate = 0.1;
 constexpr double kHighRequestRate = 1;
-// The rate is averaged over this time, so that a stall of another node does not look like idleness.
+// The rate is averaged over this time.
 constexpr Duration kRateInterval = 200ms;
+// It falls more slowly while requests still arrive, because clients that long tasks have delayed
+// send fewer, and a higher share would delay them further.
+constexpr Duration kRateDecayInterval = 10s;
 
 // A published share is replaced by a higher one after this time, and expires after twice as long.
 constexpr Duration kShareLifetime = 3 * BackgroundShare::kWindow;
@@ -41,7 +44,9 @@ void BackgroundShare::update_share(TimePoint now, uint64_t request_count) {
       request_count - std::exchange(window_start_request_count_, request_count);
   const double rate =
       std::min(static_cast<double>(new_count) / get_ratio(window, 1ms), 2 * kHighRequestRate);
-  request_rate_ += (rate - request_rate_) * std::min(get_ratio(window, kRateInterval), 1.0);
+  recent_rate_ += (rate - recent_rate_) * std::min(get_ratio(window, kRateInterval), 1.0);
+  const double decayed_rate = request_rate_ * (1 - get_ratio(window, kRateDecayInterval));
+  request_rate_ = std::max(recent_rate_, recent_rate_ > kLowRequestRate ? decayed_rate : 0.0);
   const double min_share =
       (kHighRequestRate - request_rate_) / (kHighRequestRate - kLowRequestRate);
 

@@ -38,6 +38,8 @@ class BackgroundShare {
   uint64_t window_start_request_count_ = 0;
   double squared_busy_time_ = 0;
   // A moving average of the short requests per millisecond, each sample limited.
+  double recent_rate_ = 0;
+  // Follows the peaks of `recent_rate_`.
   double request_rate_ = 0;
   double share_ = 1;
 };

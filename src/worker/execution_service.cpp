@@ -18,6 +18,9 @@ namespace {
 // A request commits only if its response certainly fits in a message: the error for an oversized
 // response would hide the commit. The coordinator then commits with a request of its own.
 constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
+// A read of more shards starts from the background queue, so that a burst of them is interleaved
+// with other requests.
+constexpr size_t kMaxDirectShardCount = 16;
 
 }  // namespace
 
@@ -151,7 +154,11 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   if (is_new && !request.is_long()) rpc_node_.get_loop().record_short_request();
   if (is_new && !admission_queue_.try_admit()) co_await admission_queue_.wait_for_admission();
   if (request.run_program().is_sequential()) co_await wait_for_earlier_requests(request, stream);
-  if (request.is_long()) co_await context.yield_if_needed();
+  if (request.is_long()) {
+    co_await context.yield_if_needed();
+  } else if (!request.has_locking() && context.get_targets().size() > kMaxDirectShardCount) {
+    co_await rpc_node_.get_loop().yield_to_foreground(/*used_time=*/0ns);
+  }
   co_await execution.open_relation();
   SpillWriter& spill_writer = execution.get_spill_writer();
   const absl::Cleanup leave_gates = [&] { spill_writer.leave_gates(); };

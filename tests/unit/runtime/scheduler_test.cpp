@@ -70,6 +70,8 @@ TEST_F(BackgroundShareTest, FollowsTheLagWhileRequestsAreFrequent) {
 TEST_F(BackgroundShareTest, IgnoresTheLagWhileRequestsAreRare) {
   EXPECT_EQ(run_iterations(1s, 2ms, 10), 1);
   EXPECT_EQ(run_iterations(1s, 2ms, 10'000), BackgroundShare::kMinShare);
+  // The clients are delayed, and not gone.
+  EXPECT_EQ(run_iterations(2s, 2ms, 300), BackgroundShare::kMinShare);
   EXPECT_EQ(run_iterations(1s, 2ms, 0), 1);
 }
 
