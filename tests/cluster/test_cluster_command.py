@@ -232,14 +232,13 @@ def test_nodes_share_a_session_and_survive_its_terminal(create_cluster):
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in cluster.settings.items()]
     start = shlex.join([str(TESSERA_BINARY), "cluster", "start", *flags,
                         f"--data-dir={cluster.directory}"])
-    with subprocess.Popen(["setsid", "--ctty", "sh", "-c", f"{start} >&2 && echo && sleep 600"],
+    with subprocess.Popen(["setsid", "--ctty", "sh", "-c", f"{start} >&2 && echo && cat"],
                           stdin=device, stdout=subprocess.PIPE) as shell:
         assert shell.stdout.readline() == b"\n"
         pids = cluster.get_pids()
         session_ids = {os.getsid(pid) for pid in pids.values()}
         os.write(terminal, b"\x03")
-        shell.wait()
-    os.close(terminal)
+        os.close(terminal)
     os.close(device)
     assert session_ids == {shell.pid}
     with cluster.open_connection() as connection:
