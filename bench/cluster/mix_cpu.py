@@ -37,10 +37,12 @@ def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
     ports = [f"--connection=port={node['port']}" for node in coordinators]
     seconds = arguments.seconds
     pids = list(cluster.get_pids().values())
-    command = [str(TESSERA_BINARY), "bench", "run", "--json", "--progress=0", *ports, *bench_flags]
+    command = [str(TESSERA_BINARY), "bench", "run", "--json", *ports, *bench_flags]
+    command += [f"--progress={arguments.interval}"]
     command += [f"--duration={seconds}", f"--warmup={WARMUP_SECONDS}"]
     environment = cluster.get_shared_environment()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as bench:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                          env=environment) as bench:
         # The sample starts late and ends early, because the logins take an unknown time.
         time.sleep(WARMUP_SECONDS + 1.5)
         before = read_thread_counters(pids)
@@ -59,6 +61,8 @@ def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
         f" {counters['switches'] / transaction_count:.2f} switches,"
         f" {sum(counters[name] for name in groups) / 1e9 / sample_seconds:.1f} cores"
         + ("" if result["passed"] else " FAILED")
+        + "".join(f" {sample['tps'] / 1000:.0f}/{sample['p99_ms']:.0f}"
+                  for sample in result["timeline"] if arguments.interval)
     )
 
 
@@ -70,6 +74,8 @@ def main() -> None:
     )
     add_core_arguments(parser)
     parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--interval", type=int, default=0, metavar="SECONDS",
+                        help="also print the thousands of tps and the p99 of each such interval")
     parser.add_argument("--buyers", type=int, default=1000000)
     parser.add_argument("--one-address", action="store_true",
                         help="connect as `cluster env` says, instead of to each coordinator's port")

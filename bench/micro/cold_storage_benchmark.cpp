@@ -54,7 +54,7 @@ class Workload {
     for (uint64_t index = 0; index < buyer_count_ * kOrdersPerBuyer; ++index) {
       write_order(index / kOrdersPerBuyer, index % kOrdersPerBuyer);
       if (index % 256 == 0) co_await loop_.yield_thread();
-      while (store_.is_overloaded()) co_await loop_.sleep_for(1ms);
+      while (store_.has_write_backlog()) co_await loop_.sleep_for(1ms);
     }
     co_await store_.flush_writes();
   }

@@ -208,6 +208,9 @@ void serve_shards(const NodeArguments& arguments) {
       {.loop_count = arguments.thread_count,
        .thread_name = "worker",
        .data_directory = arguments.data_directory,
+       // Each loop's flush can occupy a thread for seconds.
+       .background_thread_count =
+           ProcessRuntimeOptions().background_thread_count + arguments.thread_count,
        .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory),
        .tls_context = arguments.tls_context});

@@ -171,7 +171,7 @@ Task<> ReplicationLoop::write_checkpoints() {
     co_await event_loop_.yield_thread();
     slice_end = event_loop_.get_time() + kCheckpointSliceDuration;
   }
-  co_await context_.store.flush_writes();
+  co_await context_.store.flush_writes_gradually();
   shared_log_.finish_checkpoint(loop_index_);
 }
 

@@ -58,6 +58,9 @@ class KeyValueBatch {
   virtual void delete_range(std::string_view start_key, std::string_view end_key) = 0;
   // Keys must be strictly ascending. An empty `value` deletes the entry.
   virtual void write_entry(std::string_view key, std::optional<std::string_view> value) = 0;
+  // While the event loops are busy, sleeps so that the caller uses as little as `min_share` of a
+  // core. A caller that can wait calls it after about 100 microseconds of work.
+  virtual void pause_if_due(double /*min_share*/) {}
   // Returns when the batch, which must not be empty, is durable.
   virtual void commit_batch() = 0;
 };

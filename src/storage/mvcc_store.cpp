@@ -102,6 +102,7 @@ class BufferedMvccStore final : public MvccStore {
   void pace_cache_fills() override { row_reader_.pace_fills(); }
 
   Task<> flush_writes() override { return pipeline_.flush_writes(); }
+  Task<> flush_writes_gradually() override { return pipeline_.flush_writes_gradually(); }
 
   [[nodiscard]] bool has_write_backlog() const override {
     return pipeline_.has_backlog() || context_.key_value_store.has_compaction_backlog() ||

@@ -111,6 +111,9 @@ class MvccStore {
 
   // Returns when all earlier writes through this object are durable.
   virtual Task<> flush_writes() = 0;
+  // Like flush_writes, but a busy worker spreads the work over the time in which a third as many
+  // writes follow.
+  virtual Task<> flush_writes_gradually() = 0;
   // True well before is_overloaded. Bulk writers pause then, so that other writers need not.
   [[nodiscard]] virtual bool has_write_backlog() const = 0;
   // True while flushes or compactions are behind. Writers must then pause: the store never stalls.

@@ -1,8 +1,10 @@
 #include "storage/rocksdb_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/compaction_filter.h>
+#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -16,12 +18,14 @@
 #include <cstdarg>
 #include <cstdio>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <stdexcept>
 
 #include "common/corruption_error.h"
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/posix_file_system.h"
+#include "storage/compaction_pacer.h"
 #include "storage/engine_context.h"
 #include "storage/garbage_compactor.h"
 #include "storage/key_format.h"
@@ -41,13 +45,11 @@ namespace {
 constexpr uint64_t kMaxSkippedEntryCount = 256;
 // The part of the block cache from which data blocks cannot evict index and filter blocks.
 constexpr double kIndexCacheRatio = 0.9;
-// A read consults only its own loop's level 0 files, so a compaction can wait for several of each.
-constexpr int kLevel0FileCountPerWriter = 4;
-constexpr int kMaxLevel0FileCount = 24;
-// Level 0 files beyond those that start a compaction.
-constexpr int kBacklogLevel0FileCount = 4;
-constexpr int kOverloadLevel0FileCount = 32;
-constexpr uint64_t kOverloadCompactionByteCount = uint64_t{64} << 30;
+// The approximate CPU time of a seek for each level 0 file. A point lookup reads only its filter.
+constexpr Duration kPointSeekCost = 3us;
+constexpr Duration kRangeSeekCost = 12us;
+// A compaction processes this many entries between two calls of the pacer.
+constexpr uint64_t kPacingEntryCount = 128;
 // A batch's deleted ranges are compacted at once if they have this size, and are at least
 // 1 / kMaxReclaimAmplification of what lies between the first and the last one.
 constexpr uint64_t kMinReclaimedSize = uint64_t{32} << 20;
@@ -98,8 +100,10 @@ class RowPrefixExtractor final : public rocksdb::SliceTransform {
 
 class RocksDbCursor final : public KeyValueCursor {
  public:
-  RocksDbCursor(rocksdb::DB& database, std::string_view session_id, const CursorOptions& options)
-      : may_block_(options.may_block),
+  RocksDbCursor(rocksdb::DB& database, std::string_view session_id, CompactionPacer& pacer,
+                const CursorOptions& options)
+      : pacer_(options.writer_id ? &pacer : nullptr),
+        may_block_(options.may_block),
         is_point_lookup_(options.is_point_lookup),
         end_key_(options.end_key),
         upper_bound_(end_key_) {
@@ -127,6 +131,7 @@ class RocksDbCursor final : public KeyValueCursor {
       end_key_ = get_prefix_end(remove_timestamp(key));
       upper_bound_ = end_key_;
     }
+    if (pacer_ != nullptr) pacer_->record_reads(is_point_lookup_ ? kPointSeekCost : kRangeSeekCost);
     iterator_->Seek(key);
     load_entry(scope);
   }
@@ -175,6 +180,8 @@ class RocksDbCursor final : public KeyValueCursor {
     if (!is_incomplete_) check_status(status, "read from RocksDB");
   }
 
+  // Null unless the cursor reads for an event loop.
+  CompactionPacer* pacer_;
   const bool may_block_;
   const bool is_point_lookup_;
   std::string end_key_;
@@ -187,15 +194,20 @@ class RocksDbCursor final : public KeyValueCursor {
   bool is_incomplete_ = false;
 };
 
+// Removes garbage, and paces its compaction.
 class GarbageFilter final : public rocksdb::CompactionFilter {
  public:
-  GarbageFilter(Timestamp horizon, KeyValueStore& store) : filter_(horizon, &store) {}
+  GarbageFilter(Timestamp horizon, KeyValueStore& store, CompactionPacer& pacer) : pacer_(pacer) {
+    // The horizon is 0 for compactions that start before the store can be read.
+    if (horizon != 0) filter_.emplace(horizon, &store);
+  }
 
   [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilter"; }
   bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value,
               std::string* /*new_value*/, bool* /*is_value_changed*/) const override {
+    if (++entry_count_ % kPacingEntryCount == 0) pacer_.pause_if_due();
     try {
-      return filter_.is_garbage(key.ToStringView(), value.ToStringView());
+      return filter_ && filter_->is_garbage(key.ToStringView(), value.ToStringView());
     } catch (const std::runtime_error& error) {
       // RocksDB is not exception-safe, and keeping an entry is always correct.
       spdlog::error("garbage collection kept a tombstone: {}", error.what());
@@ -204,7 +216,9 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   }
 
  private:
-  mutable VersionFilter filter_;
+  CompactionPacer& pacer_;
+  mutable std::optional<VersionFilter> filter_;
+  mutable uint64_t entry_count_ = 0;
 };
 
 rocksdb::Options make_database_options(const RocksDbOptions& store_options,
@@ -228,9 +242,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  options.level0_file_num_compaction_trigger =
-      std::min(kLevel0FileCountPerWriter * store_options.writer_count, kMaxLevel0FileCount);
-  // That many batches, however small, cause a rewrite of the base level, so it must not be large.
+  // A few batches, however small, cause a rewrite of the base level, so it must not be large.
   options.max_bytes_for_level_base =
       std::max<uint64_t>(store_options.write_buffer_budget / 2, 16 << 20);
   options.max_background_compactions = store_options.background_thread_count;
@@ -239,7 +251,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   options.avoid_unnecessary_blocking_io = true;
   // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
   options.write_buffer_size = 64 << 10;
-  // Level 0 holds about twice the write buffers, and a compaction of another level about 12 files.
+  // A compaction of a level other than 0 takes about 12 files.
   options.max_compaction_bytes = std::clamp<uint64_t>(
       3 * store_options.write_buffer_budget, 12 * options.target_file_size_base, uint64_t{4} << 30);
   options.table_properties_collector_factories = {create_table_file_sampler()};
@@ -260,6 +272,7 @@ class RocksDbStore final : public KeyValueStore {
         write_buffer_budget_(store_options.write_buffer_budget),
         row_cache_budget_(store_options.row_cache_budget),
         block_cache_budget_(store_options.block_cache_budget),
+        pacer_(store_options.writer_count),
         block_cache_(rocksdb::NewLRUCache(block_cache_budget_, /*num_shard_bits=*/-1,
                                           /*strict_capacity_limit=*/false, kIndexCacheRatio)),
         environment_(rocksdb::NewCompositeEnv(
@@ -267,6 +280,8 @@ class RocksDbStore final : public KeyValueStore {
                                   store_options.io_failure_handler))),
         options_(make_database_options(store_options, block_cache_)) {
     options_.env = environment_.get();
+    options_.level0_file_num_compaction_trigger = pacer_.get_level0_trigger();
+    options_.compaction_thread_limiter.reset(rocksdb::NewConcurrentTaskLimiter("compactions", 1));
     options_.compaction_filter_factory = std::make_shared<FilterFactory>(*this);
     options_.sst_partitioner_factory =
         create_shard_partitioner([this](std::string_view start_key, std::string_view end_key) {
@@ -300,7 +315,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override {
-    return std::make_unique<RocksDbCursor>(*database_, session_id_, options);
+    return std::make_unique<RocksDbCursor>(*database_, session_id_, pacer_, options);
   }
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override {
     check_background_status();
@@ -331,20 +346,27 @@ class RocksDbStore final : public KeyValueStore {
     check_status(database_->CompactRange(options, nullptr, nullptr), "compact RocksDB");
   }
   std::future<Timestamp> reclaim_space(ReclaimOptions options) override {
-    std::packaged_task<Timestamp()> task(
-        [this, options = std::move(options)] { return compactor_->reclaim_space(options); });
+    // A client waits for the call, or the disk is full.
+    const bool is_urgent = options.min_file_age == 0s;
+    if (is_urgent) pacer_.add_waiter();
+    std::packaged_task<Timestamp()> task([this, is_urgent, options = std::move(options)] {
+      const absl::Cleanup remove_waiter = [&] {
+        if (is_urgent) pacer_.remove_waiter();
+      };
+      return compactor_->reclaim_space(options);
+    });
     std::future<Timestamp> result = task.get_future();
     reclaim_thread_.submit_callback(std::move(task));
     return result;
   }
   [[nodiscard]] uint64_t get_compaction_space() const override {
-    return std::min<uint64_t>(stored_size_, options_.max_compaction_bytes);
+    return std::min<uint64_t>(stored_size_, level0_size_ + options_.max_compaction_bytes);
   }
   // After a background error, the next batch must be attempted so that it reports the error.
   [[nodiscard]] bool is_overloaded() const override {
-    return is_overloaded_ && !has_background_error_;
+    return pacer_.is_overloaded() && !has_background_error_;
   }
-  [[nodiscard]] bool has_compaction_backlog() const override { return has_backlog_; }
+  [[nodiscard]] bool has_compaction_backlog() const override { return pacer_.has_backlog(); }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
   [[nodiscard]] size_t get_block_cache_budget() const override { return block_cache_budget_; }
@@ -379,6 +401,7 @@ class RocksDbStore final : public KeyValueStore {
     void write_entry(std::string_view key, std::optional<std::string_view> value) override {
       check_status(value ? writer_.Put(key, *value) : writer_.Delete(key), "write a table file");
     }
+    void pause_if_due(double min_share) override { throttle_.pause_if_due(min_share); }
     void commit_batch() override {
       check_status(writer_.Finish(), "write a table file");
       rocksdb::IngestExternalFileOptions options;
@@ -397,6 +420,7 @@ class RocksDbStore final : public KeyValueStore {
     RocksDbStore& store_;
     const std::string path_;
     rocksdb::SstFileWriter writer_;
+    ThreadThrottle throttle_;
     std::string deleted_start_;
     std::string deleted_end_;
     uint64_t deleted_size_ = 0;
@@ -409,9 +433,7 @@ class RocksDbStore final : public KeyValueStore {
     [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilterFactory"; }
     std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
         const rocksdb::CompactionFilter::Context& /*context*/) override {
-      // The horizon is 0 for compactions that start before database_ is set.
-      const Timestamp horizon = store_.horizon_;
-      return horizon == 0 ? nullptr : std::make_unique<GarbageFilter>(horizon, store_);
+      return std::make_unique<GarbageFilter>(store_.horizon_, store_, store_.pacer_);
     }
 
    private:
@@ -428,7 +450,9 @@ class RocksDbStore final : public KeyValueStore {
       set_current_thread_priority(ThreadPriority::kBackground);
     }
     void OnCompactionCompleted(rocksdb::DB* database,
-                               const rocksdb::CompactionJobInfo& /*info*/) override {
+                               const rocksdb::CompactionJobInfo& info) override {
+      get_counter("store_compacted_bytes_total", "Bytes that compactions have written.")
+          .Increment(static_cast<double>(info.stats.total_output_bytes));
       store_.update_overload(*database);
     }
     void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
@@ -460,29 +484,32 @@ class RocksDbStore final : public KeyValueStore {
   // Properties take RocksDB's mutex, so event loops read only the cached result.
   void update_overload(rocksdb::DB& database) {
     const std::lock_guard lock(overload_mutex_);
-    std::string level0_file_count = "0";
+    std::map<std::string, std::string> statistics;
+    database.GetMapProperty(rocksdb::DB::Properties::kCFStats, &statistics);
+    // An empty level can be missing.
+    statistics.insert({{"compaction.L0.NumFiles", "0"}, {"compaction.L0.SizeBytes", "0"}});
+    const int level0_file_count = std::stoi(statistics["compaction.L0.NumFiles"]);
+    level0_size_ = std::stoull(statistics["compaction.L0.SizeBytes"]);
     uint64_t compaction_byte_count = 0;
-    database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);
     uint64_t stored_size = 0;
     database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &stored_size);
     stored_size_ = stored_size;
-    get_gauge("store_level0_files", "Table files in RocksDB's level 0.")
-        .Set(std::stod(level0_file_count));
+    get_gauge("store_level0_files", "Table files in RocksDB's level 0.").Set(level0_file_count);
     get_gauge("store_pending_compaction_bytes", "Bytes that compactions have yet to rewrite.")
         .Set(static_cast<double>(compaction_byte_count));
-    const int excess_file_count =
-        std::stoi(level0_file_count) - options_.level0_file_num_compaction_trigger;
-    has_backlog_ = excess_file_count >= kBacklogLevel0FileCount;
-    is_overloaded_ = excess_file_count >= kOverloadLevel0FileCount ||
-                     compaction_byte_count >= kOverloadCompactionByteCount;
+    pacer_.update_debt(level0_file_count, compaction_byte_count);
+    // Beside a compaction of level 0, RocksDB would rewrite every four new files of that level.
+    options_.compaction_thread_limiter->SetMaxOutstandingTask(
+        pacer_.needs_parallel_compactions() ? options_.max_background_compactions : 1);
   }
 
   const std::filesystem::path staging_directory_;
   const size_t write_buffer_budget_;
   const size_t row_cache_budget_;
   const size_t block_cache_budget_;
+  CompactionPacer pacer_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;
   std::string session_id_;
   std::atomic<bool> is_open_ = false;
@@ -490,8 +517,7 @@ class RocksDbStore final : public KeyValueStore {
   std::atomic<uint64_t> batch_count_ = 0;
   // Keeps an older measurement from overwriting a newer one.
   std::mutex overload_mutex_;
-  std::atomic<bool> is_overloaded_ = false;
-  std::atomic<bool> has_backlog_ = false;
+  std::atomic<uint64_t> level0_size_ = 0;
   std::atomic<uint64_t> stored_size_ = 0;
   std::mutex background_status_mutex_;
   rocksdb::Status background_status_;

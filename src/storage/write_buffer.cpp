@@ -3,9 +3,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "storage/key_format.h"
 #include "storage/version_filter.h"
 
@@ -17,6 +17,9 @@ constexpr size_t kEntryOverhead = 80;
 constexpr size_t kBlockSize = size_t{256} << 10;
 // Bounds the delay of a cursor that updates an index, to about a millisecond.
 constexpr size_t kMaxUnindexedCount = 4096;
+constexpr size_t kMaxPrefetchedSize = 256;
+// fill_batch reports its progress after this many bytes.
+constexpr size_t kProgressInterval = size_t{32} << 10;
 
 size_t get_partition_index(std::string_view key) {
   const std::optional<ShardId> shard_id = find_shard_id(key);
@@ -38,9 +41,9 @@ void add_prefix(absl::btree_set<std::string>& prefixes, const std::string& prefi
 
 }  // namespace
 
-bool WriteBuffer::Entry::operator<(const Entry& other) const {
+std::strong_ordering WriteBuffer::Entry::operator<=>(const Entry& other) const {
   const std::strong_ordering order = head.compare_to(other.head);
-  return std::is_eq(order) ? get_key() < other.get_key() : std::is_lt(order);
+  return std::is_eq(order) ? get_key() <=> other.get_key() : order;
 }
 
 void WriteBuffer::Partition::update_index() const {
@@ -151,22 +154,48 @@ std::vector<std::pair<WriteBuffer::Entry, size_t>> WriteBuffer::sort_writes(
       writes.emplace_back(Entry(key, write->value_size), writes.size());
     }
   }
-  std::ranges::sort(writes, std::less<>());
+  std::ranges::sort(writes, [](const auto& left, const auto& right) {
+    const std::strong_ordering order = left.first <=> right.first;
+    return std::is_eq(order) ? left.second < right.second : std::is_lt(order);
+  });
   return writes;
 }
 
-void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon) const {
+const WriteBuffer::Write* WriteBuffer::prefetch_previous_write(const Write* write) {
+  if (write == nullptr) return nullptr;
+  prefetch_bytes(write->previous, kMaxPrefetchedSize);
+  return write->previous;
+}
+
+void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon,
+                             absl::FunctionRef<void(double)> report_progress) const {
   for (const std::string& prefix : deleted_prefixes_) {
     batch.delete_range(prefix, get_prefix_end(prefix));
   }
   VersionFilter filter(horizon, nullptr);
   std::optional<std::string_view> previous_key;
-  for (const Partition& partition : partitions_) {
-    for (const auto& [entry, position] : sort_writes(partition)) {
+  size_t processed_size = 0;
+  size_t reported_size = 0;
+  const auto find_partition = [&](auto start) {
+    return std::ranges::find_if(start, partitions_.end(), &Partition::last_write);
+  };
+  for (auto partition = find_partition(partitions_.begin()); partition != partitions_.end();) {
+    const auto writes = sort_writes(*partition);
+    partition = find_partition(partition + 1);
+    // Each step through a list misses the CPU cache, unless it overlaps with other work.
+    const Write* prefetched_write =
+        partition == partitions_.end() ? nullptr : partition->last_write;
+    for (const auto& [entry, position] : writes) {
+      prefetched_write = prefetch_previous_write(prefetched_write);
       const std::string_view key = entry.get_key();
+      const std::string_view value = entry.get_value();
+      processed_size += key.size() + value.size() + kEntryOverhead;
+      if (processed_size - reported_size >= kProgressInterval) {
+        reported_size = processed_size;
+        report_progress(static_cast<double>(processed_size) / static_cast<double>(byte_count_));
+      }
       // The newest write of a key is the first one.
       if (std::exchange(previous_key, key) == key) continue;
-      const std::string_view value = entry.get_value();
       if (value.empty() && !is_version_key(key)) {
         batch.write_entry(key, std::nullopt);
       } else if (!filter.is_garbage(key, value)) {

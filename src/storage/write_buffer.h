@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -44,7 +45,7 @@ class WriteBuffer {
         : head(key), data(key.data()), key_size(key.size()), value_size(value_size) {}
     [[nodiscard]] std::string_view get_key() const { return {data, key_size}; }
     [[nodiscard]] std::string_view get_value() const { return {data + key_size, value_size}; }
-    bool operator<(const Entry& other) const;
+    std::strong_ordering operator<=>(const Entry& other) const;
   };
   using EntrySet = absl::btree_set<Entry>;
   // The rows and kShardState records of one shard, or all other entries.
@@ -97,8 +98,10 @@ class WriteBuffer {
   }
   // Repeats the writes and deletions of another buffer.
   void copy_writes(WriteList list);
-  // Adds the contents to `batch`, except for versions that are garbage at `horizon`.
-  void fill_batch(KeyValueBatch& batch, Timestamp horizon) const;
+  // Adds the contents to `batch`, except for versions that are garbage at `horizon`. Calls
+  // `report_progress` frequently, with an estimate from 0 to 1.
+  void fill_batch(KeyValueBatch& batch, Timestamp horizon,
+                  absl::FunctionRef<void(double)> report_progress) const;
 
   // Returns the approximate memory use, which is 0 only if nothing has been written.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
@@ -116,6 +119,8 @@ class WriteBuffer {
 
   // Returns memory that is aligned for a Write.
   char* allocate_bytes(size_t size);
+  // Returns the write before `write`, which can be null, and starts to load it into the CPU cache.
+  static const Write* prefetch_previous_write(const Write* write);
   // Returns the space for the value.
   char* append_write(std::string_view key, uint32_t value_size);
   // Returns the writes of `partition` that no deletion has followed, with their positions from the

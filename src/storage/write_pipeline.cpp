@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMaxBufferSize = size_t{256} << 20;
 // Each commit has a fixed cost, so an overloaded pipeline catches up sooner with larger batches.
 constexpr size_t kOverloadSizeFactor = 4;
+// A commit that nobody waits for is paced to end when the active buffer has this part of its size,
+// which is before has_backlog. It gets at least kMinCommitShare of a core.
+constexpr double kMaxGrowthDuringCommit = 1.0 / 3;
+constexpr double kMinCommitShare = 0.1;
 // Each commit adds a table file that has to be compacted, however small it is.
 constexpr Duration kMinReclaimInterval = 4s;
 constexpr Duration kMaxReclaimDelay = 5min;
@@ -47,6 +51,12 @@ void WritePipeline::seal_if_full() {
 }
 
 Task<> WritePipeline::flush_writes() {
+  ++urgent_flush_count_;
+  co_await flush_writes_gradually();
+  --urgent_flush_count_;
+}
+
+Task<> WritePipeline::flush_writes_gradually() {
   const bool needs_batch =
       active_buffer_->get_byte_count() > 0 || context_.horizon > durable_horizon_;
   const uint64_t required_count = sealed_count_ + (needs_batch ? 1 : 0);
@@ -95,7 +105,8 @@ Task<> WritePipeline::reclaim_space() {
         (deletion_time_ && (is_idle || 2 * deleted_byte_count_ > active_buffer_->get_byte_count() ||
                             now - *deletion_time_ >= kMaxReclaimDelay)) ||
         (garbage_time_ && now - *garbage_time_ >= (is_idle ? kIdleGarbageDelay : kMaxReclaimDelay));
-    if (is_due && !context_.key_value_store.has_compaction_backlog()) co_await flush_writes();
+    if (is_due && !context_.key_value_store.has_compaction_backlog())
+      co_await flush_writes_gradually();
     const uint64_t sealed_count = sealed_count_;
     const size_t byte_count = active_buffer_->get_byte_count();
     co_await loop_.sleep_for(kMinReclaimInterval);
@@ -111,6 +122,7 @@ void WritePipeline::seal_active_buffer() {
   garbage_time_.reset();
   active_buffer_->newer_buffer = std::make_shared<WriteBuffer>();
   active_buffer_ = active_buffer_->newer_buffer;
+  active_size_.store(0, std::memory_order_relaxed);
   if (sealed_count_++ == committed_count_) start_commit();
 }
 
@@ -127,9 +139,18 @@ void WritePipeline::start_commit() {
 void WritePipeline::commit_buffer(const WriteBuffer& buffer, Timestamp horizon) const {
   const std::unique_ptr<KeyValueBatch> batch = context_.key_value_store.create_batch(loop_index_);
   write_engine_record(*batch, loop_index_, horizon);
-  buffer.fill_batch(*batch, horizon);
+  buffer.fill_batch(*batch, horizon, [&](double progress) {
+    batch->pause_if_due(is_commit_urgent(buffer, progress) ? 1 : kMinCommitShare);
+  });
   batch->commit_batch();
   context_.key_value_store.raise_garbage_collection_horizon(horizon);
+}
+
+bool WritePipeline::is_commit_urgent(const WriteBuffer& buffer, double progress) const {
+  const double growth =
+      static_cast<double>(get_active_size()) / static_cast<double>(buffer.get_byte_count());
+  return growth > progress * kMaxGrowthDuringCommit || urgent_flush_count_ > 0 ||
+         sealed_count_ > committed_count_ + 1 || context_.is_disk_full;
 }
 
 void WritePipeline::finish_commit(Timestamp horizon) {

@@ -39,6 +39,8 @@ class WritePipeline {
   }
   // Returns when all earlier writes, and the current horizon, are durable.
   Task<> flush_writes();
+  // The same, without making the commits urgent.
+  Task<> flush_writes_gradually();
   [[nodiscard]] size_t count_bytes() const;
   // The active buffer deletes `byte_count` bytes. To free the space, it is committed before it is
   // full if deletions outweigh its other contents, if the loop is idle, or after a few minutes.
@@ -64,8 +66,10 @@ class WritePipeline {
   void seal_active_buffer();
   void start_commit();
   void finish_commit(Timestamp horizon);
-  // Runs on a background thread.
+  // These two run on a background thread.
   void commit_buffer(const WriteBuffer& buffer, Timestamp horizon) const;
+  // True if the commit of `buffer`, which has reached `progress` from 0 to 1, must not pause.
+  [[nodiscard]] bool is_commit_urgent(const WriteBuffer& buffer, double progress) const;
 
   EngineContext& context_;
   EventLoop& loop_;
@@ -74,8 +78,10 @@ class WritePipeline {
   std::function<void()> on_commit_;
   std::shared_ptr<WriteBuffer> active_buffer_ = std::make_shared<WriteBuffer>();
   std::shared_ptr<WriteBuffer> oldest_buffer_ = active_buffer_;
-  uint64_t sealed_count_ = 0;
-  uint64_t committed_count_ = 0;
+  // The background thread reads these three.
+  std::atomic<uint64_t> sealed_count_ = 0;
+  std::atomic<uint64_t> committed_count_ = 0;
+  std::atomic<int> urgent_flush_count_ = 0;
   Timestamp durable_horizon_;
   WaitQueue commit_waiters_;
   // What the active buffer deletes, and since when.

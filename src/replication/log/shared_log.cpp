@@ -100,8 +100,11 @@ void SharedLog::start_maintenance(const SegmentFiles::WriteResult& result) {
   bytes_since_checkpoint_ += result.byte_count;
   const size_t interval_size = is_disk_full_ ? segment_size_ : checkpoint_interval_bytes_;
   if (bytes_since_checkpoint_ < interval_size || checkpoint_segment_number_ != 0) return;
+  // Workers log at the same rate, and would all flush at the same time. So the second interval is
+  // shortened by a part that the salted frame id selects.
+  bytes_since_checkpoint_ =
+      std::exchange(has_started_checkpoint_, true) ? 0 : result.frame_id % interval_size / 4 * 3;
   // The segment of the frame just written stays, and with it the highest timestamp ceiling.
-  bytes_since_checkpoint_ = 0;
   checkpoint_segment_number_ = result.segment_number;
   unfinished_loop_count_ = listeners_.size();
   for (size_t loop_index = 0; loop_index < listeners_.size(); ++loop_index) {

@@ -74,6 +74,7 @@ class SharedLog {
   bool is_writing_ = false;
   bool is_creating_spare_ = false;
   size_t bytes_since_checkpoint_;
+  bool has_started_checkpoint_ = false;
   // The running checkpoint covers the segments below this number. 0 if none is running.
   uint64_t checkpoint_segment_number_ = 0;
   size_t unfinished_loop_count_ = 0;

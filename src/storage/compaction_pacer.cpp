@@ -1,0 +1,54 @@
+#include "storage/compaction_pacer.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+// A read consults only its own loop's level 0 files, so the limits are per loop.
+constexpr int kTriggerFileCountPerWriter = 4;
+constexpr int kMaxTriggerFileCount = 24;
+constexpr int kBacklogFileCountPerWriter = 24;
+constexpr int kMaxBacklogFileCount = 192;
+// Files beyond those of a backlog.
+constexpr int kOverloadFileCount = 32;
+constexpr uint64_t kOverloadByteCount = uint64_t{64} << 30;
+// The limit ends at this part of the distance from the trigger to a backlog or an overload.
+constexpr double kUnlimitedFraction = 0.8;
+constexpr double kMinShare = 0.05;
+constexpr Duration kReadWindow = 250ms;
+
+}  // namespace
+
+CompactionPacer::CompactionPacer(int writer_count)
+    : writer_count_(writer_count),
+      level0_trigger_(std::min(kTriggerFileCountPerWriter * writer_count, kMaxTriggerFileCount)),
+      backlog_file_count_(
+          std::min(kBacklogFileCountPerWriter * writer_count, kMaxBacklogFileCount)) {}
+
+void CompactionPacer::update_debt(int level0_file_count, uint64_t pending_byte_count) {
+  const double file_fraction = static_cast<double>(level0_file_count - level0_trigger_) /
+                               (backlog_file_count_ - level0_trigger_);
+  const double byte_fraction = static_cast<double>(pending_byte_count) / kOverloadByteCount;
+  level0_file_count_ = level0_file_count;
+  debt_ = std::max(file_fraction, byte_fraction) / kUnlimitedFraction;
+  is_overloaded_ = level0_file_count >= backlog_file_count_ + kOverloadFileCount ||
+                   pending_byte_count >= kOverloadByteCount;
+}
+
+double CompactionPacer::compute_min_share(TimePoint now) {
+  if (waiter_count_ > 0) return 1;
+  const std::lock_guard lock(read_window_mutex_);
+  if (const Duration window = now - read_window_start_time_; window >= kReadWindow) {
+    read_share_ =
+        static_cast<double>(read_duration_.exchange(0)) / static_cast<double>(window.count());
+    read_window_start_time_ = now;
+  }
+  return std::min(kMinShare + debt_ + read_share_ * level0_file_count_ / writer_count_, 1.0);
+}
+
+void CompactionPacer::pause_if_due() {
+  throttle_.pause_if_due(compute_min_share(std::chrono::steady_clock::now()));
+}
+
+}  // namespace tessera
