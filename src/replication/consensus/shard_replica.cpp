@@ -15,6 +15,8 @@ constexpr size_t kUnlimitedByteCount = std::numeric_limits<size_t>::max();
 constexpr size_t kLaggingBacklogBytes = size_t{16} << 20;
 // Applying this many entries delays a takeover by a few milliseconds.
 constexpr LogIndex kMaxBacklogEntryCount = 1000;
+// A replica that acknowledges no entry for this long is the first to lose its retained entries.
+constexpr Duration kReplicaStallTimeout = 1s;
 
 }  // namespace
 
@@ -339,7 +341,25 @@ void ShardReplica::apply_entries(TimePoint deadline) {
 }
 
 void ShardReplica::set_replicated_index(LogIndex index) {
-  if (std::exchange(replicated_index_, index) != index) trim_log();
+  if (std::exchange(replicated_index_, index) == index) return;
+  stall_start_time_.reset();
+  trim_log();
+}
+
+bool ShardReplica::is_over_retention_limit() {
+  const LogMemoryUsage& usage = context_.memory_budget.get_usage();
+  const size_t limit = context_.memory_budget.get_retention_limit();
+  const auto is_above = [&](size_t size) {
+    return usage.applied_byte_count > size + usage.pinned_byte_count;
+  };
+  // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
+  if (!is_appointed()) return is_above(limit / 2);
+  if (replicated_index_ >= log_.get_applied_index()) return false;
+  // The entries for a dead replica must not take the whole limit. Other shards would then drop
+  // entries that they have yet to send to their slower follower, which would need a copy.
+  const TimePoint now = context_.event_loop.get_time();
+  if (!stall_start_time_) stall_start_time_ = now;
+  return is_above(now - *stall_start_time_ >= kReplicaStallTimeout ? limit / 8 * 7 : limit);
 }
 
 void ShardReplica::trim_log() {
@@ -349,10 +369,8 @@ void ShardReplica::trim_log() {
   if (usage.pinned_byte_count / 2 <= context_.memory_budget.get_catch_up_limit()) {
     max_index = std::min(max_index, catch_up_tracker_.find_needed_index().value_or(max_index));
   }
-  // A follower's entries are needed only after a failover, so it leaves memory to the primaries.
-  const size_t limit = context_.memory_budget.get_retention_limit() / (is_appointed() ? 1 : 2);
   const bool is_over_limit =
-      usage.applied_byte_count > limit + usage.pinned_byte_count ||
+      is_over_retention_limit() ||
       (usage.pinned_byte_count / 2 > context_.memory_budget.get_catch_up_limit() &&
        get_pinned_byte_count() > 0);
   log_.trim_entries(is_over_limit ? max_index : std::min(replicated_index_, max_index));

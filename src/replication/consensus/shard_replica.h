@@ -130,6 +130,8 @@ class ShardReplica final : public Replica {
   Task<> mark_data_missing();
   Task<> copy_shard(PeerLink& source);
   Task<> delete_data(LogIndex removal_index);
+  // True if this replica must drop the applied entries that other replicas lack.
+  bool is_over_retention_limit();
 
   ReplicaContext& context_;
   const ShardId shard_id_;
@@ -139,6 +141,8 @@ class ShardReplica final : public Replica {
   Epoch used_epoch_ = 0;
   LogIndex commit_index_ = 0;
   LogIndex replicated_index_ = 0;
+  // Since when `replicated_index_` has been unchanged and below the applied index, on a primary.
+  std::optional<TimePoint> stall_start_time_;
   uint64_t record_sequence_ = 0;
   uint64_t unsynced_record_count_ = 0;
   uint64_t request_count_ = 0;

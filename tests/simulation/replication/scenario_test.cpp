@@ -209,6 +209,27 @@ TEST(Replication, AppointedPrimaryCopiesTheShardIfItIsBehind) {
   EXPECT_EQ(cluster.find_machine(1, 0)->get_copy_count(), 1);
 }
 
+TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
+  // Shard 0 is on nodes 1, 2 and 3, and shard 3 on nodes 4, 1 and 2.
+  ReplicationCluster cluster({.worker_count = 4, .replication = {.retained_entry_bytes = 1 << 20}});
+  cluster.restart_worker(1, /*loop_count=*/1);
+  cluster.appoint_primary(3, 1);
+  cluster.publish_map();
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  const size_t copy_count = cluster.find_machine(3, 0)->get_copy_count();
+  cluster.get_process(4).crash_process();
+  cluster.get_process(3).set_delays({.log = 20ms});
+  for (int count = 0; count < 2000; ++count) {
+    cluster.submit_entry(0, 1000);
+    cluster.submit_entry(3, 1000);
+    cluster.get_simulator().run_for(2ms);
+  }
+  cluster.restart_worker(4);
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.find_machine(3, 0)->get_copy_count(), copy_count);
+  EXPECT_EQ(cluster.find_machine(4, 3)->get_copy_count(), 1);
+}
+
 TEST(Replication, IdleShardAndDeadReplicaDoNotPinSegments) {
   ReplicationCluster cluster({.shard_count = 2});
   ASSERT_TRUE(cluster.commit_entries(1));
