@@ -54,6 +54,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
 | [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |
 | [space-reclamation](space-reclamation.md) | Samples find the garbage in table files, and a full disk refuses writes. |
+| [compaction-pacing](compaction-pacing.md) | Flushes follow the writes, and compactions get a share of a core that rises with their debt. |
 | [cold-reads](cold-reads.md) | Event loops poll for disk reads, and files are aligned to shards. |
 | [memory-budget](memory-budget.md) | One budget is divided among caches, logs and transactions. |
 | [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |

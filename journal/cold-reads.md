@@ -91,7 +91,38 @@ transaction reads 0.4 blocks, or 2 to 4 KB, and writes 2.6 to 4.5 KB.
 
 After a worker's death, the rate held for 15 s and then fell, while the bytes written per transaction tripled. With a
 quarter of the data and no memory limit, they rose from 3.1 to between 6.3 and 7.8 KB, and the rate fell by a tenth. The flushes
-and the log both grew, so cold caches are not the main cause. What a dead replica adds to them has not been found.
+and the log both grew, so cold caches are not the main cause. The cause is under [the dead replica](#a-dead-replica-caused-copies-of-healthy-shards).
+
+### With paced compactions
+
+The same command with 64 clients and 40 s, on three machines, after [compaction-pacing](compaction-pacing.md) but with a third
+of its final charge for reads. Transactions/s, and p99 in ms:
+
+| Machine | Tessera | With 128 clients | The 60 s after killing a worker | PostgreSQL 15, one copy |
+|---|---|---|---|---|
+| E | 9,422 (25) | 11,805 (42) | 6,088 (57) | 18,964 (11) |
+| F | 10,887 (21) | 13,193 (37) | 6,997 (44) | 19,511 (11) |
+| G | 9,638 (24) | 10,432 (45) | 5,841 (49) | 17,646 (11) |
+
+Both targets are still **missed**. A transaction made 0.37 to 0.40 disk reads and PostgreSQL's 0.72 to 0.78, so
+Tessera used about 4,000 of the disk's 53,000 reads/s. No level, filter or absent row adds many reads: 0.6 statements
+per transaction read an old order. The disk's read rate is not the limit, and neither is the total CPU, since the
+servers used 4.1 of their 6 cores. On E, a transaction took about 430 µs: 257 in the workers' loops, of which RocksDB's library
+had about 75, 92 in the coordinators, 51 in the log threads and 23 in flushes and compactions.
+
+### A dead replica caused copies of healthy shards
+
+After the kill above, the three surviving workers logged 41 to 55 MB/s, against 16 to 20 for four workers at twice the rate.
+Their read pools wrote table files, which only the import of a shard does, although no replica is replaced for five minutes.
+
+The entries that the dead replica lacks fill `retained_entry_bytes`. From then on, every primary dropped each entry when it
+applied it, even in a shard whose three replicas were alive. A link has at most two small requests in flight, so the slower
+follower had often not been sent that entry, and needed a copy. The copies slowed it further. Two runs on one machine at 8,000
+transactions/s and less did not show the growth, presumably because their followers were not behind.
+
+A shard whose replicated index has not advanced for a second now gets only seven eighths of the limit.
+`Replication.DeadReplicaCausesNoCopyOfOtherShards` reproduces the copies. The minute after a failover was not measured again.
+Followers still drop everything above half of the limit, so a second failover can cause copies.
 
 ## On separate machines
 

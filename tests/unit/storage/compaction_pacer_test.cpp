@@ -1,0 +1,55 @@
+#include "storage/compaction_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera {
+namespace {
+
+constexpr TimePoint kStartTime = TimePoint() + 1h;
+
+TEST(CompactionPacer, RemovesTheLimitBeforeWritersPause) {
+  for (const int writer_count : {1, 2, 8, 64}) {
+    CompactionPacer pacer(writer_count);
+    double previous_share = 0;
+    for (int file_count = 0; !pacer.has_backlog(); pacer.update_debt(++file_count, 0)) {
+      const double share = pacer.compute_min_share(kStartTime);
+      EXPECT_GT(share, 0);
+      EXPECT_GE(share, previous_share);
+      EXPECT_TRUE(file_count > pacer.get_level0_trigger() || share < 0.1);
+      EXPECT_FALSE(pacer.is_overloaded());
+      previous_share = share;
+    }
+    EXPECT_EQ(previous_share, 1);
+    EXPECT_TRUE(pacer.needs_parallel_compactions());
+    EXPECT_FALSE(pacer.is_overloaded());
+  }
+}
+
+TEST(CompactionPacer, CountsTheDebtOfLowerLevels) {
+  CompactionPacer pacer(/*writer_count=*/2);
+  pacer.update_debt(/*level0_file_count=*/0, uint64_t{60} << 30);
+  EXPECT_EQ(pacer.compute_min_share(kStartTime), 1);
+  EXPECT_FALSE(pacer.is_overloaded());
+  pacer.update_debt(/*level0_file_count=*/0, uint64_t{64} << 30);
+  EXPECT_TRUE(pacer.is_overloaded());
+}
+
+TEST(CompactionPacer, AddsTheTimeThatReadsSpendOnLevel0) {
+  CompactionPacer pacer(/*writer_count=*/2);
+  pacer.update_debt(/*level0_file_count=*/8, 0);
+  const double share = pacer.compute_min_share(kStartTime);
+  pacer.record_reads(50ms);
+  EXPECT_DOUBLE_EQ(pacer.compute_min_share(kStartTime + 1s), share + 4 * 0.05);
+  EXPECT_DOUBLE_EQ(pacer.compute_min_share(kStartTime + 2s), share);
+}
+
+TEST(CompactionPacer, HasNoLimitWhileAClientWaits) {
+  CompactionPacer pacer(/*writer_count=*/2);
+  pacer.add_waiter();
+  EXPECT_EQ(pacer.compute_min_share(kStartTime), 1);
+  pacer.remove_waiter();
+  EXPECT_LT(pacer.compute_min_share(kStartTime), 1);
+}
+
+}  // namespace
+}  // namespace tessera
