@@ -1,5 +1,6 @@
 #include "cli/huge_pages.h"
 
+#include <fmt/core.h>
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -33,6 +34,9 @@ constexpr uint64_t kMinBusyByteCount = 256 << 10;
 constexpr size_t kPageSize = 4096;
 constexpr size_t kBlockSize = 2 << 20;
 constexpr size_t kReservedBlockCount = 4;
+// jemalloc returns a free extent of this size to the kernel at once. The reserve would reach its
+// default of 8 MiB.
+constexpr size_t kMinImmediatelyPurgedSize = 64 << 20;
 
 template <typename Result>
 Result read_allocator_value(const char* name) {
@@ -50,6 +54,9 @@ bool is_resident(void* block) {
 
 // jemalloc reuses freed pages before it maps others, so the reserve is simply freed memory.
 void fill_reserve(unsigned arena_index) {
+  size_t min_purged_size = kMinImmediatelyPurgedSize;
+  mallctl(fmt::format("arena.{}.oversize_threshold", arena_index).c_str(), nullptr, nullptr,
+          &min_purged_size, sizeof(min_purged_size));
   const int flags = MALLOCX_ARENA(arena_index) | MALLOCX_TCACHE_NONE | MALLOCX_ALIGN(kPageSize);
   for (size_t round = 0; round < kReservedBlockCount; ++round) {
     std::array<void*, kReservedBlockCount> resident_blocks{};
