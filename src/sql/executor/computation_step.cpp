@@ -16,6 +16,19 @@ constexpr int kMaxQueueingFactor = 32;
 constexpr Duration kCancellationCheckInterval = 10ms;
 // Steps that are each too short to be detached add up, so some check the statement's time slice.
 constexpr uint32_t kStepCountPerYield = 16;
+// Clients often send the same heavy statement together, and each detached step costs its loop a
+// stall and a new thread. So this long after one, new requests for many shards start on the pool.
+constexpr Duration kPooledStartDuration = 2s;
+constexpr size_t kMaxUnpooledShardCount = 4;
+
+// Of any loop of this process.
+std::atomic<TimePoint> last_detachment_time = TimePoint::min();
+
+bool should_start_on_pool(const ExecutionContext& context) {
+  return context.access != nullptr &&
+         context.access->get_shards().size() > kMaxUnpooledShardCount &&
+         context.get_time() < last_detachment_time.load() + kPooledStartDuration;
+}
 
 void record_long_step(Duration duration, ExecutionContext& context) {
   context.pooled_step_count = kPooledStepCount;
@@ -37,6 +50,8 @@ bool ComputationStep::await_ready() {
     computation_.run_work();
     return true;
   }
+  if (context_.step_count == 0 && should_start_on_pool(context_))
+    record_long_step(kLongComputationDuration, context_);
   if (++context_.step_count % kStepCountPerYield == 0 || context_.pooled_step_count > 0) {
     return false;
   }
@@ -91,6 +106,7 @@ Task<> ComputationStep::finish_step() {
     }
     if (loop.start_computation(computation_)) co_return;
   }
+  last_detachment_time = loop.get_time();
   const TimePoint start_time = loop.get_time() - kLongComputationDuration;
   co_await wait_for_end(loop);
   record_long_step(loop.get_time() - start_time, context_);
