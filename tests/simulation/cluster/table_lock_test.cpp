@@ -222,6 +222,32 @@ TEST(TableLock, HolderOfALostLockOnATableFails) {
   }
 }
 
+// One writer waits on each shard, so that most of them outlast the failover.
+TEST(TableLock, CommitInFlightDoesNotOutlastALostLock) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  const std::string oid = cluster.run_query(
+      migration, "CREATE TABLE prices AS SELECT 1 AS price; SELECT 'prices'::regclass::oid");
+  std::map<ShardId, SqlClient*> blockers;
+  std::vector<ScenarioCluster::Reply> writes;
+  for (const auto& account : cluster.accounts) {
+    if (blockers.contains(account.shard_id)) continue;
+    SqlClient& blocker = *(blockers[account.shard_id] = &open_client(cluster, 0));
+    ASSERT_EQ(cluster.run_query(blocker, "BEGIN;" + make_deposit(account)), "");
+    writes.push_back(ScenarioCluster::start_query(open_client(cluster, 1),
+                                                  "TABLE prices;" + make_deposit(account)));
+  }
+  cluster.simulator.run_for(1s);
+  const auto reply = ScenarioCluster::start_query(migration, "TRUNCATE prices");
+  cluster.simulator.run_for(1s);
+  fail_over_lock(cluster, /*database_oid=*/0, std::stoll(oid));
+  ASSERT_EQ(cluster.wait_for_reply(reply), "error 40001");
+  ASSERT_EQ(cluster.run_query(migration, "TRUNCATE prices"), "");
+  for (const auto& [shard_id, blocker] : blockers) cluster.run_query(*blocker, "ROLLBACK");
+  for (const auto& write : writes) EXPECT_TRUE(cluster.wait_for_reply(write).starts_with("error"));
+  EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
 TEST(TableLock, HolderOfALostLockOfTheApplicationReadsNothing) {
   ScenarioCluster cluster;
   SqlClient& holder = open_client(cluster, 1);
