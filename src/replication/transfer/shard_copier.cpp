@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
 #include "runtime/task_group.h"
@@ -81,6 +82,8 @@ Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
 
 Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
                                                              ShardReplica& replica) {
+  get_counter("shard_copies_total", "Copies of a shard that this worker has started to receive.")
+      .Increment();
   const ShardId shard_id = replica.get_shard_id();
   proto::ShardCopyRequest request;
   request.set_version(kReplicationProtocolVersion);
