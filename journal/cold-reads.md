@@ -117,11 +117,12 @@ Their read pools wrote table files, which only the import of a shard does, altho
 
 The entries that the dead replica lacks fill `retained_entry_bytes`. From then on, every primary dropped each entry when it
 applied it, even in a shard whose three replicas were alive. A link has at most two small requests in flight, so the slower
-follower had often not been sent that entry, and needed a copy. The copies slowed it further. Two runs on one machine at 8,000
-transactions/s and less did not show the growth, presumably because their followers were not behind.
+follower had often not been sent that entry, and needed a copy. The copies slowed it further. With shards of 60 KB on one
+machine, the bytes did not show the copies, so they now have a metric.
 
 A shard whose replicated index has not advanced for a second now gets only seven eighths of the limit.
-`Replication.DeadReplicaCausesNoCopyOfOtherShards` reproduces the copies. The minute after a failover was not measured again.
+In the 40 s after a kill, with workers of 256 MiB at about 20,000 transactions/s, the survivors received 658 copies before
+and none after (one run each). The minute after a failover was not measured again on cold data.
 Followers still drop everything above half of the limit, so a second failover can cause copies.
 
 ## On separate machines

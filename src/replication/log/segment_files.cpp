@@ -152,7 +152,9 @@ void SegmentFiles::create_spare_file() {
 }
 
 void SegmentFiles::release_segments(uint64_t segment_number) {
-  const size_t max_spare_count = options_.checkpoint_interval_bytes / options_.segment_size + 1;
+  // The time that a checkpoint takes varies, and with it the log between two releases.
+  const size_t max_spare_count =
+      options_.checkpoint_interval_bytes * 4 / 3 / options_.segment_size + 1;
   while (true) {
     std::unique_lock lock(mutex_);
     if (segments_.front().number >= segment_number) return;
