@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -91,8 +92,8 @@ class InterferenceBenchmark:
             return ""
         if name.startswith("heavy-"):
             return run_heavy_statements(self.cluster, int(name.removeprefix("heavy-")), seconds)
-        operations = {item.name: lambda item=item: self.time_maintenance(item)
-                      for item in OPERATIONS}
+        operations: dict[str, Callable[[], float]] = {
+            item.name: partial(self.time_maintenance, item) for item in OPERATIONS}
         operations |= {"backup": self.time_backup, "reports": self.time_reports}
         try:
             return self.repeat_operation(operations[name], seconds)
@@ -155,7 +156,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="Running and queued are mean thread counts:"
-        " coordinator loops + worker loops + log threads + others.")
+        " coordinator loops + worker loops + log threads + others. They omit threads that have exited.")
     add_core_arguments(parser)
     parser.add_argument("--workloads", nargs="+", default=[
         "none", "heavy-1", "heavy-40", "reports", "backup", *(item.name for item in OPERATIONS),

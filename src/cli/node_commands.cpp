@@ -171,6 +171,7 @@ size_t count_usable_loops(const NodeArguments& arguments) {
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
   check_advertised_address(arguments.node);
+  set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
   options.statement_memory_size = compute_shared_memory_size(arguments.memory_size_mib << 20);
@@ -193,7 +194,9 @@ void run_coordinator(const NodeArguments& arguments) {
                               .data_directory = data_directory,
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
                               .tls_context = arguments.tls_context});
-  start_using_huge_pages(*runtime, /*min_resident_size=*/0);
+  // A small budget has no space for the loops' reserves.
+  if (arguments.memory_size_mib >= kMinHugePageMemorySizeMib)
+    start_using_huge_pages(*runtime, /*min_resident_size=*/0);
   Coordinator coordinator(*runtime, options);
   runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
   Console console(*runtime, coordinator, options);
