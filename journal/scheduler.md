@@ -65,3 +65,47 @@ also remember one range of deleted rows for each table and shard, which needs no
 With 200,000 index entries newer than its snapshot, `max()` over 100 rows took 370 times as long as
 `sum()`. Faster steps over the entries would remain linear. An index scan that finds no first entry now
 tries the table, with a row limit in proportion to the work that it has wasted.
+
+## Throttling by the measured delay
+
+At 60% of the peak, one heavy statement raised the mix's p99 from under 10 ms to 1.0 s, and 40 to 4.4 s.
+Two instruments found the causes, because they do not depend on an idle machine: each thread's time on a core
+and in a run queue (`bench/cluster/interference.py`), and a temporary log of the loop iterations that used over
+0.7 ms of CPU, joined by time with `perf` samples.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Huge page faults on the loops | 67 to 90% of the time in long iterations, in most bulk writes and in the mix alone. A fault took 1 or 8 ms, on a virtual machine that returns free pages to its host | A resident reserve, below |
+| Detached computations had no limit, and each node had its own autogroup, so their low priority counted only within it | 40 statements left 5.7 worker threads in run queues, against 0.1 | They pause between function calls. Nodes stay in the caller's session |
+| A fixed fifth of a loop, and all of its idle time | The mix at 60% keeps a loop about 90% awake | A share that follows the loop's lag |
+| Bulk work counted as foreground work: each chunk of a `COPY` is a new request, and commits and spills only yielded | Read in the code | Requests carry `is_long`. Large prepares, commits, spills and merges use the background queue |
+| Recovery finished all shards of a slow large commit in one iteration | Read in the code | It skips shards whose outcome is queued |
+| A coordinator encoded 1,024 rows at a time, and freed large sets at once | Iterations of up to 4 ms in a backup, and 10 ms after a sort | Batches follow their duration. A thread frees large sets |
+| Each of many equal heavy statements was detached, which stalls the loop and starts a thread | p99 1,057 ms, and 28 ms with the change (4,000 transactions/s on 4 busy cores, one run each) | After a detachment, requests for many shards start on the pool |
+
+**The signal.** Utilization says little, because batches shrink until a loop is always awake. The lag is the mean
+time until the next poll, the sum of the squared iteration lengths divided by twice the window. It needs no timer
+and no baseline, and includes preemption. A slice that appends to a log counts four times, for the followers and
+the stores. That factor replaces the pause of [loads](staged-rewrites.md).
+
+**The minimum share** is 3%, and rises to 100% as short requests fall from 1,000 to 100 per second and loop. So bulk
+work does not throttle itself on an idle cluster, and a long task that blocks all clients soon runs at full speed.
+The first version averaged that rate over 200 ms, which is a positive feedback: delayed clients send less. The rate now
+decays over 10 s while any requests arrive.
+
+**The reserve.** Every 10 ms a thread allocates four blocks of 2 MiB from a busy loop's arena, touches those that
+are not resident, and frees them. Three things defeated it at first:
+
+- jemalloc does not split a free extent for a request under 1/64 of its size (`lg_extent_max_active_fit`).
+- Write buffers grew geometrically, so their blocks were larger than the reserve.
+- jemalloc purges a free extent of 8 MiB at once. The thread refilled it continuously, with 20% of a lightly loaded
+  cluster's CPU time. With the arena's threshold at 64 MiB it takes 3%.
+
+In the mix alone, the longest iteration fell from 20 to 1.5 ms of CPU time. Not built: small pages that are collapsed
+later, because the collapse blocks the same range for as long, and extent hooks, which would need their own
+allocator of address ranges.
+
+Of 66 statements that put an expensive expression or a large value in one clause each, three had an iteration over
+9 ms: a window frame's offset, which is now a step, and two DDL statements, at 15 and 17 ms.
+
+Loops do not exchange their lag. A load into one shard is therefore paced only by its primary's loop.

@@ -156,7 +156,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="Running and queued are mean thread counts:"
-        " coordinator loops + worker loops + log threads + others. They omit threads that have exited.")
+        " coordinator loops + worker loops + log threads + others."
+        " They omit threads that have exited.")
     add_core_arguments(parser)
     parser.add_argument("--workloads", nargs="+", default=[
         "none", "heavy-1", "heavy-40", "reports", "backup", *(item.name for item in OPERATIONS),
