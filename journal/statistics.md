@@ -53,3 +53,59 @@ For the same reason a table of up to 1,000 rows keeps the index that the assumpt
 - **Many keys on all shards** either sought each key on each shard or read the whole table. The scan now reads the index
   from the first key to the last, and changes to seeks if it passes too many entries.
 - An `OR` of bounds gives a key range, `LIMIT` moves below a grouping by the first table's key, and several extremes read one index each.
+
+## Measurements
+
+Medians in ms of 7 alternating runs (5 for the last six), after 0.7 s of warm-up. Tessera had 3 workers of 2 threads and 2,048
+shards, and 500,000 orders. The machine had a load average of 50 to 100 on 32 cores, so only large ratios mean anything.
+"Before" already skips shards without keys. The last column names what changed
+in the plan; the changes were not timed one by one.
+
+| Query | Before | After (worst run) | PostgreSQL | Change |
+|---|---|---|---|---|
+| Page by offset | 35 | 29 (34) | 1.3 | Shared page |
+| Page by row key | 8.6 | 7.9 (11) | 1.2 | |
+| Page by expanded key | 22 | 3.5 (7.0) | 16 | Key range |
+| Page of a rare status | 3.5 | 6.4 (9.9) | 1.4 | |
+| Page of a common status | 50 | 6.5 (8.9) | 1.2 | Index |
+| Page with a joined filter | 111 | 13 (18) | 3.5 | Join order |
+| Page with counts | 159 | 12 (17) | 1.1 | `LIMIT` below the grouping |
+| Two indexed filters | 5.7 | 2.2 (6.3) | 0.9 | |
+| 3 tables by e-mail | 93 | 2.7 (8.7) | 1.7 | Join order |
+| 4 tables by SKU | 216 | 21 (30) | 2.7 | Join order |
+| 6 tables for a day | 26 | 14 (18) | 16 | Join order |
+| Revenue of a category | 23 | 22 (38) | 16 | |
+| Revenue by category | 231 | 73 (102) | 124 | Broadcast |
+| Recent totals | 39 | 5.1 (5.7) | 3.4 | Index |
+| Unpaid recent orders | 11 | 8.8 (13) | 8.3 | |
+| VIPs without a dispute | 3.8 | 4.6 (5.0) | 5.7 | |
+| Buyers of a product | 398 | 5.5 (6.5) | 2.3 | Semi-join first |
+| `min` and `max` | 17 | 4.0 (4.4) | 0.8 | One index each |
+| `DISTINCT ON` | 5.4 | 6.9 (7.8) | 3.7 | |
+| Grouped subquery | 10 | 10 (17) | 28 | |
+| Latest 50, joined | 13 | 5.6 (6.1) | 2.2 | Shared page |
+| `EXISTS` for 500 rows | 19 | 11 (16) | 47 | Skipping scan |
+| `LATERAL` for 200 rows | 15 | 6.2 (10) | 6.9 | Skipping scan |
+| `OR` of two keys | 1.4 | 1.7 (2.9) | 0.5 | |
+| 10,000 pairs | 143 | 177 (259) | Error | |
+| Queue, 8 clients (tps) | 744 | 1,224 (609) | 5,712 | Shared page |
+
+A later run compared sizes, with 2 s of warm-up. Each cell has Tessera's figure and PostgreSQL's.
+
+| Query | 500,000 orders | 5 million |
+|---|---|---|
+| Latest 50, joined | 6.1, 1.3 | 18, 1.5 |
+| `EXISTS` for 500 rows | 9.1, 38 | 9.1, 8.1 |
+| `LATERAL` for 200 rows | 10, 7.0 | 11, 6.6 |
+| `OR` of two keys | 1.4, 0.5 | 14, 0.9 |
+| 10,000 pairs | 154 | 160 |
+| Queue, 8 clients (tps) | 408, 1,948 | 396, 2,103 |
+
+The two that grew cost what a visit of every shard does. The likely cause, which was not confirmed, is that the workers had no complete
+key directory for the larger indexes. A first comparison without warm-up had that floor of about 20 ms in most queries.
+After the marketplace mix, with prepared and with simple statements, no table had been sampled.
+
+## Not built
+
+Plans for particular parameter values, statistics of expressions or of several columns, bushy joins, and a merge of a loop's shards,
+without which a large `OFFSET` reads several times its rows.

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import psycopg
 
-from query_plans import print_results, time_query
+from query_plans import measure_query, print_results
 
 TABLES = """
 DROP TABLE IF EXISTS regions, categories, products, customers, orders, items, payments, reviews;
@@ -141,8 +141,7 @@ def main() -> None:
         connection.execute("SET statement_timeout = '10s'; SET jit = off")
     for name, query in QUERIES.items():
         if re.search(arguments.queries, name):
-            time_query(connections, query)
-            print_results(name, [time_query(connections, query) for _ in range(arguments.repeats)])
+            print_results(name, measure_query(connections, query, arguments.repeats))
 
 
 if __name__ == "__main__":

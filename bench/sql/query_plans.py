@@ -18,6 +18,7 @@ import psycopg
 ORDERS_PER_USER = 10
 PRODUCT_COUNT = 1000
 LOAD_BATCH_SIZE = 500_000
+WARMUP_SECONDS = 2
 DISTRIBUTION_COLUMNS = {"plan_users": "id", "plan_products": "id", "plan_jobs": "id"}
 TABLES = """
 DROP TABLE IF EXISTS plan_users, plan_products, plan_orders, plan_jobs;
@@ -90,6 +91,16 @@ def time_query(connections: list[psycopg.Connection], query: str) -> list[float]
     return durations
 
 
+def measure_query(connections: list[psycopg.Connection], query: str,
+                  repeat_count: int) -> list[list[float]]:
+    """Fills each server's caches, and then returns the results of time_query."""
+    for connection in connections:
+        deadline = time.monotonic() + WARMUP_SECONDS
+        while time.monotonic() < deadline:
+            time_query([connection], query)
+    return [time_query(connections, query) for _ in range(repeat_count)]
+
+
 def measure_queue_rate(connection_string: str, seconds: int) -> float:
     with tempfile.NamedTemporaryFile("w") as script:
         print(QUEUE_SCRIPT, file=script, flush=True)
@@ -125,13 +136,11 @@ def main() -> None:
         connection.execute("SELECT set_config('statement_timeout', %s, false)", [arguments.timeout])
         # Compiling 10,000 comparisons takes longer than running them.
         connection.execute("SET jit = off")
-    repeats = range(arguments.repeats)
     for name, query in QUERIES.items():
-        time_query(connections, query)
-        print_results(f"{name} (ms)", [time_query(connections, query) for _ in repeats])
+        print_results(f"{name} (ms)", measure_query(connections, query, arguments.repeats))
     print_results("queue, 8 clients (tps)", [
         [measure_queue_rate(server, arguments.seconds) for server in arguments.servers]
-        for _ in repeats
+        for _ in range(arguments.repeats)
     ])
 
 
