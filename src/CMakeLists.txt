@@ -29,6 +29,7 @@ add_tessera_library(bench cli/bench tessera_runtime pq)
 include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
 embed_files(tessera_console ${CMAKE_CURRENT_SOURCE_DIR}/console/assets console/console_assets.cpp.in)
 embed_files(tessera_bench ${PROJECT_SOURCE_DIR}/workload cli/bench/workload_files.cpp.in)
+embed_files(tessera_bench ${CMAKE_CURRENT_SOURCE_DIR}/cli/bench/tpcc/sql cli/bench/tpcc/tpcc_files.cpp.in)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp cli/backup/*.cpp cli/cluster/*.cpp)
 if(cli_sources)

@@ -8,6 +8,7 @@
 
 #include "cli/bench/benchmark_run.h"
 #include "cli/bench/control_session.h"
+#include "cli/bench/tpcc/tpcc_benchmark.h"
 
 namespace tessera {
 namespace bench {
@@ -56,12 +57,21 @@ CLI::Validator require_range(double minimum, double maximum) {
           ""};
 }
 
-void add_database_options(CLI::App& command, std::vector<std::string>& endpoints, DataSize& size) {
+void add_number(CLI::App& command, const char* name, auto& value, double minimum, double maximum,
+                const char* description) {
+  command.add_option(name, value, description)->check(require_range(minimum, maximum));
+}
+
+void add_connection_option(CLI::App& command, std::vector<std::string>& endpoints) {
   command
       .add_option("-d,--connection", endpoints,
                   "libpq connection string or URI; repeat it for several endpoints "
                   "(default: the PG* variables)")
       ->default_str("");
+}
+
+void add_database_options(CLI::App& command, std::vector<std::string>& endpoints, DataSize& size) {
+  add_connection_option(command, endpoints);
   const CLI::Validator is_row_count = require_range(1, 1e12);
   command.add_option("--buyers", size.buyer_count, "Number of buyers")->check(is_row_count);
   command.add_option("--listings", size.listing_count, "Number of listings")->check(is_row_count);
@@ -82,36 +92,43 @@ void add_load_command(CLI::App& parent) {
   command.callback([options] { load_database(*options); });
 }
 
+void add_client_options(CLI::App& command, RunOptions& options) {
+  add_number(command, "-c,--clients", options.client_count, 1, 1e6, "Number of connections");
+  add_number(command, "-j,--threads", options.thread_count, 1, 1024, "Number of threads");
+  add_number(command, "-T,--duration", options.duration, 0.001, kMaxSeconds, "Measured seconds");
+  add_number(command, "--warmup", options.warmup_duration, 0, kMaxSeconds,
+             "Unmeasured seconds before them");
+  add_number(command, "-R,--rate", options.offered_rate, 0, 1e8,
+             "Offered transactions per second; 0: closed loop");
+  add_number(command, "-P,--progress", options.progress_interval, 0, kMaxSeconds,
+             "Seconds between progress lines; 0: none");
+  add_number(command, "--max-tries", options.max_try_count, 1, 1e9, "Tries per transaction");
+  add_number(command, "--timeout", options.timeout, 0.001, kMaxSeconds,
+             "Seconds until a silent connection is replaced");
+  command.add_option("-M,--protocol", options.protocol, "Query protocol")
+      ->check(CLI::IsMember({"simple", "extended", "prepared"}));
+  command.add_flag("--json", options.should_print_json, "Print the result as JSON");
+}
+
+void print_report(const RunReport& report) {
+  fmt::print("{}\n", report.options.should_print_json ? format_json_report(report)
+                                                      : format_text_report(report));
+  if (!report.has_passed()) throw CLI::RuntimeError(1);
+}
+
 void add_run_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "run", "Run the mix and check the result; sizes default to those of the loaded data");
   const auto options = std::make_shared<RunOptions>();
   add_database_options(command, options->endpoints, options->mix.size);
   command.option_defaults()->always_capture_default();
-  const auto add_number = [&](const char* name, auto& value, double minimum, double maximum,
-                              const char* description) {
-    command.add_option(name, value, description)->check(require_range(minimum, maximum));
-  };
-  add_number("-c,--clients", options->client_count, 1, 1e6, "Number of connections");
-  add_number("-j,--threads", options->thread_count, 1, 1024, "Number of threads");
-  add_number("-T,--duration", options->duration, 0.001, kMaxSeconds, "Measured seconds");
-  add_number("--warmup", options->warmup_duration, 0, kMaxSeconds,
-             "Unmeasured seconds before them");
-  add_number("-R,--rate", options->offered_rate, 0, 1e8,
-             "Offered transactions per second; 0: closed loop");
-  add_number("-P,--progress", options->progress_interval, 0, kMaxSeconds,
-             "Seconds between progress lines; 0: none");
-  add_number("--audit-interval", options->audit_interval, 0, kMaxSeconds,
+  add_client_options(command, *options);
+  add_number(command, "--audit-interval", options->audit_interval, 0, kMaxSeconds,
              "Seconds between audits during the run; 0: none");
-  add_number("--max-tries", options->max_try_count, 1, 1e9, "Tries per transaction");
-  add_number("--timeout", options->timeout, 0.001, kMaxSeconds,
-             "Seconds until a silent connection is replaced");
-  add_number("--generators", options->mix.generator_count, 1, 1e4,
+  add_number(command, "--generators", options->mix.generator_count, 1, 1e4,
              "Number of runs that load the database at the same time");
-  add_number("--generator-index", options->mix.generator_index, 0, 1e4,
+  add_number(command, "--generator-index", options->mix.generator_index, 0, 1e4,
              "Which of those runs this is, from 0");
-  command.add_option("-M,--protocol", options->protocol, "Query protocol")
-      ->check(CLI::IsMember({"simple", "extended", "prepared"}));
   command
       .add_option_function<std::string>(
           "--mix",
@@ -134,16 +151,36 @@ void add_run_command(CLI::App& parent) {
           "Ask for the transaction id before each write")
       ->check(CLI::IsMember(id_requests));
   command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
-  command.add_flag("--json", options->should_print_json, "Print the result as JSON");
   command.callback([options] {
     if (options->mix.generator_index >= options->mix.generator_count) {
       throw CLI::ValidationError("--generator-index", "must be less than --generators");
     }
-    const RunReport report = run_benchmark(*options);
-    fmt::print("{}\n", options->should_print_json ? format_json_report(report)
-                                                  : format_text_report(report));
-    if (!report.has_passed()) throw CLI::RuntimeError(1);
+    print_report(run_benchmark(*options));
   });
+}
+
+void add_tpcc_commands(CLI::App& parent) {
+  CLI::App& group = *parent.add_subcommand("tpcc", "Load or run a workload like TPC-C instead");
+  group.require_subcommand(1);
+
+  CLI::App& load = *group.add_subcommand("load", "Create, distribute and fill the tables");
+  load.option_defaults()->always_capture_default();
+  const auto load_options = std::make_shared<TpccLoadOptions>();
+  TpccSize& size = load_options->size;
+  add_connection_option(load, load_options->endpoints);
+  add_number(load, "--warehouses", size.warehouse_count, 1, 1e6, "Number of warehouses");
+  add_number(load, "--items", size.item_count, 1, 1e5, "Number of items");
+  add_number(load, "--customers", size.customer_count, 10, 1e5, "Customers per district");
+  add_number(load, "-j,--threads", load_options->thread_count, 1, 1024, "Number of connections");
+  load.add_flag("--drop", load_options->should_drop_tables, "First drop the workload's tables");
+  load.callback([load_options] { load_tpcc_database(*load_options); });
+
+  CLI::App& run = *group.add_subcommand("run", "Run the workload and check the result");
+  run.option_defaults()->always_capture_default();
+  const auto run_options = std::make_shared<RunOptions>();
+  add_connection_option(run, run_options->endpoints);
+  add_client_options(run, *run_options);
+  run.callback([run_options] { print_report(run_tpcc_benchmark(*run_options)); });
 }
 
 }  // namespace
@@ -155,6 +192,7 @@ void add_bench_command(CLI::App& app) {
   command.require_subcommand(1);
   bench::add_load_command(command);
   bench::add_run_command(command);
+  bench::add_tpcc_commands(command);
 }
 
 }  // namespace tessera

@@ -67,13 +67,16 @@ std::vector<ProgressSample> sample_progress(std::deque<ClientGroup>& groups,
   return timeline;
 }
 
-void run_clients(RunReport& report) {
-  const RunOptions& options = report.options;
-  const Scripts scripts = read_scripts(options.id_request);
+}  // namespace
+
+void run_clients(const Workload& workload, RunReport& report) {
+  raise_descriptor_limit();
+  RunOptions& options = report.options;
+  options.thread_count = std::min(options.thread_count, options.client_count);
   Connector connector(options.endpoints);
   std::deque<ClientGroup> groups;
   for (size_t index = 0; index < options.thread_count; ++index) {
-    groups.emplace_back(options, scripts, connector, index);
+    groups.emplace_back(options, workload, connector, index);
   }
   for (auto& future : start_threads(groups, &ClientGroup::connect_clients)) future.get();
 
@@ -88,16 +91,17 @@ void run_clients(RunReport& report) {
   report.audits = audits.get();
 }
 
-}  // namespace
-
 RunReport run_benchmark(RunOptions options) {
-  raise_descriptor_limit();
   Verifier verifier(options);
   options.mix.size = verifier.complete_data_size(options.mix.size);
-  options.thread_count = std::min(options.thread_count, options.client_count);
   const OrderTotalsByType initial_totals = verifier.read_order_totals();
-  RunReport report{.options = std::move(options)};
-  run_clients(report);
+  RunReport report{
+      .options = std::move(options),
+      .types = {kCheckout, kTransfer, kGetOrder, kListOrders, kCreateOrder, kUpdateOrder}};
+  const auto create_source = [mix = report.options.mix](uint64_t seed) {
+    return std::make_unique<TransactionGenerator>(mix, seed);
+  };
+  run_clients({read_scripts(report.options.id_request), create_source}, report);
   try {
     report.order_checks = verifier.check_orders(initial_totals, report.statistics);
     report.final_audit = verifier.run_audit(report.options.mix.size);

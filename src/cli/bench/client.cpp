@@ -198,16 +198,18 @@ void Client::accept_result(PGresult* result) {
     return;
   }
   if (state_ != State::kExecuting) return;
-  // Every statement of the workload that has a row count finds or inserts a row.
-  if (std::string_view(PQcmdTuples(result)) == "0") {
+  if (get_statement().requires_row && std::string_view(PQcmdTuples(result)) == "0") {
     error_ = {kMissingRowSqlState,
               "no row: " + get_statement().format_text(transaction_->variables)};
   } else if (get_statement().sets_variables) {
-    for (int column = 0; column < PQnfields(result); ++column) {
-      transaction_->variables[find_variable(PQfname(result, column))] =
-          get_integer(result, 0, column);
+    const int row_count = PQntuples(result);
+    transaction_->variables[kRowCount] = row_count;
+    for (int column = 0; column < PQnfields(result) && row_count > 0; ++column) {
+      const std::optional<Variable> variable = find_variable(PQfname(result, column));
+      if (variable)
+        transaction_->variables[*variable] = get_integer(result, (row_count - 1) / 2, column);
+      if (variable == kPriceCents) transaction_->update_derived_variables();
     }
-    transaction_->update_derived_variables();
   }
 }
 
@@ -223,7 +225,9 @@ void Client::handle_reply() {
     finish_transaction(Outcome::kCommitted);
     resume_work();
   } else {
-    ++statement_index_;
+    const auto advance_script = transaction_->advance_script;
+    statement_index_ = advance_script != nullptr ? advance_script(*transaction_, statement_index_)
+                                                 : statement_index_ + 1;
     send_statement();
   }
 }

@@ -78,7 +78,7 @@ class Client {
     kRollingBack,
     kDelayingRetry,
   };
-  static constexpr size_t kMaxScriptLength = 8;
+  static constexpr size_t kMaxScriptLength = 16;
 
   void set_state(State state, Clock::duration timeout);
   void continue_connecting();

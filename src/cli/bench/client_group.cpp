@@ -37,16 +37,16 @@ void add_transaction(TransactionStatistics& statistics, const FinishedTransactio
 
 }  // namespace
 
-ClientGroup::ClientGroup(const RunOptions& options, const Scripts& scripts, Connector& connector,
+ClientGroup::ClientGroup(const RunOptions& options, const Workload& workload, Connector& connector,
                          size_t group_index)
     : options_(options),
       connector_(connector),
       epoll_descriptor_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       random_(generate_seed()),
-      generator_(options.mix, generate_seed()) {
+      source_(workload.create_source(generate_seed())) {
   for (size_t index = group_index; index < options.client_count; index += options.thread_count) {
     // Each group uses every endpoint, so that it keeps part of its clients when one fails.
-    clients_.emplace_back(static_cast<ClientOwner&>(*this), options, scripts,
+    clients_.emplace_back(static_cast<ClientOwner&>(*this), options, workload.scripts,
                           group_index + clients_.size());
   }
   offered_rate_ = options.offered_rate * static_cast<double>(clients_.size()) /
@@ -102,7 +102,7 @@ void ClientGroup::start_due_transactions(Clock::time_point time) {
     idle_client_set_.erase(client);
     if (!client->is_idle()) continue;
     if (reassigned_transactions_.empty()) {
-      client->start_transaction({generator_.generate_transaction(),
+      client->start_transaction({source_->generate_transaction(),
                                  offered_rate_ > 0 ? take_arrival_time() : Clock::now()});
     } else {
       client->start_transaction(reassigned_transactions_.front());
@@ -148,6 +148,8 @@ void ClientGroup::add_idle_client(Client& client) {
 
 void ClientGroup::record_transaction(const FinishedTransaction& finished) {
   const Transaction& transaction = finished.transaction;
+  if (finished.outcome == Outcome::kCommitted) ++statistics_.acknowledged_counts[transaction.type];
+  if (finished.outcome == Outcome::kUnknown) ++statistics_.unknown_counts[transaction.type];
   if (!kTransactionTraits[transaction.type].inserted_status.empty()) {
     if (finished.outcome == Outcome::kCommitted) {
       statistics_.acknowledged_orders[transaction.type] +=

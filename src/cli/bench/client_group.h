@@ -24,7 +24,7 @@ struct RunSchedule {
 class ClientGroup final : private ClientOwner {
  public:
   // Takes every options.thread_count-th client, starting with `group_index`.
-  ClientGroup(const RunOptions& options, const Scripts& scripts, Connector& connector,
+  ClientGroup(const RunOptions& options, const Workload& workload, Connector& connector,
               size_t group_index);
   ~ClientGroup() override;
 
@@ -70,7 +70,7 @@ class ClientGroup final : private ClientOwner {
   RunSchedule schedule_;
 
   std::mt19937_64 random_;
-  TransactionGenerator generator_;
+  std::unique_ptr<TransactionSource> source_;
   // This group's share of the offered rate.
   double offered_rate_ = 0;
   Clock::time_point next_arrival_time_;

@@ -11,9 +11,10 @@ namespace {
 constexpr std::chrono::milliseconds kRetryDelay{200};
 
 [[noreturn]] void throw_statement_error(const StatementError& error, std::string_view text) {
-  throw std::runtime_error(fmt::format("statement failed with SQLSTATE {}: {}\n{}",
-                                       error.sqlstate.empty() ? "08006" : error.sqlstate,
-                                       error.message, text));
+  throw StatementFailure(
+      fmt::format("statement failed with SQLSTATE {}: {}\n{}",
+                  error.sqlstate.empty() ? "08006" : error.sqlstate, error.message, text),
+      error.sqlstate);
 }
 
 }  // namespace

@@ -1,12 +1,20 @@
 #pragma once
 
 #include <chrono>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "cli/bench/libpq_support.h"
 
 namespace tessera::bench {
+
+struct StatementFailure : std::runtime_error {
+  StatementFailure(const std::string& message, std::string error_sqlstate)
+      : std::runtime_error(message), sqlstate(std::move(error_sqlstate)) {}
+
+  std::string sqlstate;
+};
 
 // A blocking connection for loading and checking. Methods throw std::runtime_error.
 class ControlSession {

@@ -42,6 +42,10 @@ std::string format_checks(const RunReport& report) {
                         check.stored_unknown_count, check.unknown_count, check.stored_count,
                         check.is_exact ? "exact" : "MISMATCH");
   }
+  for (const auto& [name, deviation] : report.consistency_checks) {
+    text += fmt::format("{}: {}\n", name,
+                        deviation == 0 ? "exact" : fmt::format("MISMATCH by {}", deviation));
+  }
   return text;
 }
 
@@ -58,26 +62,31 @@ Json make_statistics_json(const TransactionStatistics& statistics, const RunOpti
 }
 
 // Connection strings are omitted because they can hold passwords.
-Json make_options_json(const RunOptions& options) {
-  return {{"mix",
-           options.mix.only_type ? kTransactionTraits[*options.mix.only_type].name : "marketplace"},
-          {"uniform", options.mix.has_uniform_keys},
-          {"protocol", options.protocol},
-          {"clients", options.client_count},
-          {"threads", options.thread_count},
-          {"rate", options.offered_rate},
-          {"duration", options.duration},
-          {"warmup", options.warmup_duration},
-          {"buyers", options.mix.size.buyer_count},
-          {"listings", options.mix.size.listing_count},
-          {"sellers", options.mix.size.seller_count}};
+Json make_options_json(const RunReport& report) {
+  const RunOptions& options = report.options;
+  Json json{{"protocol", options.protocol},    {"clients", options.client_count},
+            {"threads", options.thread_count}, {"rate", options.offered_rate},
+            {"duration", options.duration},    {"warmup", options.warmup_duration}};
+  if (report.warehouse_count > 0) {
+    json.update({{"mix", "tpcc"}, {"warehouses", report.warehouse_count}});
+    return json;
+  }
+  json.update({{"mix", options.mix.only_type ? kTransactionTraits[*options.mix.only_type].name
+                                             : "marketplace"},
+               {"uniform", options.mix.has_uniform_keys},
+               {"buyers", options.mix.size.buyer_count},
+               {"listings", options.mix.size.listing_count},
+               {"sellers", options.mix.size.seller_count}});
+  return json;
 }
 
 }  // namespace
 
 bool RunReport::has_passed() const {
   return statistics.get_measured_total().commit_count > 0 && statistics.errors.empty() &&
-         audits.inexact_count == 0 && final_audit && final_audit->is_exact() &&
+         audits.inexact_count == 0 &&
+         (final_audit ? final_audit->is_exact() : !consistency_checks.empty()) &&
+         std::ranges::none_of(consistency_checks, &ConsistencyCheck::deviation) &&
          std::ranges::all_of(order_checks, &OrderCheck::is_exact);
 }
 
@@ -95,7 +104,7 @@ std::string format_text_report(const RunReport& report) {
   std::string text =
       fmt::format("{:12} {:>9} {:>9} {:>9} {:>9} {:>9} {:>8} {:>7} {:>8}\n", "transaction", "tps",
                   "p50 ms", "p99 ms", "p99.9 ms", "max ms", "retries", "failed", "unknown");
-  for (size_t type = 0; type < kTransactionTypeCount; ++type) {
+  for (const TransactionType type : report.types) {
     if (report.options.mix.only_type && type != *report.options.mix.only_type) continue;
     text +=
         format_table_row(kTransactionTraits[type].name, statistics.measured[type], report.options);
@@ -118,7 +127,7 @@ std::string format_text_report(const RunReport& report) {
 std::string format_json_report(const RunReport& report) {
   const RunStatistics& statistics = report.statistics;
   Json json{{"passed", report.has_passed()},
-            {"options", make_options_json(report.options)},
+            {"options", make_options_json(report)},
             {"total", make_statistics_json(statistics.get_measured_total(), report.options)},
             {"transactions", Json::object()},
             {"not_started", statistics.unstarted_count},
@@ -131,7 +140,7 @@ std::string format_json_report(const RunReport& report) {
             {"audit", nullptr},
             {"orders", Json::object()},
             {"timeline", Json::array()}};
-  for (size_t type = 0; type < kTransactionTypeCount; ++type) {
+  for (const TransactionType type : report.types) {
     json["transactions"][std::string(kTransactionTraits[type].name)] =
         make_statistics_json(statistics.measured[type], report.options);
   }
@@ -150,6 +159,7 @@ std::string format_json_report(const RunReport& report) {
         {"stored", check.stored_count},
         {"exact", check.is_exact}};
   }
+  for (const auto& [name, deviation] : report.consistency_checks) json["checks"][name] = deviation;
   for (const ProgressSample& sample : report.timeline) {
     json["timeline"].push_back({{"time", sample.time},
                                 {"tps", sample.commit_rate},

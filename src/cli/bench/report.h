@@ -31,14 +31,26 @@ struct AuditHistory {
   uint64_t failure_count = 0;
 };
 
+struct ConsistencyCheck {
+  std::string name;
+  // 0 if the condition holds.
+  int64_t deviation = 0;
+};
+
 struct RunReport {
   RunOptions options;
+  // Those of the workload.
+  std::vector<TransactionType> types;
+  // 0 for the marketplace workload.
+  int64_t warehouse_count = 0;
   RunStatistics statistics;
   std::vector<ProgressSample> timeline;
   AuditHistory audits;
   // Empty if the checks after the run could not be completed.
   std::optional<AuditResult> final_audit;
   std::vector<OrderCheck> order_checks;
+  // The TPC-C-like workload has these instead of the previous two.
+  std::vector<ConsistencyCheck> consistency_checks;
 
   // True if something committed, no error was unexpected and every check is exact.
   [[nodiscard]] bool has_passed() const;

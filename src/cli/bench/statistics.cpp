@@ -64,6 +64,8 @@ void TransactionStatistics::merge_statistics(const TransactionStatistics& other)
 void RunStatistics::merge_statistics(const RunStatistics& other) {
   for (size_t type = 0; type < kTransactionTypeCount; ++type) {
     measured[type].merge_statistics(other.measured[type]);
+    acknowledged_counts[type] += other.acknowledged_counts[type];
+    unknown_counts[type] += other.unknown_counts[type];
     acknowledged_orders[type] += other.acknowledged_orders[type];
   }
   unstarted_count += other.unstarted_count;

@@ -70,6 +70,8 @@ struct RunStatistics {
   uint64_t unstarted_count = 0;
 
   // The rest includes the warm-up.
+  std::array<int64_t, kTransactionTypeCount> acknowledged_counts{};
+  std::array<int64_t, kTransactionTypeCount> unknown_counts{};
   OrderTotalsByType acknowledged_orders;
   // Transactions that insert an order and whose outcome is unknown.
   std::vector<Transaction> unknown_inserts;

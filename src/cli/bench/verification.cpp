@@ -57,12 +57,13 @@ OrderTotalsByType Verifier::read_order_totals() {
 
 OrderTotalsByType Verifier::sum_stored_inserts(const std::vector<Transaction>& inserts) {
   OrderTotalsByType totals;
-  for (const auto& [type, variables] : inserts) {
+  for (const Transaction& insert : inserts) {
+    const Variables& variables = insert.variables;
     const ResultHandle result =
         run_query(fmt::format("SELECT 1 FROM orders WHERE buyer_id = {} AND order_id = {}",
                               variables[kBuyerId], variables[kOrderId]));
     if (PQntuples(result.get()) > 0)
-      totals[type] += OrderTotals::from_order_id(variables[kOrderId]);
+      totals[insert.type] += OrderTotals::from_order_id(variables[kOrderId]);
   }
   return totals;
 }

@@ -17,7 +17,8 @@ using testing::HasSubstr;
 
 TEST(Workload, WeightsMatchRunScript) {
   std::string weights;
-  for (const TransactionTraits& traits : kTransactionTraits) {
+  for (const TransactionTraits& traits :
+       std::span(kTransactionTraits).first(kMarketplaceTypeCount)) {
     weights += fmt::format("{}{}@{}", weights.empty() ? "(" : " ", traits.name, traits.weight);
   }
   EXPECT_THAT(std::string(get_workload_file("run")), HasSubstr(weights + ")"));
@@ -40,15 +41,17 @@ TEST(Workload, DrawsTypesByWeightAndListingsByZipfLaw) {
   constexpr int kSampleCount = 1'000'000;
   constexpr int64_t kListingCount = 1'000'000;
   TransactionGenerator generator({.size = {10, kListingCount, 1}}, /*seed=*/1);
-  std::array<double, kTransactionTypeCount> type_counts{};
+  std::array<double, kMarketplaceTypeCount> type_counts{};
   std::map<int64_t, double> listing_counts;
   for (int index = 0; index < kSampleCount; ++index) {
-    const auto [type, variables] = generator.generate_transaction();
+    const Transaction transaction = generator.generate_transaction();
+    const TransactionType type = transaction.type;
+    const Variables& variables = transaction.variables;
     ++type_counts[type];
     if (type == kCheckout) ++listing_counts[variables[kListingId]];
     if (type == kTransfer) ASSERT_EQ(variables[kSourceId], 1);
   }
-  for (size_t type = 0; type < kTransactionTypeCount; ++type) {
+  for (size_t type = 0; type < kMarketplaceTypeCount; ++type) {
     EXPECT_NEAR(100 * type_counts[type] / kSampleCount, kTransactionTraits[type].weight, 0.2);
   }
   EXPECT_EQ(listing_counts.begin()->first, 1);
