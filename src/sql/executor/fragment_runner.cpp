@@ -56,6 +56,11 @@ class ProgramCache {
   size_t current_byte_count_ = 0;
 };
 
+bool has_several_sources(const PlanNode& node) {
+  return node.inputs.size() > 1 ||
+         (node.inputs.size() == 1 && has_several_sources(*node.inputs[0]));
+}
+
 class FragmentExecution final : public ProgramExecution {
  public:
   FragmentExecution(ProgramCache& cache, std::string_view program, std::string_view arguments,
@@ -79,6 +84,10 @@ class FragmentExecution final : public ProgramExecution {
       if (!is_cached) cache_.insert_program(program_bytes_, program_);
       if (const auto& update = program_->provisional_update) {
         context_.access->accept_provisional_versions(*update);
+      }
+      if (has_several_sources(*program_->root)) {
+        co_await context_.access->fix_snapshot(context_.access->get_shards()[0],
+                                               find_scan(*program_->root)->relation->id);
       }
       root_ = create_operator(*program_->root, context_);
     }

@@ -49,7 +49,9 @@ class PlanFinalizer {
                                 (keyed_gather != nullptr && input == node.inputs[1]));
     }
     JoinDefinition* join = find_join(operation);
-    repeats_scans_ |= join != nullptr || std::holds_alternative<RecursiveUnionNode>(operation) ||
+    has_fragment_join_ |= join != nullptr && is_in_fragment;
+    repeats_scans_ |= (join != nullptr && !is_in_fragment) ||
+                      std::holds_alternative<RecursiveUnionNode>(operation) ||
                       std::holds_alternative<PagedReadNode>(operation);
     const bool can_await = std::holds_alternative<ValuesNode>(operation) ||
                            std::holds_alternative<FilterNode>(operation) ||
@@ -73,6 +75,9 @@ class PlanFinalizer {
       const ScanNode* scan = find_scan(*node.inputs[0]);
       if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
       plan_.scans.push_back(scan);
+      // The only shard of a join takes the snapshot for all of its tables.
+      repeats_scans_ |= std::exchange(has_fragment_join_, false) &&
+                        (scan->shard_lookup || !is_single_shard_scan(*scan));
       if (scan->shard_lookup)
         add_global_entry_fragment({scan->relation, scan->shard_lookup->index});
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
@@ -167,6 +172,8 @@ class PlanFinalizer {
   std::vector<bool> is_cte_finalized_;
   // A fragment has several scans or can run several times.
   bool repeats_scans_ = false;
+  // Since the last Gather.
+  bool has_fragment_join_ = false;
   // A session function, such as pg_advisory_lock, can wait. The snapshot must precede it.
   bool has_call_before_scans_ = false;
 };

@@ -47,5 +47,30 @@ TEST(JoinVisibility, JoinOnSeveralShardsWaitsForAPreparedWriteToEitherTable) {
   }
 }
 
+// The cursor on the first table has no prepared row to wait for.
+TEST(JoinVisibility, JoinOnOneShardFindsAnAcknowledgedCommitWithoutASnapshotRound) {
+  for (const std::string_view tables : {"accounts LEFT JOIN credits", "credits JOIN accounts"}) {
+    SCOPED_TRACE(tables);
+    ScenarioCluster cluster({.worker_count = 4, .replica_count = 1});
+    const ScenarioCluster::Account& home = cluster.accounts[0];
+    const int id = cluster.find_remote_account(home).id;
+    SqlClient& writer = open_client(cluster, 0);
+    SqlClient& reader = open_client(cluster, 1);
+    cluster.run_query(writer,
+                      "CREATE TABLE credits (id int PRIMARY KEY, amount int);"
+                      "SELECT create_distributed_table('credits', 'id')");
+    const std::string query =
+        fmt::format("SELECT count(amount) FROM {} USING (id) WHERE id = {}", tables, id);
+    ASSERT_EQ(cluster.run_query(reader, query), "0");
+    cluster.run_query(writer, fmt::format("BEGIN; {} INSERT INTO credits VALUES ({}, 1)",
+                                          make_deposit(home), id));
+    home.primary->shift_wall_clock(60s);
+    cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(2s); });
+    ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
+    cluster.intercept_request<proto::SnapshotRequest>([] { ADD_FAILURE() << "snapshot round"; });
+    EXPECT_EQ(cluster.run_query(reader, query), "1");
+  }
+}
+
 }  // namespace
 }  // namespace tessera

@@ -5,6 +5,16 @@
 #include "transaction/participant/access/snapshot_cursor.h"
 
 namespace tessera {
+namespace {
+
+absl::InlinedVector<RelationId, 4> list_read_relations(const proto::ExecuteRequest& request,
+                                                       RelationId first_id) {
+  absl::InlinedVector<RelationId, 4> relation_ids{first_id};
+  for (const auto& relation : request.joined_relations()) relation_ids.push_back(relation.id());
+  return relation_ids;
+}
+
+}  // namespace
 
 std::unique_ptr<RowCursor> SnapshotReader::open_cursor(ShardId shard_id, RelationId relation_id,
                                                        std::vector<KeyRange> ranges) {
@@ -39,7 +49,8 @@ Task<> SnapshotReader::fix_snapshot(ShardId shard_id, RelationId relation_id) {
   if (context_.get_snapshot() != 0) co_return;
   const RequestTarget& target = context_.get_target(shard_id);
   context_.check_target(target);
-  auto undecided = target.primary->get_locks().find_undecided_in_relations({&relation_id, 1});
+  auto undecided = target.primary->get_locks().find_undecided_in_relations(
+      list_read_relations(context_.request, relation_id));
   std::erase_if(undecided, [this](const ShardTransactionPointer& other) {
     return (other->commit.get_phase() == CommitPhase::kPreparing &&
             std::ranges::count(context_.request.predecessor_ids(), other->id) == 0) ||
@@ -54,9 +65,7 @@ void SnapshotReader::ignore_pending_increments() {
 }
 
 Task<> SnapshotReader::stabilize_targets() {
-  absl::InlinedVector<RelationId, 2> relation_ids{context_.request.relation_id()};
-  for (const auto& relation : context_.request.joined_relations())
-    relation_ids.push_back(relation.id());
+  const auto relation_ids = list_read_relations(context_.request, context_.request.relation_id());
   for (RequestTarget& target : context_.get_targets()) {
     if (target.transaction || target.is_stable) continue;
     context_.check_target(target);
