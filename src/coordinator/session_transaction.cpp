@@ -107,13 +107,23 @@ IsolationLevel SessionTransaction::get_isolation_level() const {
 
 void SessionTransaction::begin_statement(bool is_last_statement,
                                          std::optional<IsolationLevel> level) {
+  begin_statement(is_last_statement, level.value_or(get_isolation_level()),
+                  settings_.get_values().lock_timeout);
+}
+
+void SessionTransaction::begin_statement_without_waits() {
+  begin_statement(/*is_last_statement=*/false, get_isolation_level(), /*lock_timeout=*/1ns);
+}
+
+void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel level,
+                                         Duration lock_timeout) {
   throw_if_canceled();
   has_started_ = true;
   settings_.mark_query_started();
   transaction_->begin_statement(
-      {.isolation_level = level.value_or(get_isolation_level()),
+      {.isolation_level = level,
        .is_last_statement = is_last_statement,
-       .lock_timeout = settings_.get_values().lock_timeout,
+       .lock_timeout = lock_timeout,
        .savepoint_id = savepoint_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
 }

@@ -64,6 +64,8 @@ class SessionTransaction {
   // `level` replaces the transaction's isolation level.
   void begin_statement(bool is_last_statement = false,
                        std::optional<IsolationLevel> level = std::nullopt);
+  // The same for a statement that gets 55P03 instead of waiting for a lock.
+  void begin_statement_without_waits();
   // Begins a statement that runs `plan`.
   std::unique_ptr<StatementExecution> start_plan(
       std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
@@ -99,6 +101,7 @@ class SessionTransaction {
   void throw_if_canceled() const;
 
  private:
+  void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);
   FunctionContext create_function_context();
 
   LoopContext& loop_;

@@ -6,6 +6,7 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
+#include "coordinator/pipelines/statement_group.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
 #include "sql/executor/dml/row_errors.h"
@@ -129,13 +130,19 @@ class SqlSession final : public Session {
   void describe_portal(std::string_view name) override;
   Task<> execute_portal(std::string_view name, uint32_t max_row_count,
                         bool is_followed_by_sync) override;
+  bool can_start_group(bool has_row_limit) override;
+  Task<> start_group(std::span<const PipelinedStatement> next_statements) override;
   void close_statement(std::string_view name) override { compiler_.remove_statement(name); }
   void close_portal(std::string_view name) override {
     portals_.remove_portal(name);
     context_.cursors.remove_cursor(name);
   }
   Task<> synchronize_pipeline() override;
-  void fail_transaction() override { block_.fail_transaction(); }
+  void fail_transaction() override {
+    group_executions_.clear();
+    ungrouped_count_ = 0;
+    block_.fail_transaction();
+  }
   BlockStatus enter_idle_state() override;
   void cancel_statement() override {
     context_.transaction.cancel_statement(
@@ -143,6 +150,10 @@ class SqlSession final : public Session {
   }
 
  private:
+  // Decodes the parameters into `portal`, which has the request's statement.
+  void bind_parameters(const BindRequest& request, Portal& portal);
+  // Returns null if the statement cannot join a group of `kind`.
+  std::shared_ptr<Portal> create_group_portal(const PipelinedStatement& statement, GroupKind kind);
   Task<> run_portal(Portal& portal, size_t max_row_count, bool ends_implicit_transaction);
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
@@ -168,6 +179,10 @@ class SqlSession final : public Session {
   PortalTable portals_;
   TransactionBlock block_;
   UtilityRunner utilities_;
+  // Those of the next Execute messages.
+  GroupExecutions group_executions_;
+  // This many further statements of a pipeline run alone, because their group has not succeeded.
+  size_t ungrouped_count_ = 0;
   TimerId idle_timer_id_ = 0;
   // No message has arrived since ReadyForQuery.
   bool is_idle_ = false;
@@ -262,19 +277,27 @@ void SqlSession::bind_portal(const BindRequest& request) {
   const CompiledStatement& compiled = *portal->statement->compiled;
   check_bind_counts(request, compiled);
   admit_statement(compiled.syntax);
+  bind_parameters(request, *portal);
+  portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+  context_.cursors.check_name_is_unused(request.portal_name);
+  portals_.add_portal(request.portal_name, std::move(portal));
+}
+
+void SqlSession::bind_parameters(const BindRequest& request, Portal& portal) {
+  const CompiledStatement& compiled = *portal.statement->compiled;
   const FormatContext format_context = context_.transaction.get_format_context();
-  portal->parameters.reserve(request.parameters.size());
+  portal.parameters.reserve(request.parameters.size());
   for (size_t index = 0; index < request.parameters.size(); ++index) {
     if (const WireValue& value = request.parameters[index];
         value && is_defined_type(compiled.parameter_types[index].id) &&
         compiled.syntax->is_plannable()) {
-      portal->enum_parameters.push_back(
+      portal.enum_parameters.push_back(
           {index, std::string(*value), get_wire_format(request.parameter_formats, index)});
-      portal->parameters.emplace_back();
+      portal.parameters.emplace_back();
       continue;
     }
     try {
-      portal->parameters.push_back(decode_wire_value(
+      portal.parameters.push_back(decode_wire_value(
           request.parameters[index], get_wire_format(request.parameter_formats, index),
           compiled.parameter_types[index], format_context));
     } catch (SqlError& error) {
@@ -285,9 +308,6 @@ void SqlSession::bind_portal(const BindRequest& request) {
       throw;
     }
   }
-  portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
-  context_.cursors.check_name_is_unused(request.portal_name);
-  portals_.add_portal(request.portal_name, std::move(portal));
 }
 
 void SqlSession::describe_statement(std::string_view name) {
@@ -316,6 +336,59 @@ void SqlSession::send_description(const CompiledStatement& compiled,
   } else {
     context_.client.send_no_data();
   }
+}
+
+bool SqlSession::can_start_group(bool has_row_limit) {
+  if (!group_executions_.empty()) return false;
+  if (ungrouped_count_ > 0) {
+    --ungrouped_count_;
+    return false;
+  }
+  const Portal& portal = *portals_.get_portal("");
+  return !(has_row_limit && portal.statement->compiled->returns_rows) &&
+         block_.get_status() != BlockStatus::kFailed &&
+         find_group_kind(context_, compiler_, portal);
+}
+
+std::shared_ptr<Portal> SqlSession::create_group_portal(const PipelinedStatement& statement,
+                                                        GroupKind kind) {
+  auto portal = std::make_shared<Portal>();
+  try {
+    portal->statement = compiler_.get_statement(statement.bind.statement_name);
+    check_bind_counts(statement.bind, *portal->statement->compiled);
+    if (!portal->statement->compiled->plan) return nullptr;
+    bind_parameters(statement.bind, *portal);
+  } catch (const SqlError&) {
+    return nullptr;
+  }
+  if (statement.has_row_limit && portal->statement->compiled->returns_rows) return nullptr;
+  return find_group_kind(context_, compiler_, *portal) == kind ? portal : nullptr;
+}
+
+Task<> SqlSession::start_group(std::span<const PipelinedStatement> next_statements) {
+  std::vector<std::shared_ptr<Portal>> portals{portals_.get_portal("")};
+  const std::optional<GroupKind> kind = find_group_kind(context_, compiler_, *portals[0]);
+  if (!kind || next_statements.size() + 1 < kMinGroupSize) co_return;
+  for (const PipelinedStatement& statement : next_statements) {
+    std::shared_ptr<Portal> portal = create_group_portal(statement, *kind);
+    if (!portal) break;
+    portals.push_back(std::move(portal));
+  }
+  if (portals.size() >= kMinGroupSize) {
+    const std::shared_ptr<const CompiledStatement> compiled = portals[0]->statement->compiled;
+    admit_statement(compiled->syntax);
+    context_.activity.record_statement(compiled->source->text);
+    const SessionTransaction::StatementScope scope(context_.transaction);
+    try {
+      group_executions_ = co_await start_statement_group(context_, *kind, portals);
+      context_.transaction.throw_if_canceled();
+    } catch (SqlError& error) {
+      portals_.attach_to_savepoint(*portals[0]);
+      translate_error(error, compiled->source->text);
+      throw;
+    }
+  }
+  if (group_executions_.empty()) ungrouped_count_ = portals.size() - 1;
 }
 
 Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
@@ -348,6 +421,11 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   context_.activity.record_statement(compiled->source->text);
   StatementRun run{.start_time = context_.get_time(), .is_continuation = portal.has_started};
+  if (!group_executions_.empty()) {
+    portal.execution = std::move(group_executions_.front());
+    group_executions_.pop_front();
+    portal.has_started = true;
+  }
   const auto* copy = compiled->find_node<ast::CopyStatement>();
   if (auto& speculation = context_.transaction.get_speculation();
       speculation.has_candidates() && is_order_dependent_command(*compiled)) {
@@ -436,6 +514,7 @@ BlockStatus SqlSession::enter_idle_state() {
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
   is_idle_ = true;
+  ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());
   const Duration timeout = context_.settings.get_values().idle_in_transaction_timeout;
   if (is_terminating_) {

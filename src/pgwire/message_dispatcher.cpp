@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <deque>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -33,6 +34,10 @@ enum FrontendType : char {
 
 constexpr std::string_view kSyncMessage("S\0\0\0\4", 5);
 
+constexpr std::string_view kDescribeUnnamedPortalMessage("D\0\0\0\6P\0", 7);
+// Each response wakes all statements of a group.
+constexpr size_t kMaxGroupSize = 64;
+
 using FormatList = absl::InlinedVector<WireFormat, 16>;
 
 bool can_start_transaction(char type) { return type == kQuery || type == kParse || type == kBind; }
@@ -53,6 +58,42 @@ FormatList read_formats(MessageReader& reader) {
     formats.push_back(static_cast<WireFormat>(code));
   }
   return formats;
+}
+
+class BindMessage {
+ public:
+  explicit BindMessage(MessageReader reader)
+      : portal_name_(read_name(reader)),
+        statement_name_(read_name(reader)),
+        parameter_formats_(read_formats(reader)) {
+    for (auto count = reader.read_integer<uint16_t>(); count > 0; --count) {
+      const auto length = reader.read_integer<int32_t>();
+      parameters_.push_back(length == -1 ? WireValue()
+                                         : reader.read_bytes(static_cast<uint32_t>(length)));
+    }
+    result_formats_ = read_formats(reader);
+    reader.require_end();
+  }
+
+  [[nodiscard]] BindRequest get_request() const {
+    return {portal_name_, statement_name_, parameter_formats_, parameters_, result_formats_};
+  }
+
+ private:
+  std::string_view portal_name_;
+  std::string_view statement_name_;
+  FormatList parameter_formats_;
+  absl::InlinedVector<WireValue, 16> parameters_;
+  FormatList result_formats_;
+};
+
+// Removes a whole message of `type` from the start of `input`, and returns its payload.
+std::optional<std::string_view> take_buffered_message(std::string_view& input, char type) {
+  constexpr size_t kHeaderSize = 1 + sizeof(uint32_t);
+  if (input.size() < kHeaderSize || input.front() != type) return std::nullopt;
+  const size_t size = 1 + size_t{MessageReader(input.substr(1)).read_integer<uint32_t>()};
+  if (size < kHeaderSize || size > input.size()) return std::nullopt;
+  return std::exchange(input, input.substr(size)).substr(kHeaderSize, size - kHeaderSize);
 }
 
 // The subject of a Describe or Close message.
@@ -201,19 +242,7 @@ Task<> MessageDispatcher::handle_parse(MessageReader reader) {
 }
 
 void MessageDispatcher::handle_bind(MessageReader reader) {
-  const std::string_view portal_name = read_name(reader);
-  const std::string_view statement_name = read_name(reader);
-  const FormatList parameter_formats = read_formats(reader);
-  absl::InlinedVector<WireValue, 16> parameters;
-  for (auto count = reader.read_integer<uint16_t>(); count > 0; --count) {
-    const auto length = reader.read_integer<int32_t>();
-    parameters.push_back(length == -1 ? WireValue()
-                                      : reader.read_bytes(static_cast<uint32_t>(length)));
-  }
-  const FormatList result_formats = read_formats(reader);
-  reader.require_end();
-  session_.bind_portal(
-      {portal_name, statement_name, parameter_formats, parameters, result_formats});
+  session_.bind_portal(BindMessage(reader).get_request());
   write_empty_message(output_, '2');
 }
 
@@ -230,8 +259,39 @@ Task<> MessageDispatcher::handle_execute(MessageReader reader) {
   const std::string_view name = read_name(reader);
   const int32_t max_row_count = std::max(reader.read_integer<int32_t>(), 0);
   reader.require_end();
-  return session_.execute_portal(name, max_row_count,
-                                 channel_.peek_input().starts_with(kSyncMessage));
+  const auto execute_portal = [=, this] {
+    return session_.execute_portal(name, max_row_count,
+                                   channel_.peek_input().starts_with(kSyncMessage));
+  };
+  if (!name.empty() || !channel_.peek_input().starts_with(kBind) ||
+      !session_.can_start_group(max_row_count > 0)) {
+    return execute_portal();
+  }
+  return [](Task<> group, auto execute) -> Task<> {
+    co_await group;
+    co_await execute();
+  }(start_group(), execute_portal);
+}
+
+Task<> MessageDispatcher::start_group() {
+  std::deque<BindMessage> binds;
+  std::vector<PipelinedStatement> statements;
+  try {
+    for (std::string_view input = channel_.peek_input(); statements.size() + 1 < kMaxGroupSize;) {
+      const std::optional<std::string_view> bind = take_buffered_message(input, kBind);
+      if (input.starts_with(kDescribeUnnamedPortalMessage))
+        input.remove_prefix(kDescribeUnnamedPortalMessage.size());
+      const std::optional<std::string_view> execute = take_buffered_message(input, kExecute);
+      if (!bind || !execute) break;
+      const BindRequest request = binds.emplace_back(MessageReader(*bind)).get_request();
+      MessageReader reader(*execute);
+      if (!request.portal_name.empty() || !reader.read_string().empty()) break;
+      statements.push_back({request, reader.read_integer<int32_t>() > 0});
+    }
+  } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch)
+    // The message fails again in its turn.
+  }
+  co_await session_.start_group(statements);
 }
 
 void MessageDispatcher::handle_close(MessageReader reader) {

@@ -85,6 +85,12 @@ struct BindRequest {
   std::span<const WireFormat> result_formats;
 };
 
+// A Bind of the unnamed portal, and its Execute, that the session has yet to get.
+struct PipelinedStatement {
+  BindRequest bind;
+  bool has_row_limit = false;
+};
+
 // The SQL state of one connection, driven by the protocol layer on one event loop.
 //
 // One method runs at a time, except for cancel_statement. Arguments must stay valid until the
@@ -124,6 +130,11 @@ class Session {
   // statement's last request. The caller still calls synchronize_pipeline for that Sync.
   virtual Task<> execute_portal(std::string_view name, uint32_t max_row_count,
                                 bool is_followed_by_sync) = 0;
+  // These two can precede an Execute of the unnamed portal. If can_start_group is true, start_group
+  // may run that portal together with some of `next_statements`. Unless there is an error, the
+  // session must then get exactly their messages, and any Describe of their portals.
+  virtual bool can_start_group(bool /*has_row_limit*/) { return false; }
+  virtual Task<> start_group(std::span<const PipelinedStatement> /*next_statements*/) { co_return; }
   virtual void close_statement(std::string_view name) = 0;
   virtual void close_portal(std::string_view name) = 0;
   // Sync: commits an implicit transaction. If it throws, no messages are discarded.

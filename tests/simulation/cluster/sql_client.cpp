@@ -1,5 +1,7 @@
 #include "simulation/cluster/sql_client.h"
 
+#include <list>
+
 #include "common/check.h"
 
 namespace tessera {
@@ -47,6 +49,20 @@ Task<std::string> SqlClient::prepare_statement(std::string text) {
   co_return statement_names_[text];
 }
 
+Task<> SqlClient::start_group(std::span<const BoundStatement> next_statements) {
+  std::list<std::vector<WireValue>> values;
+  std::vector<PipelinedStatement> statements;
+  for (const auto& [text, parameters] : next_statements) {
+    const auto name = statement_names_.find(text);
+    if (name == statement_names_.end()) break;
+    statements.push_back(
+        {{.statement_name = name->second,
+          .parameters = values.emplace_back(parameters.begin(), parameters.end())}});
+  }
+  if (!statements.empty() && session_->can_start_group(/*has_row_limit=*/false))
+    co_await session_->start_group(statements);
+}
+
 Task<> SqlClient::execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {
   co_await begin_request();
   try {
@@ -54,6 +70,7 @@ Task<> SqlClient::execute_pipeline(std::vector<BoundStatement> statements, bool 
       const std::string name = co_await prepare_statement(statement.text);
       const std::vector<WireValue> values(statement.parameters.begin(), statement.parameters.end());
       session_->bind_portal({.statement_name = name, .parameters = values});
+      co_await start_group(std::span(statements).subspan(&statement - statements.data() + 1));
       co_await session_->execute_portal("", 0,
                                         is_sync_buffered && &statement == &statements.back());
     }

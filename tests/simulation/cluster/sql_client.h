@@ -55,6 +55,8 @@ class SqlClient final : private SessionClient {
   Task<> begin_request();
   // Returns the name of the prepared statement.
   Task<std::string> prepare_statement(std::string text);
+  // Like the protocol layer, shows the session the statements up to the next Parse.
+  Task<> start_group(std::span<const BoundStatement> next_statements);
 
   void send_data_row(std::span<const WireValue> values) override;
   void send_parameter_description(std::span<const uint32_t> /*type_oids*/) override {}
