@@ -15,6 +15,21 @@ namespace tessera {
 namespace {
 
 // Completes a StatementPlan from its definition.
+std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
+  if (!scan.filter || scan.filter->volatility == Volatility::kVolatile || scan.shard_lookup ||
+      is_single_shard_scan(scan)) {
+    return std::nullopt;
+  }
+  PlanNodePtr first_rows = make_plan_node(
+      ScanNode{.relation = scan.relation,
+               .filter = scan.filter,
+               .restrictions = scan.restrictions,
+               .index = scan.index,
+               .shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8)});
+  const ProjectNode shard_id{{make_column(scan.relation->columns.size(), TypeId::kInt4)}};
+  return encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
+}
+
 class PlanFinalizer {
  public:
   explicit PlanFinalizer(StatementPlan& plan) : plan_(plan) {}
@@ -75,12 +90,14 @@ class PlanFinalizer {
       const ScanNode* scan = find_scan(*node.inputs[0]);
       if (scan == nullptr) throw SqlError(SqlState::kInternalError, "fragment has no table scan");
       plan_.scans.push_back(scan);
+      const bool has_join = std::exchange(has_fragment_join_, false);
       // The only shard of a join takes the snapshot for all of its tables.
-      repeats_scans_ |= std::exchange(has_fragment_join_, false) &&
-                        (scan->shard_lookup || !is_single_shard_scan(*scan));
+      repeats_scans_ |= has_join && (scan->shard_lookup || !is_single_shard_scan(*scan));
       if (scan->shard_lookup)
         add_global_entry_fragment({scan->relation, scan->shard_lookup->index});
       gather->fragment = create_fragment(*node.inputs[0], scan->relation);
+      if (gather->fragment.takes_locks && !has_join)
+        gather->shard_probe = create_shard_probe(*scan);
     } else if (keyed_gather != nullptr) {
       const ScanNode* scan = find_scan(*node.inputs[1]);
       // Start keys come from no other scan, whose shards the snapshot would cover.

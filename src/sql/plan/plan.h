@@ -329,6 +329,9 @@ struct InsertNode {
 // the fragment's rows. Their order is kept only if there is one shard.
 struct GatherNode {
   Fragment fragment;
+  // For a fragment that locks rows: outputs the id of each shard on which the Scan has a row, so
+  // that the others need not become participants.
+  std::optional<Fragment> shard_probe = std::nullopt;
 };
 
 // The root of an INSERT or COPY. Each input row has all the table's columns in order, with

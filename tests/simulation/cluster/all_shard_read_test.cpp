@@ -175,6 +175,31 @@ TEST_F(AllShardRead, SerializableLookupConflictsWithAWriteToAShardWithoutTheKey)
   EXPECT_EQ(run_reader("COMMIT"), "error 40001");
 }
 
+TEST_F(AllShardRead, WriteLocksOnlyTheShardsWithAMatch) {
+  ASSERT_EQ(run_writer(make_deposit(home_)), "");
+  const auto shard_count = std::make_shared<int>();
+  cluster_.tap.add_listener([shard_count](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::ExecuteRequest>();
+    if (request && request->has_locking()) *shard_count += request->shard_ids_size();
+  });
+  ASSERT_EQ(run_writer("BEGIN;" + make_deposit(remote_)), "");
+  ASSERT_EQ(run_writer("UPDATE accounts SET note = 'found' WHERE balance = 1"), "");
+  ASSERT_EQ(run_writer("DELETE FROM accounts WHERE note = 'missing'; COMMIT"), "");
+  EXPECT_EQ(*shard_count, 4);
+  EXPECT_EQ(run_reader("SELECT count(*) FROM accounts WHERE note = 'found'"), "2");
+  EXPECT_EQ(run_writer("DELETE FROM accounts WHERE balance = 0"), "");
+  EXPECT_EQ(run_reader("SELECT count(*) FROM accounts"), "2");
+}
+
+TEST_F(AllShardRead, SerializableWriteWithoutAMatchConflictsWithALaterMatch) {
+  const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
+  ASSERT_EQ(run_reader(begin + "DELETE FROM accounts WHERE balance = 1"), "");
+  ASSERT_EQ(run_writer(begin + make_balance_query(remote_)), "0");
+  ASSERT_EQ(run_reader(make_deposit(remote_)), "");
+  ASSERT_EQ(run_writer(make_deposit(home_) + "COMMIT"), "");
+  EXPECT_EQ(run_reader("COMMIT"), "error 40001");
+}
+
 class AllShardReadOfSpills : public AllShardRead {
  protected:
   AllShardReadOfSpills() : AllShardRead({.shard_memory_size = 1, .batch_row_count = 2}) {}

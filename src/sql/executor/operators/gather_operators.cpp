@@ -46,6 +46,10 @@ class GatherOperator final : public Operator {
     for (size_t index = 0; index < shards.size(); ++index) {
       shards[index].shard_id = shard_ids[index];
     }
+    const std::optional<Fragment>& probe = std::get<GatherNode>(node_.operation).shard_probe;
+    if (probe && shards.size() == context_.shard_count && shards.size() >= kMinProbedShardCount) {
+      shards = co_await probe_shards(*probe, std::move(shards));
+    }
     stream_ = send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
   }
 
@@ -81,6 +85,31 @@ class GatherOperator final : public Operator {
  private:
   // A smaller result is not timed. Smaller batches would cost a parent more round trips.
   static constexpr size_t kMinSlicedRowCount = 128;
+  // With fewer, the round trip costs more than the needless participants.
+  static constexpr size_t kMinProbedShardCount = 32;
+
+  // Returns at least one shard, which takes the table's lock.
+  Task<std::vector<ShardInput>> probe_shards(const Fragment& probe,
+                                             std::vector<ShardInput> shards) {
+    // The probe has no effect, so the next request can still commit by itself.
+    const bool allows_whole_statement = context_.allows_whole_statement;
+    const std::unique_ptr<ShardStream> stream =
+        send_fragment(node_, probe, std::move(shards), /*is_last_request=*/false, context_);
+    RowBatch rows;
+    rows.reset_rows(1);
+    while (co_await stream->read_batch(decoder_.get_buffer())) {
+      decoder_.start_batch(context_);
+      decoder_.decode_rows(rows, std::numeric_limits<size_t>::max());
+    }
+    context_.allows_whole_statement = allows_whole_statement;
+    std::vector<ShardInput> selected(std::max<size_t>(rows.get_row_count(), 1));
+    for (size_t index = 0; index < rows.get_row_count(); ++index) {
+      selected[index].shard_id = static_cast<ShardId>(rows.get_row(index)[0].get_integer());
+    }
+    // The first shard becomes the home shard.
+    std::ranges::sort(selected, {}, &ShardInput::shard_id);
+    co_return selected;
+  }
 
   BatchSizer batch_sizer_{kMinSlicedRowCount};
   uint64_t output_row_count_ = 0;
