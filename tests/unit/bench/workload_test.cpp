@@ -6,6 +6,7 @@
 #include <rapidcheck.h>
 
 #include <cmath>
+#include <span>
 
 #include "cli/bench/statistics.h"
 #include "cli/bench/workload_files.h"
