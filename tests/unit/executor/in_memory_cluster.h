@@ -241,7 +241,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
       check_contract(trace.snapshot_shards
                          ? std::ranges::binary_search(*trace.snapshot_shards, shard_id) &&
                                std::ranges::count(trace.snapshot_relations, relation_id) == 1
-                         : is_first_cursor,
+                         : is_first_cursor || has_own_snapshot_,
                      "cursor is not covered by a snapshot");
       for (size_t index = 1; index < ranges.size(); ++index) {
         check_contract(ranges[index - 1].start < ranges[index].start &&
@@ -252,8 +252,10 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
                                       trace);
     }
 
-    // Indexes are tested on the simulated cluster.
-    Task<> fix_snapshot(ShardId /*shard_id*/, RelationId /*relation_id*/) override { co_return; }
+    Task<> fix_snapshot(ShardId /*shard_id*/, RelationId /*relation_id*/) override {
+      has_own_snapshot_ |= cluster_.trace.cursor_count == 0 && shards.size() == 1;
+      co_return;
+    }
     Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                          std::optional<std::string> value) override {
       co_return write_row(shard_id, relation_id, key, std::move(value));
@@ -326,6 +328,8 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
    private:
     InMemoryCluster& cluster_;
     bool takes_locks_;
+    // It covers only the cursors of this request.
+    bool has_own_snapshot_ = false;
   };
 
   // Runs the request while it is read, one event loop after the other.
