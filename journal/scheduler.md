@@ -108,4 +108,5 @@ allocator of address ranges.
 Of 66 statements that put an expensive expression or a large value in one clause each, three had an iteration over
 9 ms: a window frame's offset, which is now a step, and two DDL statements, at 15 and 17 ms.
 
-Loops do not exchange their lag. A load into one shard is therefore paced only by its primary's loop.
+Followers report their share in replication responses, and long writes use the lowest. Otherwise a load into
+one shard would be paced only by its primary, whose lag falls while the clients wait for a follower.

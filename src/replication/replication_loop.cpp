@@ -6,6 +6,7 @@
 #include "common/corruption_error.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
+#include "runtime/background_throttle.h"
 
 namespace tessera {
 namespace {
@@ -276,6 +277,8 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
     response.set_is_congested(memory_budget_.get_usage().unapplied_byte_count > unapplied_limit_ &&
                               context_.store.is_overloaded());
     response.set_is_disk_full(context_.store.is_disk_full());
+    response.set_withheld_share(
+        static_cast<float>(1 - get_background_share(event_loop_.get_time())));
     context_.rpc_node.send_response(caller, response);
   };
   if (request.timestamp_ceiling() == 0 && request.appends().empty() && request.fences().empty()) {

@@ -1,7 +1,6 @@
 #include "runtime/background_throttle.h"
 
 #include <algorithm>
-#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -26,11 +25,30 @@ constexpr Duration kThreadSliceLength = 500us;
 // A thread that has skipped its calls is charged at most this much.
 constexpr Duration kMaxThreadCharge = 20ms;
 
-struct PublishedShare {
-  std::mutex mutex;
-  std::atomic<TimePoint> time;
-  std::atomic<double> share = 1;
-} published_share;
+// The lowest of the recently published values.
+class PublishedShare {
+ public:
+  void publish_share(TimePoint now, double share) {
+    // An idle loop must not replace the share of a busy one, which expires by itself.
+    if (share >= 1) return;
+    const Duration age = now - time_.load();
+    if (share >= share_ && age <= (share == share_ ? BackgroundShare::kWindow : kShareLifetime))
+      return;
+    // If two threads race here, the next publication corrects the result.
+    share_ = share;
+    time_ = now;
+  }
+  [[nodiscard]] double get_share(TimePoint now) const {
+    return now - time_.load() > 2 * kShareLifetime ? 1 : share_.load();
+  }
+
+ private:
+  std::atomic<TimePoint> time_;
+  std::atomic<double> share_ = 1;
+};
+
+PublishedShare process_share;
+PublishedShare follower_share;
 
 double get_ratio(Duration dividend, Duration divisor) {
   return std::chrono::duration<double>(dividend) / divisor;
@@ -59,18 +77,16 @@ void BackgroundShare::update_share(TimePoint now, uint64_t request_count) {
 }
 
 void publish_background_share(TimePoint now, double share) {
-  // A loop never waits for another one.
-  const std::unique_lock lock(published_share.mutex, std::try_to_lock);
-  if (lock &&
-      (share <= published_share.share || now - published_share.time.load() > kShareLifetime)) {
-    published_share.share = share;
-    published_share.time = now;
-  }
+  process_share.publish_share(now, share);
 }
 
-double get_background_share(TimePoint now) {
-  return now - published_share.time.load() > 2 * kShareLifetime ? 1 : published_share.share.load();
+double get_background_share(TimePoint now) { return process_share.get_share(now); }
+
+void publish_follower_share(TimePoint now, double share) {
+  follower_share.publish_share(now, std::max(BackgroundShare::kMinShare, share));
 }
+
+double get_follower_share(TimePoint now) { return follower_share.get_share(now); }
 
 void ThreadThrottle::pause_if_due(double min_share, const std::atomic<bool>* is_interrupted) {
   thread_local TimePoint slice_end_time;

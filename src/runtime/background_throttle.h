@@ -53,6 +53,9 @@ inline Duration compute_pause(Duration duration, double share) {
 void publish_background_share(TimePoint now, double share);
 // Returns the lowest recent share of this process's loops, or 1 if they are idle. Thread-safe.
 double get_background_share(TimePoint now);
+// The same for the nodes that apply this node's log entries, which limits its long writes.
+void publish_follower_share(TimePoint now, double share);
+double get_follower_share(TimePoint now);
 
 // Limits the CPU time of background threads to the share that this process's loops leave them.
 // Threads that use the same object share one limit. Unlike a thread priority, it also works between

@@ -95,8 +95,10 @@ void EpollLoop::run_background_slices() {
   if (Callback resume = background_queue_.take_long_task(now)) {
     take_indirect_work();
     const TimePoint end_time = run_task(std::move(resume));
-    background_queue_.record_long_slice(now, end_time, background_share_.get_share(),
-                                        take_indirect_work());
+    const bool has_indirect_work = take_indirect_work();
+    const double share =
+        std::min(background_share_.get_share(), has_indirect_work ? get_follower_share(now) : 1.0);
+    background_queue_.record_long_slice(now, end_time, share, has_indirect_work);
     utilization_meter_.record_spare_time(end_time - now);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
+#include "runtime/background_throttle.h"
 
 namespace tessera {
 namespace {
@@ -161,6 +162,8 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   is_congested_ = response.is_congested();
   is_disk_full_ = response.is_disk_full();
+  if (response.withheld_share() > 0)
+    publish_follower_share(context_.event_loop.get_time(), 1 - response.withheld_share());
 
   auto rejection = response.rejections().begin();
   for (size_t index = 0; index < sent.appends.size(); ++index) {

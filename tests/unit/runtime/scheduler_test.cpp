@@ -76,13 +76,15 @@ TEST_F(BackgroundShareTest, IgnoresTheLagWhileRequestsAreRare) {
 }
 
 TEST(PublishedShareTest, IsTheLowestRecentShare) {
-  // Later than the shares of other tests' loops.
-  const TimePoint now = std::chrono::steady_clock::now() + 1s;
-  publish_background_share(now, 0.25);
-  publish_background_share(now + 1ms, 0.5);
-  EXPECT_EQ(get_background_share(now + 2ms), 0.25);
-  EXPECT_EQ(get_background_share(now + 1s), 1);
-  publish_background_share(now + 1s, 1);
+  const TimePoint now = TimePoint() + 1s;
+  publish_follower_share(now, 0.25);
+  publish_follower_share(now + 1ms, 0.5);
+  EXPECT_EQ(get_follower_share(now + 2ms), 0.25);
+  publish_follower_share(now + 40ms, 1);
+  EXPECT_EQ(get_follower_share(now + 40ms), 0.25);
+  publish_follower_share(now + 41ms, 0.5);
+  EXPECT_EQ(get_follower_share(now + 42ms), 0.5);
+  EXPECT_EQ(get_follower_share(now + 1s), 1);
 }
 
 class ComputationTest : public testing::Test {
