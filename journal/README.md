@@ -19,6 +19,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
 | [spilled-transactions](spilled-transactions.md) | Large transactions page their locks and writes to a private relation, which is merged after the commit. |
+| [large-statements](large-statements.md) | Pending keys wait in a temporary file, and COPY converts its fields on a thread pool. |
 | [bulk-statement-errors](bulk-statement-errors.md) | Statements on many shards verify their rows' order afterwards, and rank their errors like PostgreSQL. |
 | [concurrent-distribution](concurrent-distribution.md) | The source's primary collects changed keys, and one transaction copies them in rounds. |
 
