@@ -22,12 +22,17 @@ bool uses_subquery(const ColumnRestriction& restriction) {
          std::ranges::any_of(restriction.equal_values, has_subquery);
 }
 
-// Adds the shards of the values between the bounds. Returns false unless the column is an integer,
-// and there are fewer such values than shards.
-bool add_range_shards(const ColumnRestriction& restriction, TypeId column_type,
-                      ExecutionContext& context, ShardList& shards) {
+bool is_integer_range(const ColumnRestriction* restriction, const RelationDescriptor& relation) {
+  return restriction != nullptr && restriction->lower_bound && restriction->upper_bound &&
+         is_integer_type(relation.columns[restriction->column_index].type.id);
+}
+
+// Adds the shards of the values between the bounds of an integer range. Returns false unless there
+// are fewer such values than shards.
+bool add_range_shards(const ColumnRestriction& restriction, ExecutionContext& context,
+                      ShardList& shards) {
   const auto evaluate_bound = [&](const ExpressionPtr& bound) -> std::optional<Value> {
-    if (!bound || has_subquery(bound)) return std::nullopt;
+    if (has_subquery(bound)) return std::nullopt;
     try {
       return convert_value_exactly(evaluate_expression(*bound, {}, context), bound->type.id,
                                    TypeId::kInt8);
@@ -36,7 +41,6 @@ bool add_range_shards(const ColumnRestriction& restriction, TypeId column_type,
       return std::nullopt;
     }
   };
-  if (!is_integer_type(column_type)) return false;
   const std::optional<Value> lower = evaluate_bound(restriction.lower_bound);
   const std::optional<Value> upper = evaluate_bound(restriction.upper_bound);
   if (!lower || !upper) return false;
@@ -124,6 +128,13 @@ ShardId get_first_shard(const RelationDescriptor& relation) {
   return relation.is_hash_distributed() ? 0 : relation.placement.shard_id;
 }
 
+bool can_omit_shards(const ScanNode& scan) {
+  const RelationDescriptor& relation = *scan.relation;
+  const ColumnRestriction* restriction =
+      find_restriction(scan, relation.placement.distribution_column);
+  return is_equality(restriction) || is_integer_range(restriction, relation);
+}
+
 ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
                         bool has_subquery_results) {
   const RelationDescriptor& relation = *scan.relation;
@@ -142,9 +153,8 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
         // Without subquery results, the call that has them decides.
         if (has_subquery_results && !is_never_true(scan.filter, context)) throw;
       }
-    } else if (restriction == nullptr ||
-               !add_range_shards(*restriction, relation.columns[column_index].type.id, context,
-                                 shards)) {
+    } else if (!is_integer_range(restriction, relation) ||
+               !add_range_shards(*restriction, context, shards)) {
       shards.resize(context.shard_count);
       std::iota(shards.begin(), shards.end(), 0);
       return shards;

@@ -40,6 +40,9 @@ ShardId get_row_shard(const RelationDescriptor& relation, std::span<const Value>
 // Returns a shard that has `relation`.
 ShardId get_first_shard(const RelationDescriptor& relation);
 
+// False if select_shards returns all shards of the relation, whatever the parameters are.
+bool can_omit_shards(const ScanNode& scan);
+
 // Returns the shards that can have rows for `scan`, in ascending order. If there are none, returns
 // one anyway, which checks the relation's version and produces the aggregates of no rows.
 // A restriction that uses a subquery or a variable is ignored unless `has_subquery_results`.

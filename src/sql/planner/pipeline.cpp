@@ -69,8 +69,7 @@ bool Pipeline::is_colocated(const JoinNode& join, const Pipeline& right) const {
       is_same_shard(scan, *find_scan(*right.root_))) {
     return true;
   }
-  if (join.kind == JoinKind::kFull && is_equality(find_distribution_restriction(scan)))
-    return false;
+  if (join.kind == JoinKind::kFull && can_omit_shards(scan)) return false;
   return absl::c_any_of(join.keys, [&](const JoinKey& key) {
     return is_distribution_column(*key.left) && right.is_distribution_column(*key.right);
   });

@@ -15,6 +15,8 @@ SELECT count(*), sum(amount * price) FROM purchases JOIN products USING (product
 SELECT count(*), count(s.id), count(p.amount) FROM shoppers s FULL JOIN purchases p ON p.purchase_id = s.id * 3;
 SELECT count(*), count(s.id), count(p.amount) FROM purchases p FULL JOIN shoppers s ON p.purchase_id = s.id * 3;
 SELECT count(*), count(s.id), count(p.amount) FROM purchases p FULL JOIN shoppers s ON p.shopper_id = s.id;
+SELECT count(*), count(s.id) FROM (SELECT * FROM shoppers WHERE id BETWEEN 1 AND 2) s FULL JOIN purchases p ON p.shopper_id = s.id;
+SELECT count(*), count(s.id) FROM (SELECT * FROM shoppers WHERE id > 2 AND id < 1) s FULL JOIN purchases p ON p.shopper_id = s.id;
 SELECT count(*), count(p.amount) FROM shoppers s LEFT JOIN purchases p ON p.purchase_id = s.id * 3;
 SELECT count(*), count(p.amount) FROM generate_series(1, 2500) AS n LEFT JOIN purchases p ON p.shopper_id = n * 6;
 SELECT count(*) FROM purchases a JOIN purchases b ON a.shopper_id = b.shopper_id AND a.purchase_id = b.purchase_id WHERE a.amount < 9;
