@@ -76,3 +76,12 @@ intervals, and 101 in its worst. The target of 10 ms is **missed**, the cause of
 | 16 MiB (kept) | 570 | 614 | 439 |
 | 80 MiB | 530 | 644 | 844 |
 | 160 MiB | 554 | 838 | 1,073 |
+
+The same with 8 million rows, as bytes written and µs of CPU per row, on a loaded machine:
+
+| Variant | 2,048 shards | 32 shards |
+|---|---|---|
+| Bulk writers pause at 8 files, as before | 777, 11.7 | 445, 7.1 |
+| At 24 files (kept), two runs | 592, 8.8 and 644, 9.7 | 385, 6.0 and 441, 6.0 |
+| And 2 subcompactions | 594, 9.2 | 394, 6.3 |
+| And no compaction starts while level 0 has 4 to 11 files | 560, 8.7 | 475, 6.5 |
