@@ -62,6 +62,32 @@ Task<> check_callback_order(Runtime& runtime) {
 }
 TEST_P(EventLoopContract, OrdersCallbacks) { run_scenario(check_callback_order); }
 
+Task<> wait_at_depth(WaitQueue& queue, EventLoop& loop, int depth, std::vector<int>& depths) {
+  if (depth == 0) {
+    co_await queue.wait_for_notification(loop);
+    depths.push_back(0);
+  } else {
+    co_await wait_at_depth(queue, loop, depth - 1, depths);
+    ++depths.back();
+  }
+}
+
+Task<> check_resumption_order(Runtime& runtime) {
+  EventLoop& loop = runtime.get_loop(0);
+  WaitQueue queue;
+  std::vector<int> expected_depths;
+  std::vector<int> depths;
+  TaskGroup tasks(loop);
+  for (int depth = 0; depth < 21; ++depth) {
+    expected_depths.push_back(depth);
+    tasks.start_task(wait_at_depth(queue, loop, depth, depths));
+  }
+  queue.notify_all();
+  co_await tasks.wait_for_tasks();
+  EXPECT_EQ(depths, expected_depths);
+}
+TEST_P(EventLoopContract, ResumesNestedTasksInOrder) { run_scenario(check_resumption_order); }
+
 Task<> check_posting(Runtime& runtime) {
   EventLoop& loop = runtime.get_loop(0);
   WaitQueue queue;
