@@ -51,6 +51,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [runtime](runtime.md) | Our own coroutine type runs on our own `epoll` loops. |
 | [scheduler](scheduler.md) | Long work runs in the background, or keeps its thread while the loop moves. |
 | [cores-follow-load](cores-follow-load.md) | Coordinators share a port, and loops poll only when busy. |
+| [coordinator-failure](coordinator-failure.md) | The generator limits its concurrent logins after a coordinator is killed. |
 | [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |
 | [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
 | [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |

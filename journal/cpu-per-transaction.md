@@ -170,6 +170,36 @@ These were not built:
 - **Prefetching all coroutine frames of a statement.** Their first accesses are about 6% of the samples. It needs a parent pointer in `Task`.
 - **Several loops on one thread.** It would remove wakeups at light load, but `LoopThread` gives each loop a thread of its own to detach.
 
+## Fourth profile
+
+The coordinators limit the peak, and the workers poll for 22% of their samples. A coordinator's samples are 47% `send`,
+of which 17 points wake the client's thread, and 40% user code. That part is flat: about 35 instructions have 0.2 to 0.7% each,
+and nearly all are the first access to an object since the session's last message.
+
+Separate runs cannot resolve a few percent on these machines. So an experimental build switched each change on or off every 40 ms,
+at random and independently, and divided each loop's CPU time by the tasks that it resumed. The figures are from one such run of 30 s, with one
+coordinator loop, 150 clients on 3 threads, and 3 workers that do not poll. **The machine was also compiling,** which evicts more of the cache.
+
+| Change | Coordinator | Three workers | Kept |
+|---|---|---|---|
+| Prefetch the frames and objects of all tasks that await a resumed one, instead of none | -6.1% | -1.1, -2.1, -0.3% | Yes |
+| Sort the replies of an iteration by the CPU of the local client | -7.0% | | Yes |
+| Prefetch the session, its settings and its statement during `recv` | -1.6% | | Yes |
+| Prefetch the replicas of an append request, and their unapplied entries | | -3.5, -5.2, -2.6% | Yes |
+| Prefetch the replicas of an append's response | | -0.3, +0.3, 0.0% | No |
+| With TLS clients, in another run: prefetch OpenSSL's session before a read; before a write | +2.4%; +1.1% | | No |
+| In that run: prefetch the next client's buffer before a `send` | +0.8% | | No |
+
+- **Frames.** A statement resumes nine nested tasks, and each frame was a miss that revealed the next. The loop now follows the chains of
+  eight tasks side by side. With 400 clients, a resumption took 12.6 µs with the former 256 bytes of the innermost frame, 11.9 with
+  512 bytes of each, 11.6 with whole frames, and 11.55 with each task's first argument too. The earlier attempt at replicas had prefetched only their objects.
+- **Replies.** In arrival order, consecutive replies went to different client threads, and each thread slept again before its next
+  one. `SO_INCOMING_CPU` of a loopback connection is the sender's CPU, which stands for its thread. Remote clients gain nothing.
+- Two small changes were not measured alone. A request's operation is freed when it has been sent, and a session compares the address of
+  its settings instead of its search path. They had 1.6% and 0.4% of the samples.
+- Larger thread caches in jemalloc (`lg_tcache_nslots_mul:3`) cut its refills and flushes from 2.1% to 0.9% of a coordinator's samples.
+  I left them, because I did not measure their cost in idle memory.
+
 ## Scans
 
 `count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row

@@ -201,3 +201,28 @@ The statement waited before the retry of each failed call in turn, and the delay
 that was sent before the last delay is now repeated at once. This also applies to a statement that loses many workers in one failure.
 
 The handshakes had timed out in the coordinator's own queue. That time no longer counts toward their timeout.
+
+## With prefetching
+
+These runs have the method above, but no ThinLTO or PGO, and last 10 to 14 s. "Before" is 7f8df20, and "after" has the changes of
+cpu-per-transaction.md's fourth profile, with others. Each figure is one run, and all checks were exact unless stated.
+
+| Build | Clients per generator | Transactions/s | Median p99, ms | Coordinator, µs | Its machine's idle time, µs |
+|---|---|---|---|---|---|
+| Before | 2,400 | 452,000 | 215 | 80 | 20 |
+| After | 2,400 | 458,000, 464,000 | 207, 210 | 75, 73 | 26, 26 |
+| After | 3,600 | 551,000 | 273 | 65 | 15 |
+| After, coordinators with `--threads 4` | 2,400 | 528,000 | 186 | 67 | 17 |
+| After, clients with TLS on 3 threads | 2,400 | 374,000 | 264 | 91 | 24 |
+| Before; after; 50,000 offered | 300 | 50,000 | 40; 39 | 264; 265 | 730; 716 |
+
+The coordinators' CPU time fell by 7%, and became idle time. With 2,400 clients the loop is bound by latency: a read takes 24 to 39 ms
+while every machine has a free core, presumably in the links' pacing and in the queues of threads that share six cores. A coordinator's profile is
+like that of a local one, with more cache misses, and its links have under a tenth of the samples.
+
+At 50,000 transactions/s, a transaction causes about 10 packets and 48 context switches, and the tunnels use more CPU than the servers.
+On another set of machines, the median p99 was 52 ms with polling and 37 without, in one run each. Polling had under 4% of the
+samples there, so I attribute that to the hosts.
+
+16 coordinators ran 581,000. My script wiped that cluster before 12 of its generators had finished their checks, and the next cluster, with 5 workers,
+did not become ready beside the old coordinators. So scaling was not measured again.

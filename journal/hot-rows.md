@@ -126,3 +126,13 @@ parallel; those scenarios select the sequential form.
 `Cutover.RedirectsTheWaitersOfAHotRow` failed after early release: its 500 autocommit clients no longer
 queued, and wrote 90,000 times a second, more than the simulated target could apply. They now lock the
 row with `FOR UPDATE`, which restores the queue that the test is about.
+
+## 1,000 waiters that did not wait
+
+`overload.py` showed the mix at half its rate beside 1,000 waiters for one row, which release 0.1 had not. A second run gave
+48,000 against 101,000 transactions/s, and a profile had no lock function near its top. The script's transactions were plain
+increments, which now [speculate](speculative-increments.md). Nobody waited: the 1,000 clients ran 9,000 transactions/s of four
+statements each, and took their share of the saturated coordinators. The script now measures both cases. Its waiters
+read the new value, and so need the exclusive lock.
+
+With 1,000 pending increments, the linear searches of `Lock` and `ClaimSet` are 26% of the workers' samples, or about 7 µs per transaction. I left them.
