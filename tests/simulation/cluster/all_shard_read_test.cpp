@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/catalog/invalidation.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 
@@ -159,8 +160,9 @@ TEST_F(AllShardRead, StalePlanIsRejectedAlthoughNoShardHasTheKey) {
   const std::string query = "SELECT count(*) FROM accounts WHERE balance = -1 AND note = ''";
   ASSERT_EQ(run_reader(query), "0");
   // The reader's coordinator learns of the change only from the shards.
-  for (SimulatedProcess* controller : cluster_.controllers)
-    cluster_.simulator.partition_processes(*controller, cluster_.coordinators[1].process);
+  cluster_.tap.add_listener([this](const TappedFrame& frame) {
+    if (frame.is_request<proto::InvalidateTablesRequest>()) cluster_.tap.stall_frame(5s);
+  });
   ASSERT_EQ(run_writer("ALTER TABLE accounts DROP COLUMN note"), "");
   cluster_.simulator.run_for(10ms);
   EXPECT_EQ(run_reader(query), "error 42703");
