@@ -11,6 +11,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [statement-atomicity](statement-atomicity.md) | A statement runs again only after every shard has undone it. |
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
 | [row-identity](row-identity.md) | A reinserted row is a new row, under one visibility rule. |
+| [all-shard-reads](all-shard-reads.md) | A loop checks its shards together and skips those without keys, and pipelines share round trips. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
 | [savepoints](savepoints.md) | Savepoints cost no message until a rollback. |
 | [table-locks](table-locks.md) | Readers record table locks on their coordinator until LOCK TABLE announces itself. |

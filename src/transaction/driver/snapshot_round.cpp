@@ -42,6 +42,43 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
   }
 }
 
+Task<> wait_for_round(DriverSession& session, Round& round) {
+  while (round.pending_count > 0) {
+    session.throw_if_canceled();
+    round.wakeup = &session.wakeup;
+    co_await session.wakeup.wait_for_notification(session.context.loop);
+    round.wakeup = nullptr;
+  }
+}
+
+// Whether a round of all shards can succeed, and takes few more messages than one of `shard_count`.
+// A predecessor has no timestamp yet.
+bool should_collect_all_clocks(const DriverSession& session, size_t shard_count) {
+  constexpr size_t kMinShardCountPerLoop = 2;
+  if (shard_count <= kMinShardCountPerLoop || !session.transaction.predecessor_ids.empty())
+    return false;
+  size_t loop_count = 0;
+  for (const auto& [node_id, node] : session.context.cluster_view.get_map().nodes) {
+    if (node.role != NodeRole::kWorker) continue;
+    if (!node.is_alive) return false;
+    loop_count += node.loop_count;
+  }
+  return shard_count >= kMinShardCountPerLoop * loop_count;
+}
+
+// Each commit timestamp comes from the clock of some shard, so the clocks of all shards cover the
+// acknowledged commits without a wait for prepared transactions. Returns false if one is missing.
+Task<bool> try_collect_all_clocks(DriverSession& session) {
+  const auto round = std::make_shared<Round>();
+  round->failed_shard_ids = list_all_shards(session.context.cluster_view);
+  proto::SnapshotRequest request;
+  request.set_is_announcement(true);
+  send_round(session, request, round);
+  co_await wait_for_round(session, *round);
+  session.observe_timestamp(round->max_timestamp);
+  co_return round->failed_shard_ids.empty();
+}
+
 // Raises the session's latest timestamp to the answers. Returns the missed shards, sorted.
 Task<std::vector<ShardId>> run_round(DriverSession& session,
                                      const proto::SnapshotRequest& prototype,
@@ -51,12 +88,7 @@ Task<std::vector<ShardId>> run_round(DriverSession& session,
   RetryPacer retry_pacer(session.context);
   do {
     send_round(session, prototype, round);
-    while (round->pending_count > 0) {
-      session.throw_if_canceled();
-      round->wakeup = &session.wakeup;
-      co_await session.wakeup.wait_for_notification(session.context.loop);
-      round->wakeup = nullptr;
-    }
+    co_await wait_for_round(session, *round);
     std::erase_if(round->failed_shard_ids, [&](ShardId shard_id) {
       if (has_live_majority(session.context.cluster_view.get_map(), shard_id)) return false;
       round->missed_shard_ids.push_back(shard_id);
@@ -75,7 +107,11 @@ Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const Relatio
                                  std::span<const ShardId> shard_ids) {
   proto::SnapshotRequest request;
   request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
-  const std::vector<ShardId> missed_shard_ids = co_await run_round(session, request, shard_ids);
+  std::vector<ShardId> missed_shard_ids;
+  if (!should_collect_all_clocks(session, shard_ids.size()) ||
+      !co_await try_collect_all_clocks(session)) {
+    missed_shard_ids = co_await run_round(session, request, shard_ids);
+  }
   if (!missed_shard_ids.empty()) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not take a snapshot: shard {} is unavailable", missed_shard_ids.front());

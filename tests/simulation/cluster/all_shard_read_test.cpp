@@ -116,6 +116,34 @@ TEST_F(AllShardRead, FindsAnAcknowledgedCommitThatIsStillPrepared) {
   EXPECT_EQ(run_reader(make_lookup(1)), "2");
 }
 
+// The commit timestamp comes from the home shard's clock, and the read's range has no row there.
+TEST_F(AllShardRead, WaitsOnlyForPreparedWritesOfItsOwnKeys) {
+  const Account& participant = *std::ranges::find_if(
+      cluster_.accounts,
+      [&](const Account& account) { return account.id >= 32 && account.primary != home_.primary; });
+  std::string ids = std::to_string(participant.id);
+  for (const Account& account : cluster_.accounts) {
+    if (account.primary != home_.primary) ids += fmt::format(", {}", account.id);
+  }
+  ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(participant)), "");
+  home_.primary->shift_wall_clock(60s);
+  cluster_.tap.add_listener([this, &participant](const TappedFrame& frame) {
+    if (frame.is_request<proto::FinishRequest>() && &frame.target == participant.primary) {
+      cluster_.tap.stall_frame(2s);
+      cluster_.simulator.partition_processes(*home_.primary, *participant.primary);
+    }
+  });
+  ASSERT_EQ(run_writer("COMMIT"), "");
+  const auto reply = ScenarioCluster::start_query(
+      reader_, fmt::format("SELECT sum(balance) FROM accounts WHERE id IN ({})", ids));
+  EXPECT_EQ(
+      cluster_.run_query(open_client(cluster_, 1), "SELECT count(*) FROM accounts WHERE id < 32"),
+      "32");
+  EXPECT_EQ(*reply, std::nullopt);
+  cluster_.heal_cluster();
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "1");
+}
+
 // Trap 1.
 TEST_F(AllShardRead, NeverFindsPartOfACommit) {
   for (int balance = 1; balance <= 100; ++balance) {

@@ -1,6 +1,13 @@
 #include "transaction/participant/access/execution.h"
 
 namespace tessera {
+namespace {
+
+// A read of several shards waits only for the writers of its own key ranges, and starts again if
+// one of those shards moves. After this long, it waits for all writers of its relations instead.
+constexpr Duration kMaxUnstableDuration = 20ms;
+
+}  // namespace
 
 Task<> Execution::open_relation() {
   const RelationId relation_id = context_.request.relation_id();
@@ -37,7 +44,14 @@ Task<> Execution::open_relation() {
   }
   if (!context_.request.has_locking() && context_.get_targets().size() > 1 &&
       context_.get_snapshot() != 0)
-    co_await reader_.stabilize_targets();
+    stabilization_time_ = get_time() + kMaxUnstableDuration;
+}
+
+Task<> Execution::yield_if_needed() {
+  if (stabilization_time_ == TimePoint::max() || get_time() < stabilization_time_)
+    return context_.yield_if_needed();
+  stabilization_time_ = TimePoint::max();
+  return reader_.stabilize_targets();
 }
 
 Task<> Execution::delay_writer(const RequestTarget& target) {

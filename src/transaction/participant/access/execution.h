@@ -103,7 +103,7 @@ class Execution final : public ShardAccess {
   }
   [[nodiscard]] bool should_spill() const override { return spill_writer_.should_spill(); }
   Task<> spill_rows() override { return spill_writer_.spill_rows(); }
-  Task<> yield_if_needed() override { return context_.yield_if_needed(); }
+  Task<> yield_if_needed() override;
   Task<> upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) override;
   Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,
                                     size_t key_count) override;
@@ -129,6 +129,7 @@ class Execution final : public ShardAccess {
   IncrementWriter increments_{context_, locker_, validator_, provisional_};
   SpeculativeWriter speculation_{context_, locker_, increments_};
   SpillWriter spill_writer_{context_};
+  TimePoint stabilization_time_ = TimePoint::max();
 };
 
 }  // namespace tessera

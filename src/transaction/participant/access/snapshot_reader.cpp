@@ -111,8 +111,8 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
 }
 
 Task<> SnapshotReader::prepare_streaming() {
-  if (context_.get_targets().size() > 1 || context_.get_snapshot() == 0) co_return;
-  context_.get_targets().front().is_stable = false;
+  if (context_.get_snapshot() == 0) co_return;
+  if (context_.get_targets().size() == 1) context_.get_targets().front().is_stable = false;
   co_await stabilize_targets();
 }
 

@@ -22,8 +22,7 @@ class SnapshotReader {
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id);
   ShardMatches search_shards(const ShardSearch& search);
   void ignore_pending_increments();
-  // Stabilizes all targets of a read before it starts, because it can reach one after that has
-  // moved.
+  // Stabilizes all targets of a long read, because it can reach one after that has moved.
   Task<> stabilize_targets();
   // Call it before the first of several batches. A read then continues even if its shard moves.
   Task<> prepare_streaming();
