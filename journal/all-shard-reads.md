@@ -72,3 +72,13 @@ With one client on loopback, three alternating runs gave these milliseconds for 
 
 Its profile has no peak. Each of its statements is one round trip, and took 0.6 ms on the loaded machine, except for a join on one shard,
 which took 1.6 ms because of a snapshot round. That shard now takes the snapshot itself.
+
+One run of 4 s each, with the servers on 12 cores of the loaded machine and a binary without link-time optimization, missed every target.
+The order-entry tables had a fifth of their default size.
+
+| Workload, transactions per second | Tessera | PostgreSQL | Citus | Target |
+|---|---|---|---|---|
+| TPC-C-like | 1,902 | 3,166 | 806 | 1.5 times PostgreSQL |
+| `oltp_point_select` | 124,593 | 159,560 | 18,218 | 8 times Citus |
+| `oltp_write_only` | 5,550 | 8,495 | 1,660 | 1.5 times PostgreSQL |
+| `oltp_read_write` | 725 | 3,358 | 101 | 10 times Citus |
