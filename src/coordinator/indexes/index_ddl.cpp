@@ -104,6 +104,11 @@ Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::strin
                                    statement.is_cascading);
     const ast::TableName qualified_name{locked.table->schema, name};
     locked = co_await lock_index(session, qualified_name);
+    // A failover of the catalog's shard can have released the table's lock.
+    if (locked.index == nullptr) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     R"(could not serialize access: index "{}" was dropped concurrently)", name);
+    }
   }
   if (statement.is_concurrent) {
     co_await remove_index_concurrently(session, locked.table, *locked.index);
