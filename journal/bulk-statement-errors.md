@@ -14,6 +14,10 @@ rows permits. The last of these had not been known.
 | Search for a cycle (chosen for joins and `WITH`) | Accepts exactly what some order accepts. Its edges need memory |
 | Compare keys, or input positions (chosen where the order is known) | Gives the result of an undistributed table |
 
+Comparing keys was at first applied to every `UPDATE` of one table. That rejected `SET id = id - 1` on a table without a primary
+key, whose row keys are ordered by shard, and `SET id = id || 'x', code = code - 1` on one with random keys. PostgreSQL accepts
+both, and so did the earlier code. These now search for a cycle, which starts only if the key order is not valid.
+
 Workers report each freed and taken key, local ones included, because a cycle can go through several indexes. The
 coordinator sorts them with the executor's external sort. A large `UPDATE` also holds its unique insertions in a file until
 all deletions are done. Before that, `SET u = u - 1` could fail once the changes exceeded one batch.

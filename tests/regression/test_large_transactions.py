@@ -89,6 +89,18 @@ def test_all_rows_take_the_global_key_of_their_predecessor(server):
     assert session.run_query("SELECT id FROM orders WHERE user_id = 7") == [(8,)]
 
 
+@pytest.mark.parametrize("id_constraint, row_count", [("PRIMARY KEY", 4), ("UNIQUE", 10_000)])
+def test_moving_rows_take_global_keys_in_the_order_of_insertion(server, id_constraint, row_count):
+    session = server.open_session()
+    session.run_query(f"""
+        CREATE TABLE ranks (id int {id_constraint}, code int UNIQUE);
+        SELECT create_distributed_table('ranks', 'id');
+        INSERT INTO ranks SELECT {row_count} + 1 - n, n FROM generate_series(1, {row_count}) n;
+        SET work_mem = '64kB'""")
+    session.run_query("UPDATE ranks SET id = -id, code = code - 1")
+    assert session.run_query("SELECT id FROM ranks WHERE code = 0") == [(-row_count,)]
+
+
 def test_escrow_column_of_all_rows_is_incremented(cluster):
     session = load_orders(cluster, "ALTER TABLE orders ALTER user_id SET (escrow = true)")
     session.run_query(UPDATE_ALL)

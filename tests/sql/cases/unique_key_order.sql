@@ -20,7 +20,7 @@ UPDATE seats SET id = seats.id - 1, code = code + 1 FROM seat_pairs WHERE seats.
 UPDATE seats SET id = 3 - id WHERE id < 3;
 -- One table is updated in the order of its keys.
 UPDATE seats SET id = id + 1 WHERE id > 2;
-UPDATE seats SET id = id + 10, code = code + 1 WHERE id > 2;
+UPDATE seats SET code = code + 1 WHERE id > 2;
 BEGIN;
 UPDATE seats SET id = id - 1, code = code - 1;
 SELECT * FROM seats ORDER BY id;
@@ -41,3 +41,14 @@ WITH removed AS (DELETE FROM seats RETURNING *)
 INSERT INTO seats SELECT id + 10, code FROM removed;
 SELECT * FROM seats ORDER BY id;
 DROP TABLE seats, seat_pairs;
+-- The rows' keys do not have the order of insertion.
+CREATE TABLE ranks (id int UNIQUE, code int UNIQUE);
+SELECT create_distributed_table('ranks', 'id') \g /dev/null
+INSERT INTO ranks SELECT n, n FROM generate_series(1, 40) n;
+UPDATE ranks SET id = id - 1;
+UPDATE ranks SET code = code - 1;
+SELECT min(id), max(id), min(code), max(code) FROM ranks;
+\set VERBOSITY sqlstate
+UPDATE ranks SET id = 39 - id;
+UPDATE ranks SET code = 39 - code;
+DROP TABLE ranks;

@@ -1,6 +1,7 @@
 #include "sql/executor/index/unique_key_changes.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <optional>
@@ -8,6 +9,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/executor/dml/constraints.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
 namespace {
@@ -23,10 +25,14 @@ RowIdentity identify_row(const GlobalEntryOperation& operation) {
   return {operation.row_key, operation.row_shard};
 }
 
-bool has_key_order(const StatementPlan& plan) {
-  const PlanNode* node = plan.root.get();
-  if (std::holds_alternative<RelocateNode>(node->operation)) node = node->inputs[0].get();
-  return plan.ctes.empty() && std::holds_alternative<GatherNode>(node->operation);
+// Whether rows must take the keys of `index_id` in the order of their primary keys. A table without
+// one has no such order, because each shard numbers its own rows.
+bool requires_key_order(const StatementPlan& plan, RelationId index_id) {
+  const bool moves_rows = std::holds_alternative<RelocateNode>(plan.root->operation);
+  const PlanNode& node = moves_rows ? *plan.root->inputs[0] : *plan.root;
+  if (!plan.ctes.empty() || !std::holds_alternative<GatherNode>(node.operation)) return false;
+  const RelationDescriptor& table = *find_scan(node)->relation;
+  return !table.primary_key.empty() && (!moves_rows || index_id == table.id);
 }
 
 // `taking` is a kTakeKey.
@@ -94,6 +100,38 @@ class DependencyGraph {
   Nodes nodes_;
 };
 
+// Gets a kTakeKey, its encoding, and the kFreeKey of the same key.
+using TransferHandler = absl::FunctionRef<void(const GlobalEntryOperation&, std::string_view,
+                                               const GlobalEntryOperation&)>;
+
+Task<> visit_key_transfers(RowSpoolPtr changes, ExecutionContext& context,
+                           TransferHandler handle_transfer) {
+  const SortKey keys[] = {{make_column(0, TypeId::kInt8)},
+                          {make_column(1, TypeId::kBytea)},
+                          {make_column(2, TypeId::kInt8)}};
+  const OperatorPtr sorted_changes = create_sort_operator(
+      keys, create_spool_operator(std::move(changes), kColumnCount, context), context);
+  std::optional<GlobalEntryOperation> freeing;
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await sorted_changes->read_batch(batch, kBatchRowCount);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::string_view encoded = batch.get_row(index).back().get_string();
+      std::string_view input = encoded;
+      GlobalEntryOperation change = GlobalEntryOperation::decode_operation(input);
+      if (change.kind == Kind::kFreeKey) {
+        freeing = std::move(change);
+      } else if (freeing && freeing->key == change.key && freeing->index_id == change.index_id) {
+        handle_transfer(change, encoded, *freeing);
+      }
+    }
+  }
+}
+
+bool have_input_order(const GlobalEntryOperation& taking, const GlobalEntryOperation& freeing) {
+  return taking.ordinal >= 0 && freeing.ordinal >= 0;
+}
+
 }  // namespace
 
 void UniqueKeyChanges::add_change(const GlobalEntryOperation::Encoded& operation) {
@@ -111,35 +149,27 @@ Task<> UniqueKeyChanges::enforce_budget() { return changes_->enforce_budget(); }
 Task<> UniqueKeyChanges::verify_row_order() {
   const std::unique_ptr<BudgetedSpool> changes = std::move(changes_);
   if (!std::exchange(has_freed_key_, false)) co_return;
-  const SortKey keys[] = {{make_column(0, TypeId::kInt8)},
-                          {make_column(1, TypeId::kBytea)},
-                          {make_column(2, TypeId::kInt8)}};
-  const OperatorPtr sorted_changes = create_sort_operator(
-      keys, create_spool_operator(changes->get_spool(), kColumnCount, context_), context_);
-  const bool is_in_key_order = has_key_order(*context_.plan);
-  DependencyGraph graph(context_);
-  std::optional<GlobalEntryOperation> freeing;
-  RowBatch batch;
-  for (bool has_more = true; has_more;) {
-    has_more = co_await sorted_changes->read_batch(batch, kBatchRowCount);
-    for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const std::string_view encoded = batch.get_row(index).back().get_string();
-      std::string_view input = encoded;
-      GlobalEntryOperation change = GlobalEntryOperation::decode_operation(input);
-      if (change.kind == Kind::kFreeKey) {
-        freeing = std::move(change);
-        continue;
-      }
-      if (!freeing || freeing->key != change.key || freeing->index_id != change.index_id) continue;
-      if (change.ordinal >= 0 && freeing->ordinal >= 0) {
-        if (change.ordinal < freeing->ordinal) throw make_taken_key_error(*context_.plan, change);
-      } else if (!is_in_key_order) {
-        graph.add_edge(identify_row(change), identify_row(*freeing), encoded);
-      } else if (identify_row(change) < identify_row(*freeing)) {
-        throw make_taken_key_error(*context_.plan, change);
-      }
+  // If the order of the rows' keys is valid, the graph and its memory are not needed.
+  bool is_key_order_valid = true;
+  const auto check_order = [&](const GlobalEntryOperation& taking, std::string_view /*encoded*/,
+                               const GlobalEntryOperation& freeing) {
+    if (have_input_order(taking, freeing)) {
+      if (taking.ordinal < freeing.ordinal) throw make_taken_key_error(*context_.plan, taking);
+    } else if (identify_row(taking) < identify_row(freeing)) {
+      if (requires_key_order(*context_.plan, taking.index_id))
+        throw make_taken_key_error(*context_.plan, taking);
+      is_key_order_valid = false;
     }
-  }
+  };
+  co_await visit_key_transfers(changes->get_spool(), context_, check_order);
+  if (is_key_order_valid) co_return;
+  DependencyGraph graph(context_);
+  const auto add_edge = [&](const GlobalEntryOperation& taking, std::string_view encoded,
+                            const GlobalEntryOperation& freeing) {
+    if (!have_input_order(taking, freeing))
+      graph.add_edge(identify_row(taking), identify_row(freeing), encoded);
+  };
+  co_await visit_key_transfers(changes->get_spool(), context_, add_edge);
   co_await graph.reject_cycle();
 }
 

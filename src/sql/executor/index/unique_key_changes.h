@@ -12,8 +12,10 @@ namespace tessera {
 // This class then verifies that some order of the rows has the same result:
 //
 //   INSERT ... ON CONFLICT    the order of the input
-//   UPDATE of one table       the order of the rows' keys, as on a single shard
+//   UPDATE of one table       the order of the primary key, as on a single shard
 //   any other UPDATE          any order, so only a cycle is a violation
+//
+// The last case includes a table without a primary key, and the other unique keys of moving rows.
 class UniqueKeyChanges {
  public:
   explicit UniqueKeyChanges(ExecutionContext& context) : context_(context) {}
