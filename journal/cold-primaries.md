@@ -93,3 +93,43 @@ column shared a cluster between two events, so the two are not a controlled comp
 After a kill, the cluster now serves the offered rate 0.3 s after its first commit. During a handover it
 still falls to two thirds of that for a second, so cache fills were not the whole cause there. A rejoin
 falls to a third for 0.3 s, before its primaries return.
+
+## A rejoin, and fills in the background
+
+Sampling the disk beside the threads showed the cause of the rejoin's dip. The worker received its whole backlog in 0.3 s and wrote
+60 to 100 MB per 100 ms, to the disk that all workers of the benchmark share. Throughput halved, and the queue took 1.5 s to drain.
+
+One build had two changes behind switches, and ran without and with both in turn, on 16 cores at 58,000 to 73,000 transactions/s.
+It predates the pacing of flushes.
+
+- **Paced catch-up.** A follower that no commit waits for gets its missed entries one shard at a time, within a budget per link that grows.
+- **Background fills.** After a takeover, a miss reads only its row, and two pool threads per loop fill up to 2,048 rows around the missed keys.
+
+The table has the highest p99 of any 100 ms in each phase, in ms. The first change acts in the first row, and the second in the next two.
+
+| Phase | Without | With |
+|---|---|---|
+| Rejoin: catch-up | 216, 231, 381 | 84, 137, 58 |
+| Rejoin: return of the primaries | 75, 67, 83 | 160, 196, 99 |
+| SIGTERM: handover | 58, 41, 151* | 145, 142, 401* |
+| Slowest transaction of the rejoin | 239, 253, 399 | 237, 266, 144 |
+| Slowest transaction of SIGTERM | 154*, 211*, 197* | 178*, 202, 430* |
+| Slowest transaction of a pause | 517*, 260*, 358* | 436*, 407*, 435* |
+
+A star marks a figure that includes a flush of all workers, which often fell into the second before the event and alone caused a p99 of up to 190 ms.
+
+The paced catch-up is kept. Background fills made every handover worse, and were not kept. I had expected idle cores at 60% of the peak, but the
+loops' CPU time fell while the pool's rose, so the pool probably took their cores. The paced catch-up was not measured alone, and the targets of 100 ms are not shown to be met.
+
+These are single runs with both changes:
+
+| Event | Slowest transaction, ms |
+|---|---|
+| Throttled worker, suspected after 0.2 s; the p99 was back below 20 ms after 2.2 s | 389 |
+| A worker and the leading controller are killed | 409* |
+| A worker and etcd's leader are killed | 1,718 |
+| Five moves per second; the p99 was 10 to 24 ms from 1.4 s on | 175* |
+
+The standby no longer waits 400 ms if most workers cannot connect to the leader. It asks the nodes that it has refused for new heartbeats, and
+accepts two refused connections as the evidence for a worker that has not reported. With etcd's leader, the controller's write waits
+for its timeout of 1.5 s, which is about the duration of etcd's election.

@@ -85,6 +85,7 @@ void PeerLink::add_appends(SentRequest& sent) {
 void PeerLink::handle_tick(TimePoint now) {
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
+  catch_up_pacer_.handle_tick();
   // Unless appends have renewed it, a lease would expire before the next tick's response.
   const bool is_due = context_.ceiling.is_idle(now)
                           ? now - kIdleHeartbeatInterval >= heartbeat_time_

@@ -9,6 +9,7 @@
 #include "replication/consensus/timestamp_ceiling.h"
 #include "replication/protocol_constants.h"
 #include "replication/replication.pb.h"
+#include "replication/transfer/catch_up_pacer.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
@@ -69,6 +70,7 @@ class PeerLink {
   [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
   [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
   RpcPeer& get_rpc_peer() { return rpc_peer_; }
+  CatchUpPacer& get_catch_up_pacer() { return catch_up_pacer_; }
 
  private:
   struct Fence {
@@ -108,6 +110,7 @@ class PeerLink {
   std::deque<ShardReplica*> append_queue_;
   std::vector<Fence> fence_queue_;
   std::vector<RemovalQuery> removal_query_queue_;
+  CatchUpPacer catch_up_pacer_;
   size_t in_flight_byte_count_ = 0;
   size_t in_flight_partial_count_ = 0;
   // After a failure only heartbeats are sent, until one succeeds.

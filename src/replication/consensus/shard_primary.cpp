@@ -99,8 +99,7 @@ void ShardPrimary::append_deferred_entries() {
 
 void ShardPrimary::enqueue_follower(Follower& follower) {
   if (follower.is_queued || follower.link == nullptr ||
-      follower.mode == Follower::Mode::kProbeInFlight ||
-      follower.mode == Follower::Mode::kAwaitingCopy) {
+      follower.mode == Follower::Mode::kProbeInFlight || follower.is_waiting()) {
     return;
   }
   follower.is_queued = true;
@@ -112,7 +111,7 @@ std::optional<SentAppend> ShardPrimary::add_append(PeerLink& link,
                                                    size_t& entry_byte_count) {
   auto* follower = std::ranges::find(followers_, &link, &Follower::link);
   if (follower == followers_.end() || !std::exchange(follower->is_queued, false) ||
-      follower->mode == Follower::Mode::kAwaitingCopy) {
+      follower->is_waiting()) {
     return std::nullopt;
   }
   if (follower->next_index <= log_.get_base_index()) {
@@ -165,10 +164,33 @@ void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_back
   follower->match_index = std::max(follower->match_index, append.last_index);
   if (follower->mode == Follower::Mode::kProbeInFlight &&
       append.last_index + 1 == follower->next_index) {
-    follower->mode = Follower::Mode::kStreaming;
-    if (append.last_index < log_.get_last_index()) enqueue_follower(*follower);
+    try_start_streaming(*follower);
   }
   advance_commit_index();
+}
+
+void ShardPrimary::try_start_streaming(Follower& follower) {
+  if (follower.next_index <= replica_.get_commit_index() && !is_move_target(follower.node_id) &&
+      has_streaming_majority()) {
+    CatchUpPacer& pacer = follower.link->get_catch_up_pacer();
+    follower.mode = Follower::Mode::kAwaitingPacer;
+    if (!pacer.try_start_shard()) return;
+    for (LogIndex index = std::max(follower.next_index, log_.get_base_index() + 1);
+         index <= log_.get_last_index(); ++index) {
+      pacer.charge_bytes(log_.get_entry(index).payload().size());
+    }
+  }
+  follower.mode = Follower::Mode::kStreaming;
+  if (follower.next_index <= log_.get_last_index()) enqueue_follower(follower);
+}
+
+bool ShardPrimary::has_streaming_majority() const {
+  const TimePoint min_contact_time = context_.event_loop.get_time() - kMinLeaseDuration;
+  const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {
+    return follower.is_member && follower.is_streaming() &&
+           follower.link->get_contact_time() > min_contact_time;
+  });
+  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
 }
 
 void ShardPrimary::handle_rejection(const SentAppend& append,
@@ -337,6 +359,7 @@ void ShardPrimary::handle_tick(TimePoint now) {
     if (follower.link == nullptr) continue;
     follower.link->mark_used();
     if (follower.mode == Follower::Mode::kAwaitingCopy) follower.mode = Follower::Mode::kProbeDue;
+    if (follower.mode == Follower::Mode::kAwaitingPacer) try_start_streaming(follower);
     if (follower.mode == Follower::Mode::kProbeDue || follower.is_backlogged ||
         follower.sent_commit_index != replica_.get_commit_index() ||
         follower.sent_replicated_index != replicated_index_) {

@@ -100,14 +100,23 @@ class ShardPrimary final : public SharedLease::Member {
       kProbeInFlight,
       // The next probe is due at the next tick.
       kAwaitingCopy,
+      // The probe has matched, and the link's CatchUpPacer delays the missed entries.
+      kAwaitingPacer,
     } mode = Mode::kStreaming;
 
+    [[nodiscard]] bool is_waiting() const {
+      return mode == Mode::kAwaitingCopy || mode == Mode::kAwaitingPacer;
+    }
     [[nodiscard]] bool is_streaming() const { return mode == Mode::kStreaming && match_index > 0; }
   };
 
   Follower* find_follower(const SentAppend& append);
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
+  // For a follower whose probe has matched.
+  void try_start_streaming(Follower& follower);
+  // True if the members that are streaming and have just responded are a majority.
+  [[nodiscard]] bool has_streaming_majority() const;
   [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
   // Returns is_lease_granted, and if that is false, renews the expired leases.
   bool check_or_renew_lease(TimePoint now, Timestamp timestamp);

@@ -54,6 +54,27 @@ TEST(Replication, DeferredEntryCommitsWithTheNextEntryOrATick) {
   EXPECT_TRUE(cluster.poll_until([&] { return primary.get_applied_count() == 4; }, 130ms));
 }
 
+TEST(Replication, PacesACatchUpUnlessCommitsWaitForIt) {
+  constexpr uint32_t kShardCount = 96;
+  for (const bool loses_other_follower : {false, true}) {
+    ReplicationCluster cluster({.shard_count = kShardCount, .replication = {}});
+    ASSERT_TRUE(cluster.commit_entries(1));
+    cluster.get_process(3).crash_process();
+    for (ShardId id = 0; id < kShardCount; ++id) cluster.appoint_primary(id, 1);
+    cluster.publish_map();
+    ASSERT_TRUE(cluster.commit_entries(16, 16 << 10));
+    cluster.restart_worker(3);
+    cluster.get_simulator().run_for(500ms);
+    EXPECT_GT(cluster.get_report(3).lagging_shards.size(), kShardCount / 2);
+    if (loses_other_follower) {
+      cluster.get_process(2).pause_process();
+      EXPECT_TRUE(cluster.commit_entries(1, 16, 500ms));
+    } else {
+      EXPECT_TRUE(cluster.wait_for_convergence(4s));
+    }
+  }
+}
+
 TEST(Replication, FailsOver2048ShardsInFewRoundTrips) {
   ReplicationCluster cluster({.shard_count = 2048, .replication = {}});
   ASSERT_TRUE(cluster.commit_entries(2));
