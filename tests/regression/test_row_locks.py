@@ -166,3 +166,19 @@ def test_multi_row_update_yields_to_equally_ordered_updates(server):
     single.run_query("COMMIT")
     assert update.result().sqlstate is None
     assert bulk.fetch_value("SELECT sum(total) FROM counters") == 51
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_locks_of_a_large_transaction_are_free_after_its_end(cluster, ending):
+    """The shard releases them in steps, starting with the last row."""
+    holder, successor = cluster.open_session(), cluster.open_session()
+    holder.run_query("""
+        CREATE TABLE jobs (id int PRIMARY KEY);
+        INSERT INTO jobs SELECT generate_series(1, 50000)""")
+    for request in (
+        "SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT",
+        "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    ):
+        holder.run_query("BEGIN; SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE) AS locked")
+        holder.run_query(ending)
+        assert successor.fetch_value(request) == 1

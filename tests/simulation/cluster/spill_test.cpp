@@ -55,6 +55,21 @@ TEST_F(Spills, ReaderWaitsForAPreparedSpill) {
   EXPECT_EQ(run_other(make_balance_query(remote_)), "1");
 }
 
+TEST_F(Spills, LocksOfAnAcknowledgedCommitAreFree) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_) +
+                      "SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE) AS locked"),
+            "64");
+  cluster_.tap.add_listener([this](const TappedFrame& frame) {
+    if (!frame.is_request<proto::FinishRequest>() || &frame.target != remote_.primary) return;
+    cluster_.simulator.block_link(frame.source, frame.target);
+    cluster_.simulator.schedule_event(20ms, [this] { cluster_.simulator.heal_partitions(); });
+  });
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_other(fmt::format("SELECT balance FROM accounts WHERE id = {} FOR UPDATE NOWAIT",
+                                  remote_.id)),
+            "0");
+}
+
 TEST_F(Spills, PreparedSpillSurvivesItsPrimary) {
   ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_) + kUpdateAll), "");
   ASSERT_EQ(run_owner("SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s"), "");

@@ -28,31 +28,35 @@ bool is_locked_in_window(const RowEntry& row) {
                              [&](const auto& version) { return has_window_lock(version.writer); });
 }
 
-// Returns a holder that conflicts with `mode`, and whose commit can have been acknowledged.
-ShardTransactionPointer find_committing_holder(const Lock& lock, LockMode mode, TimePoint now) {
-  for (const Lock::Holder& holder : lock.get_holders()) {
-    const CommitState& commit = holder.transaction->commit;
-    if ((holder.modes & get_conflicting_modes(mode)) != 0 &&
-        (commit.get_phase() == CommitPhase::kApplying ||
-         (commit.is_prepared() && now < commit.get_prepare_time() + kMaxOutcomeDelay))) {
-      return holder.transaction->shared_from_this();
-    }
-  }
-  return nullptr;
+// Whether the client of `holder` can know that its transaction is over.
+bool is_finishing(const ShardTransaction& holder, TimePoint now) {
+  const CommitState& commit = holder.commit;
+  return commit.get_phase() >= CommitPhase::kApplying || holder.resolution.is_outcome_queued ||
+         (commit.is_prepared() && now < commit.get_prepare_time() + kMaxOutcomeDelay);
 }
 
-// A client learns of a commit before its shards do. A request that would not wait must not find its
-// locks. `find_lock` returns the requested lock, or null.
-Task<> wait_for_committing_holders(RequestContext& context, const RequestTarget& target,
-                                   LockMode mode, absl::FunctionRef<const Lock*()> find_lock) {
+// A client learns of an outcome before its shards do, and a large transaction then releases its
+// locks in steps. A request that would not wait must not find them. Requires is_finishing, and can
+// return before the release.
+Task<> wait_for_release(RequestContext& context, const RequestTarget& target,
+                        ShardTransactionPointer holder) {
+  const bool awaits_outcome = holder->commit.is_prepared() && !holder->resolution.is_outcome_queued;
+  const TimePoint start_time =
+      awaits_outcome ? holder->commit.get_prepare_time() : context.environment.loop.get_time();
+  co_await context.wait_for_transaction(target, *holder, start_time + kMaxOutcomeDelay);
+}
+
+// `find_lock` returns the requested lock, or null.
+Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& target,
+                                  LockMode mode, absl::FunctionRef<const Lock*()> find_lock) {
   while (const Lock* lock = find_lock()) {
-    const ShardTransactionPointer holder =
-        find_committing_holder(*lock, mode, context.environment.loop.get_time());
-    if (!holder) break;
-    const CommitState& commit = holder->commit;
-    co_await context.wait_for_transaction(
-        target, *holder,
-        commit.is_prepared() ? commit.get_prepare_time() + kMaxOutcomeDelay : TimePoint::max());
+    const auto& holders = lock->get_holders();
+    const auto found = std::ranges::find_if(holders, [&](const Lock::Holder& holder) {
+      return (holder.modes & get_conflicting_modes(mode)) != 0 &&
+             is_finishing(*holder.transaction, context.environment.loop.get_time());
+    });
+    if (found == holders.end()) break;
+    co_await wait_for_release(context, target, found->transaction->shared_from_this());
   }
 }
 
@@ -66,7 +70,7 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
           : LockMode::kRowExclusive,
       context_.request.locking().is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
   if (policy.wait_policy != LockWaitPolicy::kWait) {
-    co_await wait_for_committing_holders(context_, target, policy.mode, [&] {
+    co_await wait_for_finishing_holders(context_, target, policy.mode, [&] {
       const auto& locks = target.primary->get_locks().get_relation_locks();
       const auto found = locks.find(relation_id);
       return found == locks.end() ? nullptr : &found->second;
@@ -234,6 +238,11 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
     });
     if (conflict == locks.end()) co_return true;
     if (!conflict->is_held()) continue;
+    if (policy.wait_policy != LockWaitPolicy::kWait &&
+        is_finishing(*conflict->owner, context_.environment.loop.get_time())) {
+      co_await wait_for_release(context_, target, conflict->owner);
+      continue;
+    }
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
     if (policy.wait_policy == LockWaitPolicy::kNoWait) {
       throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
@@ -253,7 +262,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     context_.check_target(target);
   }
   if (policy.wait_policy != LockWaitPolicy::kWait) {
-    co_await wait_for_committing_holders(context_, target, policy.mode, [&] {
+    co_await wait_for_finishing_holders(context_, target, policy.mode, [&] {
       const RowTable& rows = target.primary->get_locks().get_rows();
       const auto found = rows.find(RowIdView(relation_id, key));
       return found == rows.end() ? nullptr : &found->second.lock;

@@ -478,6 +478,7 @@ Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transac
   do {
     co_await environment_.loop.yield_to_foreground();
   } while (!locks_.release_locks(*transaction, kChunkRowCount));
+  transaction->progress.notify_all();
 }
 
 }  // namespace tessera
