@@ -40,3 +40,7 @@ have needed no new option, but that function runs on the coordinator, so each pa
 With the default marketplace (967 MB as text), the full backup took 124 MB. After about 10,000 transactions
 of the mix, the incremental one took 0.65 MB. A base must be a full backup, because a file can depend on
 three others, and a chain would multiply that.
+
+The exporting session at first read the sequences, which locks them. A migration that had altered a sequence and waited
+for a table of the locking session then hung with the backup. The locking session reads them now, so that the server
+detects the cycle, and the backup starts again.

@@ -100,6 +100,18 @@ def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, program):
     assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
 
 
+def test_migration_holds_a_sequence_and_waits_for_a_backup(cluster, create_cluster, tmp_path):
+    with cluster.open_connection() as migration, cluster.open_connection() as monitor:
+        migration.execute("CREATE SEQUENCE numbers; SET lock_timeout = '20s'")
+        with suspend_backup(cluster, tmp_path, "pg_dump") as (executor, backup):
+            change = executor.submit(
+                migration.execute, f"ALTER SEQUENCE numbers RESTART 5; {SWAP_TABLES}")
+            wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
+        change.result()
+    assert "deadlock detected" in backup.result().stderr
+    assert restore_tables(create_cluster, tmp_path) == [(2, 1)]
+
+
 def test_backup_starts_again_after_losing_its_locks(cluster, create_cluster, tmp_path):
     with suspend_backup(cluster, tmp_path, "pg_dumpall") as (_, backup):
         with cluster.open_connection() as migration:

@@ -70,19 +70,25 @@ class TableLocks {
     }
   }
 
+  // Returns last_value and is_called. The read locks the sequence. In another session, its wait for
+  // DDL that waits for these locks would be a deadlock that the server cannot detect.
+  std::vector<std::string> fetch_sequence_state(const std::string& name) {
+    return connection_.run_query("SELECT last_value, is_called FROM " + name).at(0);
+  }
+
  private:
   SqlConnection connection_;
   std::set<std::string> locked_identities_;
 };
 
 // Sequences are not transactional, so their values are at least those that the snapshot has used.
-std::string dump_sequence_values(SqlConnection& connection) {
+std::string dump_sequence_values(SqlConnection& connection, TableLocks& locks) {
   std::string script;
   for (const auto& row :
        connection.run_query(fmt::format("SELECT oid::regclass, quote_literal(oid::regclass::text) "
                                         "FROM pg_class WHERE relkind = 'S' AND {}",
                                         kUserRelationCondition))) {
-    const auto state = connection.run_query("SELECT last_value, is_called FROM " + row[0]).at(0);
+    const auto state = locks.fetch_sequence_state(row[0]);
     script +=
         fmt::format("SELECT pg_catalog.setval({}, '{}', '{}');\n", row[1], state[0], state[1]);
   }
@@ -91,7 +97,7 @@ std::string dump_sequence_values(SqlConnection& connection) {
 
 // Indexes are created before the rows, because a build would have to fit in one transaction.
 // Foreign keys and NOT VALID checks follow the rows.
-void save_schema(SqlConnection& connection, const std::string& snapshot_id,
+void save_schema(SqlConnection& connection, TableLocks& locks, const std::string& snapshot_id,
                  BackupDirectory& directory, DatabaseBackup& database) {
   const TemporaryDirectory temporary_directory("tessera-backup-");
   const std::string archive_path = temporary_directory.get_path() + "/schema";
@@ -116,7 +122,7 @@ void save_schema(SqlConnection& connection, const std::string& snapshot_id,
                                              "--create", archive_path}) +
                          print_entries(index_entries));
   database.completion =
-      directory.add_file(print_entries(other_entries) + dump_sequence_values(connection));
+      directory.add_file(print_entries(other_entries) + dump_sequence_values(connection, locks));
 }
 
 // Returns the files of the same part in the base backup.
@@ -150,7 +156,7 @@ class DatabaseSnapshot {
       database_.tables.push_back({.copy_target = table[1]});
       table_names_.push_back(table[2]);
     }
-    save_schema(connection_, snapshot_id_, directory, database_);
+    save_schema(connection_, locks_, snapshot_id_, directory, database_);
   }
 
   DatabaseBackup save_tables(const Manifest& base, size_t thread_count, ProgressMeter& progress) {
