@@ -183,6 +183,13 @@ def test_stop_ignores_a_reused_pid(cluster):
     assert process.returncode == 0
 
 
+def test_start_keeps_the_pid_file_that_status_is_reading(cluster):
+    cluster.kill_nodes("coordinator-2")
+    with (cluster.directory / "run/coordinator-2.pid").open() as pid_file:
+        cluster.start_nodes()
+        assert int(pid_file.read()) == cluster.get_pids()["coordinator-2"]
+
+
 def test_start_names_a_busy_port(create_cluster):
     cluster = create_cluster(start=False)
     with socket.create_server(("127.0.0.1", cluster.port)):

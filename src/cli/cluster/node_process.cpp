@@ -101,8 +101,9 @@ pid_t spawn_node(const ClusterLayout& layout, const LocalNode& node,
        {pid_path.parent_path(), log_path.parent_path(), layout.get_data_directory(node)}) {
     create_private_directory(directory);
   }
-  // The old pid is erased before the lock makes the file's contents valid.
-  if (!is_file_locked(pid_path)) std::filesystem::remove(pid_path);
+  // The old pid is erased before the lock makes the file's contents valid. The file remains,
+  // because find_running_pid in another process can be about to open it.
+  if (exists(pid_path) && !is_file_locked(pid_path)) resize_file(pid_path, 0);
   const std::optional<OpenFile> pid_file = try_lock_file(pid_path);
   if (!pid_file.has_value()) throw std::runtime_error(node.name + " is already running");
   const OpenFile input_file("/dev/null", O_RDONLY);
