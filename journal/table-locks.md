@@ -76,13 +76,23 @@ table that the revoked reader then writes. A statement of a transaction with one
 that table's version changes with the count. Locks that start on the slow path have none either: their descriptor
 is from before the wait, and its count would be stale.
 
+A new primary at first restored a prepared transaction's relation locks without their new versions, which only the log
+had needed until then. A revoked reader could commit there until the DDL's outcome arrived. Sequences had no tokens, so
+a value from before `RESTART` could be committed after it.
+
+A revocation relation outlives its table, because nothing proves that the unreachable coordinator's readers have ended.
+Each relation that is changed while a coordinator is unreachable leaves one entry in the state of every shard.
+
 ## A lock that a shard has lost
 
 A transferred lock is in one primary's memory. After a failover, the repeated DDL got the lock, and the reader saw the
 new table. Acquiring the lock again at each announcement would have missed a holder whose connection broke after its
 acknowledgment. A session with any advisory lock therefore asks the locks' shards after each batch that it reads,
 and before it returns the rows. A commit that is already in flight during the transfer cannot do so. The
-acknowledgment reports it, and DDL then revokes the locks too. `LOCK TABLE` changes no descriptor, and does not.
+acknowledgment reports it. DDL at first revoked the locks then, which under load happened in healthy clusters, and
+`LOCK TABLE`, which changes no descriptor, did nothing. Both now repeat the announcement once they have the lock. A
+reader that is still committing then has lost its own: DDL revokes the locks, and `LOCK TABLE` gives 40001. Delaying
+the acknowledgment until the commit has ended would be a wait that deadlock probes cannot see.
 
 ## Privileges during an outage of the catalog
 
@@ -109,6 +119,10 @@ waits for their readers before it locks any catalog row. Other dependents are on
 `CREATE OR REPLACE VIEW` held its view and waited for the table. They now read the views without locks, which the
 table's own lock makes safe, and replacing a view locks its tables first, as in PostgreSQL.
 
+`DROP VIEW` and a view's rename held the view while they waited for its table, whose rename needs the view. Locking the
+table first would deadlock two migrations that each drop the view and alter the table. They lock the view, request its
+sources without waiting, and release the view if they have to wait.
+
 `DROP SCHEMA` announced each relation separately, with a catalog row, a broadcast and a polling task on every loop.
 One announcement now lists all relations of a statement, and its catalog row stands for all tables. Dropping 1,000
 tables with their sequences took 4.5 to 4.8 s before, and 0.45 to 0.61 s after (three runs each, on a loaded machine).
@@ -118,4 +132,6 @@ tables with their sequences took 4.5 to 4.8 s before, and 0.45 to 0.61 s after (
 A commit on several shards is acknowledged before its outcome reaches them, and `ROLLBACK` did not wait for them at all.
 A request that does not wait could then find the locks. Delaying the acknowledgment would cost every commit a round
 trip, so such a request waits for a prepared holder instead, until 200 ms after its vote. A shard cannot know that an
-abort is on its way, so `ROLLBACK` waits for the responses. The abort after an error still does not.
+abort is on its way, so every abort is a call, and `ROLLBACK` and an error wait for the session's unanswered ones. Those
+include the holders of transferred locks. A former or dead primary is not awaited, because that would delay the retries
+after each failover.

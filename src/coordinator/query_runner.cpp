@@ -1,5 +1,7 @@
 #include "coordinator/query_runner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/prefetch.h"
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
@@ -176,6 +178,12 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   PreparedStatement& statement = *portal.statement;
   const bool starts_plan = !std::exchange(portal.has_started, true);
   if (!starts_plan && !portal.execution) co_return QueryProgress{};
+  const bool can_precede_savepoint =
+      (!starts_plan || portal.view) && session.transaction.has_savepoint();
+  if (can_precede_savepoint) session.advisory_locks.set_portal_number(portal.savepoint_number);
+  const absl::Cleanup reset_portal_number = [&] {
+    if (can_precede_savepoint) session.advisory_locks.set_portal_number(std::nullopt);
+  };
   RowBatch batch;
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   TransactionSpeculation& speculation = session.transaction.get_speculation();

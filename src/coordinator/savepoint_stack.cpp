@@ -32,6 +32,7 @@ Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
     remove_all_savepoints();
     throw;
   }
+  co_await transaction.wait_for_releases();
 }
 
 void SavepointStack::start_rollback() {
@@ -43,6 +44,7 @@ void SavepointStack::start_rollback() {
   session_.foreign_keys.get_deferred_checks().restore_mark(savepoint.deferred_checks);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
   session_.access_share_locks.release_locks(savepoint.access_share_lock_count);
+  session_.advisory_locks.release_portal_locks(savepoint.portal_number);
 }
 
 void SavepointStack::restore_outermost_modes() {

@@ -143,6 +143,9 @@ class SqlSession final : public Session {
     ungrouped_count_ = 0;
     block_.fail_transaction();
   }
+  Task<> wait_for_releases() override {
+    return context_.transaction.get_distributed_transaction().wait_for_releases();
+  }
   BlockStatus enter_idle_state() override;
   void cancel_statement() override {
     context_.transaction.cancel_statement(

@@ -71,9 +71,9 @@ Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionSta
   if (is_commit) {
     co_await commit_transaction(statement.is_chained);
   } else {
-    // The client can tell another session at once, whose NOWAIT must not find the locks.
-    co_await session_.transaction.get_distributed_transaction().wait_for_abort();
     abort_transaction(statement.is_chained);
+    // The client can tell another session at once, whose NOWAIT must not find the locks.
+    co_await session_.transaction.get_distributed_transaction().wait_for_releases();
   }
   if (statement.is_chained) reset_state(BlockStatus::kInBlock);
   co_return is_commit ? "COMMIT" : "ROLLBACK";
@@ -149,13 +149,18 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   } else {
     session_.transaction.abort_transaction();
   }
+  // Their holders are group members, which end with an abort.
+  const bool has_separate_locks = session_.access_share_locks.has_transferred_lock() ||
+                                  session_.advisory_locks.has_portal_locks();
   session_.access_share_locks.end_transaction(/*is_outcome_known=*/!error);
+  session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(!error);
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
   session_.settings.end_transaction(!error, is_chained && !error);
   if (error) std::rethrow_exception(error);
+  if (has_separate_locks) co_await transaction.wait_for_releases();
   for (const auto& key : obsolete_actions) {
     session_.catalog.get_temporary_schema().commit_actions.erase(key);
   }
@@ -188,6 +193,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   session_.foreign_keys.end_transaction();
   session_.deferrable_keys.end_transaction();
   session_.access_share_locks.end_transaction(/*is_outcome_known=*/true);
+  session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
   session_.catalog.discard_changes();

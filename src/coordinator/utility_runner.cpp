@@ -139,6 +139,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
              .cursor = cursor.get()});
+  portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
     PreparedStatement& query = *cursor->source->statement;
     if (!compiler_.is_current(query)) co_await compiler_.refresh_statement(query);

@@ -136,6 +136,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     const bool ends_cycle =
         message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
     is_skipping_until_sync = false;
+    bool has_failed = false;
     try {
       if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
           !channel_.get_admission_queue().try_admit()) {
@@ -151,7 +152,9 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       // A Flush that the client is waiting for would be skipped.
       channel_.request_flush();
       is_skipping_until_sync = !ends_cycle;
+      has_failed = true;
     }
+    if (has_failed) co_await session_.wait_for_releases();
     if (!ends_cycle) continue;
     status = session_.enter_idle_state();
     needs_admission = is_idle_ = status == BlockStatus::kIdle;

@@ -143,6 +143,9 @@ class Session {
   // Aborts the open transaction; a transaction block enters the failed state. Call it for every
   // ErrorResponse, also for the protocol layer's own errors.
   virtual void fail_transaction() = 0;
+  // Follows fail_transaction. Returns when other sessions can have the locks that it has released,
+  // or after a short timeout. Never throws.
+  virtual Task<> wait_for_releases() { co_return; }
   // Call it directly before each ReadyForQuery, the first one too, which gets the result. Sends
   // ParameterStatus for the settings that the client does not know yet, and starts
   // idle_in_transaction_session_timeout.

@@ -108,9 +108,9 @@ class DistributedTransaction : public ShardDispatcher {
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;
   virtual void abort_transaction() = 0;
-  // Can directly precede abort_transaction. Returns when the shards have released the transaction's
-  // locks, or after a short timeout. Never throws.
-  virtual Task<> wait_for_abort() = 0;
+  // Returns when the shards have answered the earlier aborts of this session, those of group
+  // members too, and start_rollback, or after a short timeout. Never throws.
+  virtual Task<> wait_for_releases() = 0;
 
   // Returns another transaction of the same SQL session, which must be destroyed before this one.
   // They share advisory locks and cancellation, and are one party to a deadlock. This one commits

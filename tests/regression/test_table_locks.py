@@ -228,3 +228,44 @@ def test_view_change_between_two_changes_of_its_table(server, change, view_chang
     replacement = server.open_session(1).start_query(view_change)
     assert migration.try_query(f"{change}; COMMIT").sqlstate is None
     assert replacement.result().sqlstate is None
+
+
+@pytest.mark.parametrize("view_change", [
+    "DROP VIEW balances",
+    "ALTER VIEW balances RENAME TO amounts",
+])
+def test_view_change_beside_a_rename_of_its_table(server, view_change):
+    migration = server.open_session(0)
+    migration.run_query(f"{CREATE_ACCOUNTS}; CREATE VIEW balances AS TABLE accounts")
+    migration.run_query("BEGIN; LOCK accounts")
+    change = server.open_session(1).start_query(view_change)
+    assert migration.try_query("ALTER TABLE accounts RENAME TO ledgers; COMMIT").sqlstate is None
+    assert change.result().sqlstate is None
+    expected_sqlstate = None if view_change.startswith("DROP") else "2BP01"
+    assert migration.try_query("DROP TABLE ledgers").sqlstate == expected_sqlstate
+
+
+def test_two_migrations_drop_one_view_and_alter_its_table(server):
+    first, second = server.open_session(0), server.open_session(1)
+    first.run_query(f"{CREATE_ACCOUNTS}; CREATE VIEW balances AS TABLE accounts")
+    first.run_query("BEGIN; DROP VIEW balances")
+    migration = second.start_query("DROP VIEW IF EXISTS balances; ALTER TABLE accounts ADD b int")
+    assert first.try_query("ALTER TABLE accounts ADD a int; COMMIT").sqlstate is None
+    assert migration.result().sqlstate is None
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK", "ROLLBACK TO before_cursor"])
+@pytest.mark.parametrize("locking", ["", "FOR UPDATE"])
+def test_cursor_keeps_advisory_locks_in_a_rollback_to_a_later_savepoint(server, locking, ending):
+    holder, observer = server.open_session(0), server.open_session(1)
+    count_free_locks = """SELECT count(*) FROM generate_series(4991, 5000) id
+        WHERE pg_try_advisory_xact_lock(id)"""
+    holder.run_query("CREATE TABLE jobs (id int PRIMARY KEY);"
+                     "INSERT INTO jobs SELECT generate_series(1, 5000)")
+    holder.run_query(f"""BEGIN; SAVEPOINT before_cursor;
+        DECLARE c CURSOR FOR
+            SELECT CASE WHEN id > 4990 THEN pg_try_advisory_xact_lock(id) END FROM jobs {locking};
+        SAVEPOINT after_cursor; FETCH ALL c; ROLLBACK TO after_cursor""")
+    assert observer.fetch_value(count_free_locks) == 0
+    holder.run_query(ending)
+    assert observer.fetch_value(count_free_locks) == 10

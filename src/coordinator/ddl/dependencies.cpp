@@ -13,15 +13,6 @@
 namespace tessera {
 namespace {
 
-std::set<QualifiedName> list_used_relations(const RelationDescriptor& entry) {
-  std::set<QualifiedName> names;
-  for (const ViewSource& source : entry.view_sources) names.insert(source.relation);
-  for (const ObjectReference& reference : entry.references) {
-    if (reference.enum_type == TypeId::kNone) names.insert(reference.entry);
-  }
-  return names;
-}
-
 // Returns the relation that the literal `text` of `entry` means, and locks the entry that has its
 // dependents. Returns nothing for a number or a system catalog, whose meaning cannot change.
 Task<std::optional<ObjectReference>> resolve_relation_literal(SessionContext& session,
@@ -98,6 +89,15 @@ Task<std::string> resolve_placeholder(SessionContext& session, RelationDescripto
 }
 
 }  // namespace
+
+std::set<QualifiedName> list_used_relations(const RelationDescriptor& entry) {
+  std::set<QualifiedName> names;
+  for (const ViewSource& source : entry.view_sources) names.insert(source.relation);
+  for (const ObjectReference& reference : entry.references) {
+    if (reference.enum_type == TypeId::kNone) names.insert(reference.entry);
+  }
+  return names;
+}
 
 Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry) {
   for (std::string* text : list_stored_texts(entry)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/session_context.h"
 
 // The objects that depend on a relation: see RelationDescriptor::dependents.
@@ -11,6 +13,8 @@ Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor
 // Add `entry` to, or remove it from, the dependents of the relations that it refers to.
 Task<> add_dependencies(SessionContext& session, const RelationDescriptor& entry);
 Task<> remove_dependencies(SessionContext& session, const RelationDescriptor& entry);
+// Returns the relations that have `entry` among their dependents.
+std::set<QualifiedName> list_used_relations(const RelationDescriptor& entry);
 // Changes the name by which `entry` finds a relation that it refers to.
 void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
                      const QualifiedName& new_name);

@@ -103,14 +103,22 @@ void AccessShareLocks::end_transaction(bool is_outcome_known) {
   }
 }
 
-Task<> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
-                                                LockWaitPolicy wait_policy) {
+Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
+                                                    LockWaitPolicy wait_policy) {
   const AdvisoryLocks::LockId id = make_lock_id(table.oid, /*is_shared=*/false);
   transaction_.begin_statement();
   if (!co_await request_advisory_lock(transaction_.get_distributed_transaction(), id,
                                       wait_policy == LockWaitPolicy::kWait)) {
     throw make_table_lock_error(table);
   }
+  AnnouncementResult& result = announcement_results_.at(table.oid);
+  if (result == AnnouncementResult::kHasCommittingReader) {
+    // A reader that is still committing now has lost its lock.
+    LockAnnouncement announcement{{table.oid}, announcing_id_};
+    if (co_await confirm_announcement(loop_, std::move(announcement)))
+      result = AnnouncementResult::kComplete;
+  }
+  co_return result == AnnouncementResult::kComplete;
 }
 
 Task<uint32_t> AccessShareLocks::revoke_locks(uint32_t table_oid, uint32_t revocation_count) {
@@ -140,7 +148,7 @@ bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
   if (lock == nullptr) {
     if (can_be_announced(loop_, table.oid)) return false;
     add_lock(table, nullptr);
-  } else if (lock->revocation_count < table.lock_revocation_count) {
+  } else if (lock->has_token && lock->revocation_count < table.lock_revocation_count) {
     // The statement that took the lock can have started with a stale plan.
     if (lock->statement_number != transaction_.get_statement_number()) {
       throw SqlError(SqlState::kSerializationFailure,
@@ -164,7 +172,7 @@ AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
 }
 
 void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
-  const bool has_token = !holder && !table.sequence;
+  const bool has_token = !holder;
   locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
                     std::move(holder), has_token});
   if (!has_token) return;

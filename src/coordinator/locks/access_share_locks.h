@@ -40,8 +40,9 @@ class AccessShareLocks {
   Task<AnnouncementResult> announce_lock(uint32_t table_oid, Duration timeout = {}) {
     return announce_locks({table_oid}, timeout);
   }
-  // Takes the advisory lock exclusively, in the session's transaction.
-  Task<> exclude_other_sessions(const RelationDescriptor& table, LockWaitPolicy wait_policy);
+  // Follows announce_lock, and takes the advisory lock exclusively in the session's transaction.
+  // Returns false if the table can still have a reader.
+  Task<bool> exclude_other_sessions(const RelationDescriptor& table, LockWaitPolicy wait_policy);
   // Revokes the locks of all other transactions on every shard. The caller must store the result as
   // the table's next lock_revocation_count, after `revocation_count`.
   Task<uint32_t> revoke_locks(uint32_t table_oid, uint32_t revocation_count);

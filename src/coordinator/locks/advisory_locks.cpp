@@ -48,7 +48,27 @@ SqlError AdvisoryLocks::make_lost_lock_error() {
 }
 
 Task<bool> AdvisoryLocks::acquire_transaction_lock(LockId id, bool waits) {
-  co_return co_await request_advisory_lock(transaction_.get_distributed_transaction(), id, waits);
+  if (!portal_number_)
+    co_return co_await request_advisory_lock(transaction_.get_distributed_transaction(), id, waits);
+  std::pair key(*portal_number_, std::move(id));
+  if (portal_locks_.contains(key)) co_return true;
+  auto holder = co_await acquire_separate_lock(key.second, waits);
+  if (!holder) co_return false;
+  portal_locks_.emplace(std::move(key), std::move(holder));
+  co_return true;
+}
+
+Task<std::unique_ptr<DistributedTransaction>> AdvisoryLocks::acquire_separate_lock(const LockId& id,
+                                                                                   bool waits) {
+  if (session_locks_.size() + portal_locks_.size() == kMaxSessionLockCount) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks",
+                   kMaxSessionLockCount);
+  }
+  auto holder = transaction_.get_distributed_transaction().create_group_member();
+  holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
+  transaction_.throw_if_canceled();
+  if (!co_await request_advisory_lock(*holder, id, waits)) holder.reset();
+  co_return holder;
 }
 
 Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
@@ -56,15 +76,9 @@ Task<bool> AdvisoryLocks::acquire_session_lock(LockId id, bool waits) {
     ++held->second.hold_count;
     co_return true;
   }
-  if (session_locks_.size() == kMaxSessionLockCount) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks",
-                   kMaxSessionLockCount);
-  }
-  SessionLock lock{.holder = transaction_.get_distributed_transaction().create_group_member(),
-                   .hold_count = 1};
-  lock.holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
-  transaction_.throw_if_canceled();
-  if (!co_await request_advisory_lock(*lock.holder, id, waits)) co_return false;
+  SessionLock lock{.hold_count = 1};
+  lock.holder = co_await acquire_separate_lock(id, waits);
+  if (!lock.holder) co_return false;
   lock.watch =
       lock.holder->start_request({.shards = {{.shard_id = get_lock_shard(*lock.holder, id.first)}},
                                   .operation = ShardOperation::kWatchTransaction});

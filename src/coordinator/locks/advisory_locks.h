@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -27,6 +28,19 @@ class AdvisoryLocks {
   Task<bool> release_session_lock(LockId id);
   Task<> release_session_locks();
 
+  // A portal that continues after a SAVEPOINT keeps its locks in a rollback to it, as in
+  // PostgreSQL. While its Portal::savepoint_number is set here, each transaction-level lock gets a
+  // transaction of its own.
+  void set_portal_number(std::optional<uint64_t> savepoint_number) {
+    portal_number_ = savepoint_number;
+  }
+  [[nodiscard]] bool has_portal_locks() const { return !portal_locks_.empty(); }
+  // Releases those of the portals that a rollback to the savepoint closes. 0 releases all.
+  void release_portal_locks(uint64_t savepoint_number) {
+    if (has_portal_locks())
+      portal_locks_.erase(portal_locks_.lower_bound({savepoint_number, {}}), portal_locks_.end());
+  }
+
   // True once a shard has lost a session-level lock, so that another session can have it.
   [[nodiscard]] bool has_lost_lock() const {
     return !session_locks_.empty() &&
@@ -42,9 +56,15 @@ class AdvisoryLocks {
     uint64_t hold_count = 0;
   };
 
+  // Returns the group member that holds the lock, or null if `waits` is false and it is not free.
+  Task<std::unique_ptr<DistributedTransaction>> acquire_separate_lock(const LockId& id, bool waits);
+
   SessionTransaction& transaction_;
   const SessionSettings& settings_;
   std::map<LockId, SessionLock> session_locks_;
+  // The holders by their portal's savepoint number and lock.
+  std::map<std::pair<uint64_t, LockId>, std::unique_ptr<DistributedTransaction>> portal_locks_;
+  std::optional<uint64_t> portal_number_;
 };
 
 // Acquires a lock for `transaction`. Returns false if it is not available and `waits` is false.

@@ -1,6 +1,7 @@
 #include "coordinator/locks/definition_locks.h"
 
 #include "coordinator/access_control/role_directory.h"
+#include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_storage.h"
 #include "sql/parser/ast_schema_change.h"
 
@@ -117,9 +118,44 @@ Task<> lock_view_sources(SessionContext& session, const ast::CreateViewStatement
 
 // Returns false if `table` can still have readers, whose locks must be revoked.
 Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table) {
-  const AnnouncementResult result = co_await session.access_share_locks.announce_lock(table.oid);
-  co_await session.access_share_locks.exclude_other_sessions(table, LockWaitPolicy::kWait);
-  co_return result == AnnouncementResult::kComplete;
+  co_await session.access_share_locks.announce_lock(table.oid);
+  co_return co_await session.access_share_locks.exclude_other_sessions(table,
+                                                                       LockWaitPolicy::kWait);
+}
+
+// Takes ACCESS SHARE on the relations that `view` names, and returns the first for which it would
+// have to wait, or null.
+Task<DescriptorPtr> try_lock_sources(SessionContext& session, const RelationDescriptor& view) {
+  SessionCatalog& catalog = session.catalog;
+  const DescriptorPtr current =
+      co_await catalog.find_entry(get_catalog_key(view), Source::kCatalog);
+  if (!current) co_return nullptr;
+  for (const QualifiedName& name : list_used_relations(*current)) {
+    const DescriptorPtr source =
+        co_await catalog.find_entry(catalog.make_key(name), Source::kCatalog);
+    if (!is_shared_relation(source)) continue;
+    if (!co_await session.access_share_locks.request_lock(*source, LockWaitPolicy::kNoWait))
+      co_return source;
+  }
+  co_return nullptr;
+}
+
+// Dropping or renaming a view changes the entries of its sources, and renaming a source changes the
+// view's. No view is therefore held during a wait for a source. Locking the sources first would
+// make two transactions deadlock that drop the view and then alter its table.
+Task<> lock_views_and_sources(SessionContext& session, std::span<const DescriptorPtr> views) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  while (true) {
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    for (const DescriptorPtr& view : views) co_await wait_for_readers(session, *view);
+    DescriptorPtr locked_source;
+    for (size_t index = 0; index < views.size() && !locked_source; ++index)
+      locked_source = co_await try_lock_sources(session, *views[index]);
+    if (!locked_source) co_return;
+    transaction.start_rollback(savepoint_id);
+    co_await transaction.finish_rollback();
+    co_await session.access_share_locks.lock_table(*locked_source);
+  }
 }
 
 }  // namespace
@@ -145,6 +181,13 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
     std::ranges::transform(relations, oids.begin(), &RelationDescriptor::oid);
     co_await session.access_share_locks.announce_locks(std::move(oids));
   }
+  if ((find_change<ast::DropStatement>(statement) != nullptr ||
+       find_change<ast::RenameStatement>(statement) != nullptr) &&
+      std::ranges::all_of(relations, [](const DescriptorPtr& relation) {
+        return relation->kind == RelationKind::kView;
+      })) {
+    co_return co_await lock_views_and_sources(session, relations);
+  }
   for (const DescriptorPtr& relation : relations) {
     std::optional<SessionProgress::Scope> progress;
     if (relation->kind == RelationKind::kTable &&
@@ -168,8 +211,6 @@ Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statem
 
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
   if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
-  // An unreachable coordinator discards its range of a sequence by itself.
-  if (table->sequence) co_return table;
   RelationDescriptor changed = *table;
   changed.lock_revocation_count =
       co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);

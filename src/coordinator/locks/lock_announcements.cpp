@@ -213,6 +213,12 @@ Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTrans
                                             : AnnouncementResult::kComplete;
 }
 
+Task<bool> confirm_announcement(LoopContext& loop, LockAnnouncement announcement) {
+  Broadcast broadcast{loop, std::move(announcement)};
+  const bool is_acknowledged = co_await broadcast.run_round();
+  co_return is_acknowledged && !broadcast.has_committing_reader;
+}
+
 void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement) {
   erase_announcement(loop, announcement);
   const auto request = encode_announcement<proto::WithdrawLockRequest>(announcement);

@@ -15,6 +15,8 @@ Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transacti
 // is then repeated in the background.
 Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
                                                  LockAnnouncement announcement, Duration timeout);
+// Repeats an acknowledged announcement once. Returns true if the result is kComplete.
+Task<bool> confirm_announcement(LoopContext& loop, LockAnnouncement announcement);
 // Call it after the transaction has ended. Each loop would otherwise find that out by polling.
 void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement);
 

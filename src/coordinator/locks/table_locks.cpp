@@ -20,7 +20,12 @@ Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
                    R"(could not lock table "{}": a coordinator is unreachable)", table.name)
         .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");
   }
-  co_await session.access_share_locks.exclude_other_sessions(table, wait_policy);
+  if (!co_await session.access_share_locks.exclude_other_sessions(table, wait_policy)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(could not lock table "{}": a reader that lost its lock can be committing)",
+                   table.name)
+        .with_hint("Retry the transaction.");
+  }
 }
 
 // Returns false if a concurrent change has replaced the descriptor.

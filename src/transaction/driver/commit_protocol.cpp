@@ -11,7 +11,6 @@ namespace {
 // Every shard of a parallel commit logs a vote, even if it has no writes, and recovery needs them
 // all.
 constexpr size_t kMaxParallelShardCount = 6;
-constexpr Duration kAbortTimeout = 200ms;
 
 // Returns one request per worker event loop, which names its participants.
 template <typename Request>
@@ -24,20 +23,6 @@ PeerGroups<Request> group_participants(const TransactionRecord& transaction, boo
     request.add_shard_ids(shard_id);
   }
   return groups;
-}
-
-// `commit_timestamp` is 0 for an abort.
-void send_outcome(const TransactionRecord& transaction, Timestamp commit_timestamp,
-                  bool includes_home) {
-  auto groups = group_participants<proto::FinishRequest>(transaction, includes_home);
-  for (auto& [peer, request] : groups.get_groups()) {
-    if (commit_timestamp != 0) request.set_commit_timestamp(commit_timestamp);
-    peer->send_message(request);
-  }
-}
-
-Task<> call_finish(RpcPeer& peer, const proto::FinishRequest& request) {
-  co_await peer.call_method<proto::FinishResponse>(request, kAbortTimeout);
 }
 
 // Returns the 40001 error for a request that was refused or not delivered.
@@ -79,7 +64,7 @@ Task<Votes> collect_votes(DriverSession& session, PeerGroups<proto::PrepareReque
   try {
     co_await calls.wait_for_tasks();
   } catch (const SqlError&) {
-    send_abort(session.transaction);
+    send_abort(session);
     throw;
   }
   co_return votes;
@@ -91,7 +76,11 @@ void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includ
   for (auto& [shard_id, participant] : session.transaction.participants) {
     participant.peer = &view.get_primary_peer(shard_id);
   }
-  send_outcome(session.transaction, commit_timestamp, includes_home);
+  auto requests = group_participants<proto::FinishRequest>(session.transaction, includes_home);
+  for (auto& [peer, request] : requests.get_groups()) {
+    request.set_commit_timestamp(commit_timestamp);
+    peer->send_message(request);
+  }
 }
 
 bool can_commit_in_parallel(const TransactionRecord& transaction) {
@@ -139,7 +128,7 @@ Task<> commit_sequentially(DriverSession& session) {
   if (is_outcome_unknown(result)) {
     commit_timestamp = co_await resolve_commit(session);
   } else if (result.status != RpcStatus::kOk) {
-    send_abort(transaction);
+    send_abort(session);
     throw make_refusal_error(home_shard, result.status, *result.error);
   }
   session.observe_timestamp(commit_timestamp);
@@ -148,17 +137,23 @@ Task<> commit_sequentially(DriverSession& session) {
 
 }  // namespace
 
-void send_abort(const TransactionRecord& transaction) {
-  send_outcome(transaction, 0, /*includes_home=*/true);
-}
-
-Task<> call_abort(DriverSession& session) {
+void send_abort(DriverSession& session) {
   auto requests =
       group_participants<proto::FinishRequest>(session.transaction, /*includes_home=*/true);
-  TaskGroup calls(session.context.loop);
-  for (const auto& [peer, request] : requests.get_groups())
-    calls.start_task(call_finish(*peer, request));
-  co_await calls.wait_for_tasks();
+  ClusterView& view = session.context.cluster_view;
+  for (const auto& [peer, request] : requests.get_groups()) {
+    // A client that retries after a failover must not wait for the former primary.
+    const ShardId shard_id = request.shard_ids(0);
+    if (!has_live_primary(view, shard_id) || peer != &view.get_primary_peer(shard_id)) {
+      peer->send_message(request);
+      continue;
+    }
+    ++session.open_pending_aborts()->call_count;
+    peer->start_call<proto::FinishResponse>(
+        request, kReleaseTimeout, [aborts = session.pending_aborts](const auto& /*result*/) {
+          if (--aborts->call_count == 0) aborts->answered.notify_all();
+        });
+  }
 }
 
 Task<> run_commit_protocol(DriverSession& session) {
@@ -193,7 +188,7 @@ Task<Timestamp> resolve_commit(DriverSession& session) {
     co_return transaction_status.commit_timestamp();
   if (transaction_status.code() != proto::TransactionStatus::ABORTED)
     throw make_unknown_outcome_error(id);
-  send_abort(session.transaction);
+  send_abort(session);
   throw SqlError(SqlState::kSerializationFailure,
                  "could not commit: a shard of transaction {} lost its primary or its connection",
                  id)

@@ -5,6 +5,9 @@
 
 namespace tessera {
 
+// The longest time that a session waits for the release of its locks.
+inline constexpr Duration kReleaseTimeout = 200ms;
+
 // Presumed-abort two-phase commit, from the coordinator's side, in one of two forms:
 // - Parallel, for a few shards. All of them log their votes at once, and the home shard's vote
 //   lists the others. The commit point is when the last vote is durable.
@@ -17,9 +20,8 @@ namespace tessera {
 Task<> run_commit_protocol(DriverSession& session);
 
 // Releases the locks of a transaction whose commit has not been requested, or has been refused.
-void send_abort(const TransactionRecord& transaction);
-// The same, but waits for the responses.
-Task<> call_abort(DriverSession& session);
+// The calls are counted in DriverSession::pending_aborts.
+void send_abort(DriverSession& session);
 
 // Asks the home shard of `id` until it answers. Returns UNAVAILABLE after kUnavailableTimeout.
 Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, TransactionId id,

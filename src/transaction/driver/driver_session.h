@@ -23,6 +23,12 @@ struct LockGroup {
   bool has_lost_watched_locks = false;
 };
 
+// The unanswered aborts of one SQL session's transactions. Their calls can outlive the session.
+struct PendingAborts {
+  size_t call_count = 0;
+  WaitQueue answered;
+};
+
 // A shard that has been sent a locking request.
 struct ParticipantShard {
   // Later messages go to the same primary, because only it has the locks and writes.
@@ -98,7 +104,13 @@ struct DriverSession {
   // Null until the session uses an advisory lock.
   std::shared_ptr<LockGroup> lock_group;
   std::span<const LockToken> lock_tokens;
+  // Null until the first abort or group member.
+  std::shared_ptr<PendingAborts> pending_aborts;
 
+  const std::shared_ptr<PendingAborts>& open_pending_aborts() {
+    if (!pending_aborts) pending_aborts = std::make_shared<PendingAborts>();
+    return pending_aborts;
+  }
   LockGroup& open_lock_group() {
     if (!lock_group)
       lock_group =

@@ -81,10 +81,13 @@ uint64_t RequestStream::get_victim_rank() const {
          (is_retryable || is_revalidation ? kRetryableVictimRank : 0);
 }
 
+bool RequestStream::has_call_without_response() const {
+  return std::ranges::any_of(calls_, [](const CallPointer& call) { return !call->result; });
+}
+
 bool RequestStream::follows_call_without_response() const {
   return std::ranges::any_of(session_.streams, [this](const RequestStream* other) {
-    return other != this && other->request_.takes_locks &&
-           std::ranges::any_of(other->calls_, [](const auto& call) { return !call->result; });
+    return other != this && other->request_.takes_locks && other->has_call_without_response();
   });
 }
 
@@ -179,7 +182,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_is_pipelined(follows_call_without_response());
   session_.add_predecessor_ids(request);
   // The version of a transaction's only table changes with its revocation count.
-  if (session_.lock_tokens.size() > 1 && !is_rollback_) session_.add_lock_tokens(request);
+  if ((session_.lock_tokens.size() > 1 || session_.has_session_locks()) && !is_rollback_)
+    session_.add_lock_tokens(request);
   request.set_reports_reads(reports_reads_);
   fill_operation(request);
   request.set_is_long(request.has_run_program() &&

@@ -26,6 +26,7 @@ class RequestStream final : public ShardStream {
 
   Task<bool> read_batch(std::string& batch) override;
   [[nodiscard]] size_t count_open_calls() const override { return calls_.size(); }
+  [[nodiscard]] bool has_call_without_response() const;
   [[nodiscard]] bool can_commit() const { return can_commit_; }
   [[nodiscard]] bool takes_locks() const { return request_.takes_locks; }
   // Sends `probe` to the workers where this request can be waiting for a lock.

@@ -203,25 +203,32 @@ class SessionTransaction final : public DistributedTransaction {
       if (session_.has_session_locks()) co_await inherit_session_locks();
       if (session_.transaction.is_serializable) co_await validate_reads();
     } catch (const SqlError&) {
-      send_abort(session_.transaction);
+      send_abort(session_);
       throw;
     }
     co_await run_commit_protocol(session_);
   }
 
   void abort_transaction() override {
-    if (!session_.transaction.is_committed) send_abort(session_.transaction);
+    if (!session_.transaction.is_committed) send_abort(session_);
     end_transaction();
   }
 
-  Task<> wait_for_abort() override {
-    if (!session_.transaction.is_committed) co_await call_abort(session_);
+  Task<> wait_for_releases() override {
+    EventLoop& loop = session_.context.loop;
+    const TimePoint deadline = loop.get_time() + kReleaseTimeout;
+    while (rollback_request_ && rollback_request_->has_call_without_response()) {
+      if (!co_await session_.wakeup.wait_for_notification(loop, deadline)) co_return;
+    }
+    if (session_.pending_aborts && session_.pending_aborts->call_count > 0)
+      co_await session_.pending_aborts->answered.wait_for_notification(loop, deadline);
   }
 
   std::unique_ptr<DistributedTransaction> create_group_member() override {
     auto group_member = std::make_unique<SessionTransaction>(session_.context, session_index_);
     session_.open_lock_group().members.push_back(&group_member->session_);
     group_member->session_.lock_group = session_.lock_group;
+    group_member->session_.pending_aborts = session_.open_pending_aborts();
     return group_member;
   }
 
@@ -476,7 +483,7 @@ class LoopTransactionDriver final : public TransactionDriver {
     rpc_node.register_handler<proto::AbortNotice>(
         [this](const proto::AbortNotice& notice, RpcCaller /*caller*/) {
           const auto target = session_index_.find(notice.transaction_id());
-          if (target != session_index_.end()) send_abort(target->second->transaction);
+          if (target != session_index_.end()) send_abort(*target->second);
         });
   }
 

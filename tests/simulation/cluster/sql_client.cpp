@@ -20,6 +20,18 @@ Task<> SqlClient::begin_request() {
   session_->enter_idle_state();
 }
 
+Task<> SqlClient::run_request(Task<> request) {
+  std::exception_ptr error;
+  try {
+    co_return co_await request;
+  } catch (const SqlError&) {
+    error = std::current_exception();
+  }
+  session_->fail_transaction();
+  co_await session_->wait_for_releases();
+  std::rethrow_exception(error);
+}
+
 void SqlClient::close_session() {
   session_.reset();
   statement_names_.clear();
@@ -27,12 +39,7 @@ void SqlClient::close_session() {
 
 Task<TextRows> SqlClient::execute_query(std::string text) {
   co_await begin_request();
-  try {
-    co_await session_->execute_query(text);
-  } catch (const SqlError&) {
-    session_->fail_transaction();
-    throw;
-  }
+  co_await run_request(session_->execute_query(text));
   TextRows rows;
   for (const StatementResult& result : results_) {
     rows.insert(rows.end(), result.rows.begin(), result.rows.end());
@@ -65,20 +72,18 @@ Task<> SqlClient::start_group(std::span<const BoundStatement> next_statements) {
 
 Task<> SqlClient::execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {
   co_await begin_request();
-  try {
-    for (const BoundStatement& statement : statements) {
-      const std::string name = co_await prepare_statement(statement.text);
-      const std::vector<WireValue> values(statement.parameters.begin(), statement.parameters.end());
-      session_->bind_portal({.statement_name = name, .parameters = values});
-      co_await start_group(std::span(statements).subspan(&statement - statements.data() + 1));
-      co_await session_->execute_portal("", 0,
-                                        is_sync_buffered && &statement == &statements.back());
-    }
-    co_await session_->synchronize_pipeline();
-  } catch (const SqlError&) {
-    session_->fail_transaction();
-    throw;
+  co_await run_request(send_pipeline(std::move(statements), is_sync_buffered));
+}
+
+Task<> SqlClient::send_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {
+  for (const BoundStatement& statement : statements) {
+    const std::string name = co_await prepare_statement(statement.text);
+    const std::vector<WireValue> values(statement.parameters.begin(), statement.parameters.end());
+    session_->bind_portal({.statement_name = name, .parameters = values});
+    co_await start_group(std::span(statements).subspan(&statement - statements.data() + 1));
+    co_await session_->execute_portal("", 0, is_sync_buffered && &statement == &statements.back());
   }
+  co_await session_->synchronize_pipeline();
 }
 
 Task<std::string> SqlClient::query_value(std::string text) {

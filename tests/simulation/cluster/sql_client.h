@@ -53,6 +53,9 @@ class SqlClient final : private SessionClient {
  private:
   // Opens the session if necessary, and discards the previous results.
   Task<> begin_request();
+  // Handles an error of `request` as the protocol layer does, and rethrows it.
+  Task<> run_request(Task<> request);
+  Task<> send_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered);
   // Returns the name of the prepared statement.
   Task<std::string> prepare_statement(std::string text);
   // Like the protocol layer, shows the session the statements up to the next Parse.

@@ -125,6 +125,69 @@ TEST(TableLock, ReaderThatDdlCouldNotReachCannotUseOtherTables) {
   }
 }
 
+// The account's new primary has the DDL's vote, and cannot learn its outcome.
+TEST(TableLock, PreparedRevocationOutlastsAFailover) {
+  ScenarioCluster cluster({.worker_count = 8});
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE TABLE prices AS SELECT 1 AS price"), "");
+  ASSERT_EQ(cluster.run_query(reader, "SELECT count(*) FROM accounts"), "64");
+  ASSERT_EQ(cluster.run_query(reader, "BEGIN; TABLE prices"), "1");
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  cluster.simulator.partition_processes(coordinator, cluster.coordinators[1].process);
+  const TransactionId id =
+      std::stoull(cluster.run_query(migration, "BEGIN; TRUNCATE prices; SELECT txid_current()"));
+  const auto& home =
+      *std::ranges::find(cluster.accounts, get_home_shard(id), &ScenarioCluster::Account::shard_id);
+  std::vector<SimulatedProcess*> crashed_workers = home.followers;
+  crashed_workers.push_back(home.primary);
+  const auto account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
+    return std::ranges::count(crashed_workers, candidate.primary) == 0 &&
+           std::ranges::find_first_of(candidate.followers, crashed_workers) ==
+               candidate.followers.end();
+  });
+  ASSERT_NE(account, cluster.accounts.end());
+  crashed_workers.push_back(account->primary);
+  cluster.intercept_request<proto::FinishRequest>([&] {
+    for (SimulatedProcess* worker : crashed_workers) worker->crash_process();
+  });
+  ASSERT_EQ(cluster.run_query(migration, "COMMIT"), "");
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(cluster.run_query(reader, make_deposit(*account) + "; COMMIT"), "error 40001");
+  EXPECT_EQ(cluster.run_query(reader, "ROLLBACK;" + make_balance_query(*account)), "0");
+}
+
+TEST(TableLock, RevokedReaderCannotReadATableThatItLocksOnAShard) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE TABLE prices AS SELECT 1 AS price"), "");
+  ASSERT_EQ(cluster.run_query(reader, "BEGIN; TABLE prices"), "1");
+  // The announcement remains without its lock.
+  ASSERT_EQ(cluster.run_query(migration, "BEGIN; SAVEPOINT s; LOCK accounts; ROLLBACK TO s"), "");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(cluster.run_query(open_client(cluster, 0), "TRUNCATE prices"), "");
+  EXPECT_EQ(cluster.run_query(reader, "SELECT count(*) FROM accounts"), "error 40001");
+}
+
+TEST(TableLock, UserOfASequenceThatDdlCouldNotReachCannotCommit) {
+  for (const std::string write : {"", "INSERT INTO orders VALUES (0);"}) {
+    ScenarioCluster cluster;
+    SqlClient& migration = open_client(cluster, 0);
+    SqlClient& writer = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(migration, "CREATE TABLE orders (id serial)"), "");
+    ASSERT_EQ(cluster.run_query(writer, "BEGIN; SELECT nextval('orders_id_seq');" + write), "1");
+    cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                          cluster.coordinators[1].process);
+    ASSERT_EQ(cluster.run_query(migration, "ALTER SEQUENCE orders_id_seq RESTART"), "");
+    EXPECT_EQ(cluster.run_query(writer, write.empty() ? "INSERT INTO orders VALUES (1)" : "COMMIT"),
+              "error 40001");
+    EXPECT_EQ(cluster.run_query(writer, "ROLLBACK; INSERT INTO orders DEFAULT VALUES RETURNING id"),
+              "1");
+  }
+}
+
 TEST(TableLock, RevocationSparesLaterReadersAndOtherTables) {
   ScenarioCluster cluster;
   SqlClient& migration = open_client(cluster, 0);
@@ -163,7 +226,7 @@ TEST(TableLock, ConcurrentIndexOperationWaitsForTheOutcomeOfItsStep) {
             "0");
 }
 
-TEST(TableLock, LocksOfAnAcknowledgedCommitOrRollbackAreFree) {
+TEST(TableLock, LocksOfAnAcknowledgedCommitRollbackOrErrorAreFree) {
   const std::vector<std::pair<std::string, std::string>> kRequests{
       {"SELECT bool_and(pg_try_advisory_xact_lock(key)) FROM generate_series(1, 4) key", "t"},
       {"SELECT 1 FROM accounts WHERE id IN (0, 1, 2, 3) FOR UPDATE NOWAIT", "1"},
@@ -174,20 +237,28 @@ TEST(TableLock, LocksOfAnAcknowledgedCommitOrRollbackAreFree) {
   SimulatedProcess& coordinator = cluster.coordinators[0].process;
   bool delays_outcome = false;
   cluster.tap.add_listener([&](const TappedFrame& frame) {
-    if (!delays_outcome || &frame.source != &coordinator ||
-        !frame.is_request<proto::FinishRequest>())
+    if (!delays_outcome || &frame.source != &coordinator) return;
+    if (!frame.is_request<proto::FinishRequest>() && !frame.is_request<proto::ExecuteRequest>())
       return;
     cluster.simulator.block_link(coordinator, frame.target);
     cluster.simulator.schedule_event(20ms, [&] { cluster.simulator.heal_partitions(); });
   });
-  for (const char* ending : {"COMMIT", "ROLLBACK"}) {
+  // The statements before and after the request.
+  const std::vector<std::pair<std::string, std::string>> kTransactions{
+      {"BEGIN;", "COMMIT"},
+      {"BEGIN;", "ROLLBACK"},
+      {"BEGIN;", "SELECT 1 / 0"},
+      {"BEGIN; SAVEPOINT s;", "SELECT 1 / 0"}};
+  for (const auto& [start, ending] : kTransactions) {
     for (const auto& [request, expected] : kRequests) {
-      ASSERT_EQ(cluster.run_query(holder, "BEGIN;" + request), expected);
+      ASSERT_EQ(cluster.run_query(holder, start + request), expected);
       delays_outcome = true;
-      ASSERT_EQ(cluster.run_query(holder, ending), "");
+      ASSERT_EQ(cluster.run_query(holder, ending), ending.ends_with('0') ? "error 22012" : "");
       delays_outcome = false;
-      EXPECT_EQ(cluster.run_query(successor, "BEGIN;" + request), expected) << ending << request;
+      EXPECT_EQ(cluster.run_query(successor, "BEGIN;" + request), expected)
+          << start << request << ending;
       cluster.run_query(successor, "ROLLBACK");
+      cluster.run_query(holder, "ROLLBACK");
       cluster.simulator.run_for(1s);
     }
   }
@@ -242,10 +313,31 @@ TEST(TableLock, CommitInFlightDoesNotOutlastALostLock) {
   cluster.simulator.run_for(1s);
   fail_over_lock(cluster, /*database_oid=*/0, std::stoll(oid));
   ASSERT_EQ(cluster.wait_for_reply(reply), "error 40001");
-  ASSERT_EQ(cluster.run_query(migration, "TRUNCATE prices"), "");
+  EXPECT_EQ(cluster.run_query(migration, "BEGIN; LOCK prices"), "error 40001");
+  ASSERT_EQ(cluster.run_query(migration, "ROLLBACK; TRUNCATE prices"), "");
   for (const auto& [shard_id, blocker] : blockers) cluster.run_query(*blocker, "ROLLBACK");
   for (const auto& write : writes) EXPECT_TRUE(cluster.wait_for_reply(write).starts_with("error"));
   EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
+TEST(TableLock, LockerWaitsForACommitInFlight) {
+  for (const char* statement : {"BEGIN; LOCK prices", "TRUNCATE prices"}) {
+    ScenarioCluster cluster;
+    SqlClient& migration = open_client(cluster, 0);
+    SqlClient& blocker = open_client(cluster, 0);
+    const std::string deposit = make_deposit(cluster.accounts.front());
+    ASSERT_EQ(cluster.run_query(migration, "CREATE TABLE prices AS SELECT 1 AS price"), "");
+    ASSERT_EQ(cluster.run_query(blocker, "BEGIN;" + deposit), "");
+    const auto write =
+        ScenarioCluster::start_query(open_client(cluster, 1), "TABLE prices;" + deposit);
+    cluster.simulator.run_for(1s);
+    const auto reply = ScenarioCluster::start_query(migration, statement);
+    cluster.simulator.run_for(1s);
+    ASSERT_EQ(*reply, std::nullopt);
+    cluster.run_query(blocker, "ROLLBACK");
+    EXPECT_EQ(cluster.wait_for_reply(write), "1");
+    EXPECT_EQ(cluster.wait_for_reply(reply), "");
+  }
 }
 
 TEST(TableLock, HolderOfALostLockOfTheApplicationReadsNothing) {

@@ -132,6 +132,8 @@ void ShardParticipant::restore_prepared(TransactionId id,
                     shard_id_);
       transaction.locks.relations.push_back(
           {.relation_id = lock.relation_id(), .lock = &relation_lock});
+      if (lock.has_new_version())
+        transaction.locks.relations.back().new_version = lock.new_version();
     }
   }
 }
