@@ -226,3 +226,15 @@ samples there, so I attribute that to the hosts.
 
 16 coordinators ran 581,000. My script wiped that cluster before 12 of its generators had finished their checks, and the next cluster, with 5 workers,
 did not become ready beside the old coordinators. So scaling was not measured again.
+
+## 300 workers with moves and kills
+
+On 16 cores of a busy machine, with data on tmpfs, 300 workers and 8 coordinators were ready after 7 to 8 s, and served the offered
+500 transactions/s with an exact audit. In another run they idled on 1.3 cores, with at most 46 MB per worker.
+
+`many_processes.py` itself still did not finish in the 150 s that it was given. Its first step to restore the placement took 102 s, because the
+cluster completes about five moves per second. The probe threads take about 40% of the cluster's CPU time, since each active worker
+probes its peers at the same rate however few requests it has. That rate is the next thing to reduce.
+
+One run omitted the restoration and the final check of the failback. It had two faults, the kills of two workers and of a worker and a coordinator,
+beside at least 1,000 finished moves. The history check found no violation. The mix had a p99 of 4.7 s.

@@ -64,3 +64,16 @@ One short run of `latency_events.py` on 16 cores at b14a182, without an earlier 
 | SIGTERM | 61,186 | 696 | 740 |
 | A worker rejoins | 61,186 | 61 | 110 |
 | A fifth worker, rebalanced in 16 s | 40,000 | 37 | 127 |
+
+## A large shard on separate machines
+
+`shard_move.py --scenarios hot-shard --clients 128` moved a shard of 4.5 GB three times between 5 workers of 4 cores, at least 2 ms apart,
+under 8,000 offered writes/s. No client got an error, and the counts, sums and digests were exact.
+
+| Move | Duration, s | Writes/s | p99, ms | Longest pause, ms |
+|---|---|---|---|---|
+| 1 | 51 | 8,004 | 24 | 104 |
+| 2 | 60 | 7,064 | 33 | 89 |
+| 3 | 49 | 8,537 | 23 | 57 |
+
+Two single writes took 6.4 and 3.8 s and ended together. The first began after the load and 2 s before the first move. I did not find the cause.
