@@ -134,6 +134,12 @@ class FaultInjector:
         self.cluster.heal_network()
         self.cluster.start_nodes()
 
+    def restart_without_one(self, names: list[str]) -> None:
+        """Stops the workers cleanly, and starts them while the first one is unreachable."""
+        self.terminate_nodes(names)
+        self.isolate_nodes(names[:1])
+        self.cluster.start_nodes()
+
     def heal_cluster(self) -> None:
         self.slowdowns.close()
         if isinstance(self.cluster, NamespaceCluster):
@@ -189,6 +195,8 @@ class FaultInjector:
         actions: dict[str, Callable[[list[str]], None]] = {
             "kill": self.kill_nodes,
             "terminate": self.terminate_nodes,
+            "interrupt": partial(self.stop_nodes, signal.SIGINT),
+            "restart_without_one": self.restart_without_one,
             "pause": self.pause_nodes,
             "suspect": self.cause_wrong_suspicion,
             "throttle": partial(self.slow_nodes, slow_process=throttle_process),
@@ -214,6 +222,8 @@ class FaultInjector:
         if action == "cut_links":
             # Every shard keeps a connected majority.
             expectation, unreachable_workers = "available", []
+        elif action == "restart_without_one":
+            expectation, unreachable_workers = "available", names[:1]
         elif action.endswith("stale_majority"):
             unreachable_workers = names[:1]
         coordinators = self.get_names("coordinator")

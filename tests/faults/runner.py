@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import IO
 
@@ -31,6 +31,7 @@ from faults.history import (
 from faults.injector import FaultInjector
 from faults.maintenance_checker import MAINTENANCE_FAULTS, check_maintenance
 from faults.namespace_cluster import NamespaceCluster
+from faults.side.load import SideLoad
 from faults.slow_nodes import enable_hung_disks
 from local_cluster import REPOSITORY_ROOT, LocalCluster
 
@@ -78,6 +79,9 @@ class FaultRunner:
     def __init__(self, cluster: LocalCluster, seed: int, recorder_flags: Iterable[str] = ()):
         self.cluster = cluster
         self.recorder_flags = list(recorder_flags)
+        self.command_prefix = (
+            cluster.router.command_prefix if isinstance(cluster, NamespaceCluster) else []
+        )
         self.seed = seed
         self.random = random.Random(seed)
         self.injector = FaultInjector(cluster, seed)
@@ -91,16 +95,18 @@ class FaultRunner:
         self.expects_failback = False
         self.violations: list[Violation] = []
 
-    @contextmanager
-    def run_recorder(self) -> Iterator[None]:
-        cluster = self.cluster
-        prefix = cluster.router.command_prefix if isinstance(cluster, NamespaceCluster) else []
-        command = [
-            *prefix, sys.executable, "-m", "faults.recorder", f"--history={self.history_path}",
-            f"--seed={self.seed}", "--duration=1e9", *self.recorder_flags,
+    def list_connection_flags(self) -> list[str]:
+        return [
+            f"--connection={make_conninfo(**self.cluster.get_connection_parameters(index))}"
+            for index in range(self.endpoint_count)
         ]
-        for index in range(self.endpoint_count):
-            command += ["-d", make_conninfo(**cluster.get_connection_parameters(index))]
+
+    @contextmanager
+    def run_recorder(self, module: str, history_path: Path, flags: list[str]) -> Iterator[None]:
+        command = [
+            *self.command_prefix, sys.executable, "-m", module, f"--history={history_path}",
+            f"--seed={self.seed}", "--duration=1e9", *flags, *self.list_connection_flags(),
+        ]
         environment = {**os.environ, "PYTHONPATH": str(REPOSITORY_ROOT / "tests")}
         with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as recorder:
             try:
@@ -195,7 +201,10 @@ class FaultRunner:
         return is_recovered
 
     def run_faults(self, fault_names: Iterable[str]) -> tuple[History, list[Violation]]:
-        with self.faults_path.open("w") as faults_file, self.run_recorder():
+        with (
+            self.faults_path.open("w") as faults_file,
+            self.run_recorder("faults.recorder", self.history_path, self.recorder_flags),
+        ):
             assert self.wait_for_recovery(time.monotonic()), "no progress before the first fault"
             try:
                 for fault_name in fault_names:
@@ -279,6 +288,8 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--schema", type=int, metavar="MIB",
                         help="use the schema workload, which rewrites a table of this size")
+    parser.add_argument("--side", type=int, metavar="MIB",
+                        help="also run the side recorder, whose largest update has this size")
     parser.add_argument("--maintenance", action="store_true",
                         help="only move shards and restart workers, and permit no resulting error")
     parser.add_argument("--evict", action="store_true",
@@ -318,10 +329,14 @@ def main() -> None:
         recorder_flags.append("--sampling-clients=0")
     with enable_hung_disks(), run_cluster(cluster):
         runner = FaultRunner(cluster, arguments.seed, recorder_flags)
-        history, violations = runner.run_faults(faults)
+        side_load = SideLoad(runner, arguments.side) if arguments.side is not None else None
+        with side_load.run_load(arguments.duration) if side_load else nullcontext():
+            history, violations = runner.run_faults(faults)
     if arguments.maintenance:
         violations += check_maintenance(history)
     print(format_report(history, violations))
+    if side_load:
+        violations += side_load.check_load()
     if not violations:
         shutil.rmtree(directory)
     sys.exit(bool(violations))

@@ -1,0 +1,1 @@
+"""A second recorder, which runs beside faults.recorder with its own tables and history."""
