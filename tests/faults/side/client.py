@@ -84,7 +84,8 @@ class PipelineClient:
 
     def receive_results(self) -> list[Any]:
         """Sends Sync. Returns the results before its reply, and closes a failed connection."""
-        results, pgconn = [], self.connection.pgconn
+        results: list[Any] = []
+        pgconn = self.connection.pgconn
         deadline = time.monotonic() + REPLY_TIMEOUT_SECONDS
         with suppress(psycopg.OperationalError):
             pgconn.pipeline_sync()
