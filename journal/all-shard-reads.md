@@ -82,3 +82,12 @@ The order-entry tables had a fifth of their default size.
 | `oltp_point_select` | 124,593 | 159,560 | 18,218 | 8 times Citus |
 | `oltp_write_only` | 5,550 | 8,495 | 1,660 | 1.5 times PostgreSQL |
 | `oltp_read_write` | 725 | 3,358 | 101 | 10 times Citus |
+
+## Two wrong answers
+
+A full join ran on the shards of its left scan, and the planner knew only that equalities omit shards. With a short range on the left, it lost the
+right rows of all other shards. The planner now asks `can_omit_shards`.
+
+"Every commit timestamp comes from a clock" was false after a failover. A conditional vote returns its predecessor's commit timestamp, which no log has
+yet, so a chain of 15 successors committed 15 ticks above the last logged timestamp. With wall clocks that had stepped back, a snapshot missed the last of them. The
+vote now waits until the lease's ceiling covers that timestamp, which normally holds already.

@@ -287,6 +287,39 @@ TEST_F(ParallelCommit, NewPrimaryAppliesASuccessorAfterItsPredecessor) {
   EXPECT_EQ(cluster.monitor.get_committed_ids().at(old_entry_count).second, std::stoull(id));
 }
 
+// Each successor commits one tick above its predecessor, and no log has those timestamps. The other
+// clocks are ahead of their wall clocks, so they advance by only a few ticks during the failover.
+TEST_F(ParallelCommit, ReadOfAllShardsSeesAChainOfSuccessorsAfterAFailover) {
+  start_commit();
+  std::vector<Reply> commits{commit};
+  for (const Account& account : cluster.accounts) {
+    if (account.primary != home.primary || account.shard_id == home.shard_id) continue;
+    commits.push_back(ScenarioCluster::start_query(
+        open_client(cluster), "BEGIN;" + make_deposit(account) + make_deposit(home) + "COMMIT"));
+    cluster.simulator.run_for(10ms);
+  }
+  // The snapshot precedes the new primary's recovery.
+  cluster.tap.add_listener([this, delayed_count = 0](const TappedFrame& frame) mutable {
+    if (frame.is_request<proto::CommitVoteRequest>() && ++delayed_count <= 30)
+      cluster.tap.stall_frame(300ms);
+  });
+  cluster.intercept_request<proto::FinishRequest>([&] {
+    participant.primary->shift_wall_clock(-60s);
+    for (SimulatedProcess* follower : home.followers)
+      cluster.simulator.partition_processes(*home.primary, *follower);
+  });
+  participant.primary->shift_wall_clock(60s);
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  cluster.simulator.run_for(3 * kSettleDuration);
+  const auto acknowledged_count =
+      std::ranges::count_if(commits, [](const Reply& reply) { return *reply == ""; });
+  EXPECT_GE(std::stoi(cluster.run_with_retries("SELECT max(balance) FROM accounts")),
+            acknowledged_count);
+  cluster.heal_cluster();
+  for (const Reply& reply : commits) EXPECT_EQ(cluster.wait_for_reply(reply), "");
+  EXPECT_EQ(read_balance(home), std::to_string(commits.size()));
+}
+
 TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
   start_commit();
   const auto timestamps = std::make_shared<std::map<proto::TransactionStatus::Code, Timestamp>>();

@@ -256,7 +256,15 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
       !transaction->commit.is_prepared()) {
     throw make_lost_entry_error(shard_id_);
   }
-  co_return std::max(timestamp, dependencies.find_max_commit_timestamp());
+  const Timestamp predecessor_timestamp = dependencies.find_max_commit_timestamp();
+  if (predecessor_timestamp <= timestamp) co_return timestamp;
+  // No durable entry has this timestamp yet, so only the lease keeps the next primary's clock above
+  // it. A snapshot from the clocks of all shards relies on that.
+  while (!has_lease(predecessor_timestamp)) {
+    if (is_stopped_) throw make_lost_entry_error(shard_id_);
+    co_await environment_.loop.sleep_for(kLeasePollInterval);
+  }
+  co_return predecessor_timestamp;
 }
 
 void ShardParticipant::check_lock_tokens(absl::Span<const LockToken> tokens,
