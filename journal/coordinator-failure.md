@@ -24,4 +24,7 @@ Both are in `tessera bench`, and neither in the server. These are single runs on
 | Four login threads per endpoint | 19,317 | 71 | 1,669 |
 | And an interrupted transaction is retried on any free connection, as in a pool | 30,570 | 45 | 109 |
 
+Three runs of 5 s on an idle machine, at 79,000 to 85,000 offered transactions/s, had a p99 of 95, 110 and 101 ms, and the slowest transaction took 188.
+The rate falls to about 40% for 100 ms, and the queue then drains within 400 ms. I did not find what limits those first 100 ms.
+
 An application that reopens all of its connections at once pays the same CPU time on its own machine.

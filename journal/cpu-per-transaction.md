@@ -200,6 +200,28 @@ coordinator loop, 150 clients on 3 threads, and 3 workers that do not poll. **Th
 - Larger thread caches in jemalloc (`lg_tcache_nslots_mul:3`) cut its refills and flushes from 2.1% to 0.9% of a coordinator's samples.
   I left them, because I did not measure their cost in idle memory.
 
+The same experiment with the default 16-core cluster and 512 clients, again beside compilers, gave these ranges over the six coordinator loops:
+frames -3.1 to -6.0%, sorting -2.6 to -5.5%, and sessions -0.4 to -2.2%. Polling with `pause` between system calls changed nothing, and was dropped.
+
+**An idle machine did not confirm the gain.** These are alternating runs of 4 s, without ThinLTO and PGO, with 200,000 buyers. Each cluster's
+second run had 22 to 32 µs in other threads. The new code's median is 5% lower, and the old code's own runs differ by 16%. Either there is less to prefetch
+when nothing else evicts the cache, or the host drifted. The switching experiment has yet to run on such a machine.
+
+| Run | Before (d5a63b9), transactions/s | After (e9d6083) | Coordinators before, µs | After |
+|---|---|---|---|---|
+| First | 164,270, 141,731, 147,874 | 140,217, 137,338, 143,005 | 38, 42, 40 | 43, 44, 42 |
+| Second | 119,284, 124,384, 105,644 | 108,280, 114,362, 112,179 | 40, 40, 48 | 47, 45, 46 |
+
+The new build also ran these there, once each:
+
+| Load | Result |
+|---|---|
+| All clients on one address | 146,556 transactions/s |
+| 2 x 4 coordinator loops | 112,766, so still slower than 2 x 3 |
+| 10,000 transactions/s | 5.2 cores, with 10 context switches per transaction |
+| One client, twice | 1,425 and 1,585 transactions/s, with a median of 0.71 and 0.64 ms; a read takes 0.19 and 0.16 |
+| The same on PostgreSQL 15 | 2,350 and 2,486, with 0.36 and 0.35 ms; a read takes 0.15 |
+
 ## Scans
 
 `count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row

@@ -135,4 +135,8 @@ increments, which now [speculate](speculative-increments.md). Nobody waited: the
 statements each, and took their share of the saturated coordinators. The script now measures both cases. Its waiters
 read the new value, and so need the exclusive lock.
 
+On an idle machine, runs of 3 s gave 150,000 transactions/s with a p99 of 12 ms alone, 115,000 with 23 ms beside the waiters, and 51,000 with 76 ms beside the
+increments, of which 20,000 committed per second. The waiters' run is like the runs there that met a flush or compaction, and I did not separate the two. On a
+busy machine, the rate was 19,400 alone and 21,700 beside the waiters, with a p99 of 113 and 106 ms.
+
 With 1,000 pending increments, the linear searches of `Lock` and `ClaimSet` are 26% of the workers' samples, or about 7 µs per transaction. I left them.
