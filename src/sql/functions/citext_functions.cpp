@@ -96,9 +96,13 @@ void register_citext_functions(RegistryBuilder& builder) {
   builder.add_function(
       "split_part", {kCitext, kCitext, kInt4}, kText,
       [](string_view text, string_view separator, int64_t number, FunctionContext& context) {
+        if (text.empty() && number == 1) return Value::from_string("");
         const Value uniform_text = replace_substrings(text, separator, separator, context);
-        const Value parts = call_function("string_to_array(text,text)",
-                                          {uniform_text.get_string(), separator}, context);
+        const Value parts =
+            separator.empty()
+                ? call_function("regexp_split_to_array(text,text)", {text, ""}, context)
+                : call_function("string_to_array(text,text)",
+                                {uniform_text.get_string(), separator}, context);
         for (const Value& part : ArrayView(parts)) {
           if (number > 0 && --number == 0) return part;
         }

@@ -36,6 +36,7 @@ SELECT email || '!', upper(nickname), length(email), to_json(email), pg_typeof(c
 SELECT strpos(email, 'EXAMPLE'), replace(email, 'EXAMPLE.', '-'), split_part(email, 'X', 2), split_part(email, 'X', 3),
   translate(email, 'AE', '12'), regexp_replace(email, 'N', '_', 'g'), regexp_replace(email, 'N', '_', 'c'),
   regexp_match(email, '(a)(N*)'), regexp_split_to_array(email, 'e') FROM members ORDER BY email;
+SELECT split_part(''::citext, 'x', 1) IS NULL, split_part(''::citext, 'x', 2) IS NULL, split_part('aXb'::citext, '', 2);
 SELECT regexp_matches('aA'::citext, 'a', 'g');
 SELECT regexp_split_to_table('1x2X3'::citext, 'x');
 SELECT true::citext, 12::citext, '12'::citext::int, 'a '::char(3)::citext = 'a', 'Abc'::citext::varchar(2), 'a'::citext::name;
