@@ -44,6 +44,9 @@ struct CompiledStatement {
   std::vector<StatisticsUse> statistics_uses{};
   // With literals instead of its parameters, the statement could get a much better plan.
   bool has_parameter_dependent_plan = false;
+  // As in PlannedStatement and plan_statement.
+  uint64_t max_row_count = UINT64_MAX;
+  bool locks_on_demand = false;
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

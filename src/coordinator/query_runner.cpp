@@ -140,6 +140,12 @@ bool writes_only_temporary_tables(const CompiledStatement& compiled) {
   return has_write;
 }
 
+// Whether the plan could lock rows beyond the first `max_row_count`.
+bool locks_unread_rows(const CompiledStatement& compiled, size_t max_row_count) {
+  return max_row_count < compiled.max_row_count && !compiled.locks_on_demand &&
+         compiled.find_node<ast::SelectStatement>() != nullptr && compiled.plan->takes_locks;
+}
+
 void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
   const std::shared_ptr<const StatementPlan>& plan = portal.statement->compiled->plan;
   if (plan->takes_locks && !writes_only_temporary_tables(*portal.statement->compiled)) {
@@ -175,8 +181,11 @@ std::string_view format_command(CommandKind command) {
 
 Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compiler, Portal& portal,
                               size_t max_row_count, bool is_last_statement) {
-  PreparedStatement& statement = *portal.statement;
   const bool starts_plan = !std::exchange(portal.has_started, true);
+  if (max_row_count != kNoRowLimit && starts_plan &&
+      locks_unread_rows(*portal.statement->compiled, max_row_count))
+    portal.statement = co_await compiler.compile_on_demand_variant(*portal.statement);
+  PreparedStatement& statement = *portal.statement;
   if (!starts_plan && !portal.execution) co_return QueryProgress{};
   const bool can_precede_savepoint =
       (!starts_plan || portal.view) && session.transaction.has_savepoint();

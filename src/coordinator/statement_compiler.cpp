@@ -1,5 +1,7 @@
 #include "coordinator/statement_compiler.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 
 #include "coordinator/ddl/enums.h"
@@ -50,6 +52,22 @@ void reject_copied_view(const CompiledStatement& compiled) {
   }
   throw SqlError(SqlState::kWrongObjectType, R"(cannot copy from view "{}")", copy->table.name)
       .with_hint("Try the COPY (SELECT ...) TO variant.");
+}
+
+// PostgreSQL treats the call of an undefined function that has an enum's name as a cast. Such a
+// name is looked up only after `failure`, so that other calls cost no catalog request.
+Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
+  static const RE2 kUnaryCallMessage(R"(function ([^(]+)\([^,]+\) does not exist)");
+  ast::TableName name;
+  if (failure.sqlstate != SqlState::kUndefinedFunction ||
+      !RE2::FullMatch(failure.message, kUnaryCallMessage, &name.name)) {
+    co_return;
+  }
+  if (!co_await catalog.find_type(name)) co_return;
+  SqlError error(SqlState::kFeatureNotSupported,
+                 R"(a function-style cast to enum "{}" is not supported)", name.name);
+  error.position = failure.position;
+  throw std::move(error).with_hint("Use CAST or the :: operator.");
 }
 
 bool has_outdated_statistics(const CompiledStatement& compiled) {
@@ -118,9 +136,11 @@ Task<PreparedStatementPtr> StatementCompiler::compile_text(std::string_view text
 
 Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
-    std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key) {
+    std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key,
+    bool locks_on_demand) {
   const uint64_t generation = session_.catalog.get_generation();
   auto compiled = std::make_shared<CompiledStatement>(std::move(source), syntax);
+  compiled->locks_on_demand = locks_on_demand;
   if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
     throw SqlError(rejected->error);
   }
@@ -134,6 +154,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
     compiled->is_cacheable &= planned.is_cacheable;
+    compiled->max_row_count = planned.max_row_count;
     compiled->plan = std::move(planned.plan);
     compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
@@ -155,6 +176,19 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   co_return std::make_shared<PreparedStatement>(std::move(compiled), generation);
 }
 
+Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
+    PreparedStatement& statement) {
+  if (statement.on_demand_variant) co_return statement.on_demand_variant;
+  if (!is_current(statement)) co_await refresh_statement(statement);
+  const std::shared_ptr<const CompiledStatement> original = statement.compiled;
+  const PreparedStatementPtr variant = co_await compile_statement(
+      original->source, original->syntax, original->parameter_types, ParameterPolicy::kDeclaredOnly,
+      /*cache_key=*/nullptr, /*locks_on_demand=*/true);
+  check_result_unchanged(*original, *variant->compiled);
+  statement.on_demand_variant = variant;
+  co_return variant;
+}
+
 Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
                                                      std::span<const DataType> declared_types,
                                                      ParameterPolicy policy,
@@ -163,7 +197,7 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
   std::vector<DescriptorPtr>& tables = compiled.relations;
   tables = co_await catalog.find_tables(query.referenced_tables);
   for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
-    std::exception_ptr error;
+    std::unique_ptr<SqlError> failure;
     try {
       BindingContext context = session_.create_binding_context(tables, &compiled.relation_uses);
       // The cache belongs to the loop's thread.
@@ -173,7 +207,7 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
       PlannedStatement planned;
       const auto make_plan = [&] {
         compiled.relation_uses.clear();
-        planned = plan_statement(query, context, declared_types, policy);
+        planned = plan_statement(query, context, declared_types, policy, compiled.locks_on_demand);
       };
       co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
       if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics())
@@ -182,15 +216,16 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
       if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
       compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();
       co_return planned;
-    } catch (const SqlError&) {
-      if (!is_from_cache) throw;
-      error = std::current_exception();
+    } catch (SqlError& error) {
+      failure = std::make_unique<SqlError>(std::move(error));
     }
+    co_await reject_enum_call(catalog, *failure);
+    if (!is_from_cache) throw SqlError(std::move(*failure));
     // The error may be due to a stale descriptor, which no shard has had a chance to detect.
     const std::vector<DescriptorPtr> cached = std::move(tables);
     tables =
         co_await catalog.find_tables(query.referenced_tables, SessionCatalog::Source::kCatalog);
-    if (std::ranges::equal(cached, tables, is_same_version)) std::rethrow_exception(error);
+    if (std::ranges::equal(cached, tables, is_same_version)) throw SqlError(std::move(*failure));
   }
 }
 
@@ -238,7 +273,8 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
     const PreparedStatementPtr replanned =
         co_await (statement.literal_text.empty()
                       ? compile_statement(old->source, old->syntax, parameter_types,
-                                          ParameterPolicy::kDeclaredOnly)
+                                          ParameterPolicy::kDeclaredOnly, /*cache_key=*/nullptr,
+                                          old->locks_on_demand)
                       : compile_text(statement.literal_text));
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;

@@ -22,6 +22,8 @@ struct PreparedStatement {
   bool has_fixed_result = true;
   // For a LiteralStatement: the text that `compiled` stands for, and that a new plan is made from.
   std::string_view literal_text{};
+  // The result of StatementCompiler::compile_on_demand_variant.
+  std::shared_ptr<PreparedStatement> on_demand_variant{};
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
@@ -54,7 +56,10 @@ class StatementCompiler {
                                                const ast::Statement* syntax,
                                                std::vector<DataType> declared_types,
                                                ParameterPolicy policy,
-                                               const PlanCache::Key* cache_key = nullptr);
+                                               const PlanCache::Key* cache_key = nullptr,
+                                               bool locks_on_demand = false);
+  // Returns the query of `statement` with a plan that locks only the rows that have been read.
+  Task<PreparedStatementPtr> compile_on_demand_variant(PreparedStatement& statement);
 
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {

@@ -73,6 +73,7 @@ def test_varchar_is_not_truncated_for_comparison_with_name(server):
 def test_valid_statement_succeeds_or_is_unsupported(server):
     session = server.open_session()
     session.run_query("""
+        CREATE TYPE address_kind AS ENUM ('home');
         CREATE TABLE addresses (city text);
         CREATE INDEX addresses_lower_city ON addresses (lower(city))""")
     for sql in [
@@ -86,6 +87,10 @@ def test_valid_statement_succeeds_or_is_unsupported(server):
         "VALUES (ROW(4, 5)), (ROW(NULL, 6))",
         "SELECT 3::information_schema.cardinal_number",
         "SELECT textcat('x', 'y')",
+        "SELECT address_kind('home'::text)",
+        "SELECT address_kind(city) FROM addresses",
         "ALTER INDEX addresses RENAME TO renamed_addresses",
     ]:
         assert session.try_query(sql).sqlstate in [None, "0A000"], sql
+    for sql in ["SELECT undefined_kind('home')", "SELECT address_kind('home', 'work')"]:
+        assert session.try_query(sql).sqlstate == "42883", sql

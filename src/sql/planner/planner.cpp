@@ -235,7 +235,7 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
-                                ParameterPolicy parameter_policy) {
+                                ParameterPolicy parameter_policy, bool locks_on_demand) {
   const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
   const ast::Statement& query = cursor != nullptr ? *cursor->query : statement;
   const auto bind_syntax = [&](const BindingContext& binding_context) {
@@ -244,9 +244,13 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   };
   BoundStatement bound = bind_syntax(context);
   const bool is_cacheable = !bound.depends_on_session;
+  const auto* select = std::get_if<BoundSelect>(&bound.node);
+  const uint64_t max_row_count = select != nullptr ? derive_max_row_count(*select) : UINT64_MAX;
+  const RowDemand demand =
+      cursor != nullptr || locks_on_demand ? RowDemand::kSomeRows : RowDemand::kAllRows;
   return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true,
-                               cursor != nullptr ? RowDemand::kSomeRows : RowDemand::kAllRows),
-          is_cacheable};
+                               demand),
+          is_cacheable, max_row_count};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {

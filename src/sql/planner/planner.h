@@ -19,6 +19,8 @@ struct PlannedStatement {
   // BindingContext::format_context. The prepared statement that it was planned for can keep it, as
   // in PostgreSQL, but it must not enter a cache that is keyed by statement text.
   bool is_cacheable = true;
+  // The result of derive_max_row_count for a query.
+  uint64_t max_row_count = UINT64_MAX;
 };
 
 // Whether a statement can use parameters beyond the declared ones.
@@ -30,11 +32,12 @@ enum class ParameterPolicy : uint8_t {
 };
 
 // Plans DECLARE CURSOR, or a statement for which is_plannable() holds. A parameter type of kUnknown
-// is inferred.
+// is inferred. With `locks_on_demand`, a query locks rows as they are read, like a cursor.
 PlannedStatement plan_statement(
     const ast::Statement& statement, const BindingContext& context,
     std::span<const DataType> declared_parameter_types = {},
-    ParameterPolicy parameter_policy = ParameterPolicy::kInferUndeclared);
+    ParameterPolicy parameter_policy = ParameterPolicy::kInferUndeclared,
+    bool locks_on_demand = false);
 
 struct PlannedCopy {
   std::shared_ptr<const StatementPlan> plan;

@@ -4,6 +4,7 @@
 
 #include "sql/plan/plan_traversal.h"
 #include "sql/planner/paging.h"
+#include "sql/planner/restrictions.h"
 
 namespace tessera {
 namespace {
@@ -18,6 +19,16 @@ bool has_side_effects(const BoundSelect& select, const PlanningContext& context)
   return select.lock_policy || has_effectful_call(select.where) ||
          absl::c_any_of(select.outputs, has_effectful_call) ||
          has_side_effects(select.source, context);
+}
+
+uint64_t derive_max_row_count(const BoundSelect& select) {
+  const auto* table = std::get_if<BoundTable>(&select.source);
+  if (table != nullptr && select.where && selects_one_row(*table->relation, select.where)) return 1;
+  const ExpressionPtr& limit = select.limit;
+  return limit && limit->kind == ExpressionKind::kConstant &&
+                 limit->value.get_kind() == ValueKind::kInteger && !select.has_ties
+             ? static_cast<uint64_t>(limit->value.get_integer())
+             : UINT64_MAX;
 }
 
 RowDemand derive_limit_demand(const BoundSelect& select, RowDemand demand) {

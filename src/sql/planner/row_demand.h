@@ -15,4 +15,8 @@ RowDemand derive_source_demand(const BoundSelect& select, RowDemand demand);
 bool has_side_effects(const BoundSource& source, const PlanningContext& context);
 bool has_side_effects(const BoundSelect& select, const PlanningContext& context);
 
+// Returns the row count to which a unique key or a constant LIMIT restricts `select`, before
+// set-returning calls, or UINT64_MAX.
+uint64_t derive_max_row_count(const BoundSelect& select);
+
 }  // namespace tessera
