@@ -101,7 +101,7 @@ class PipelineClient:
         return results
 
     def send_requests(self, *requests: Request) -> list[Statement]:
-        """Returns the statements up to the first failure, or raises StatementFailed after it."""
+        """Raises StatementFailed on a failure. The statements after it have NO_REPLY."""
         if self.connection is None:
             raise StatementFailed
         pgconn, start_time = self.connection.pgconn, time.monotonic()
@@ -133,9 +133,9 @@ class PipelineClient:
             statements[-1].sqlstate = NO_REPLY
         for statement in statements:
             statement.end_time = time.monotonic()
-            self.transaction.statements.append(statement)
-            if statement.sqlstate:
-                raise StatementFailed
+        self.transaction.statements += statements
+        if any(statement.sqlstate for statement in statements):
+            raise StatementFailed
         return statements
 
     def run_statement(self, *request: Any) -> list[list[Any]]:
@@ -150,7 +150,8 @@ class PipelineClient:
             if self.send_requests(*requests)[-1].message != "ROLLBACK":
                 self.transaction.outcome = COMMITTED
         except StatementFailed:
-            if self.transaction.statements[-1].sqlstate in (NO_REPLY, "08007"):
+            sqlstates = [item.sqlstate for item in self.transaction.statements if item.sqlstate]
+            if sqlstates[0] in (NO_REPLY, "08007"):
                 self.transaction.outcome = UNKNOWN
             raise
 
