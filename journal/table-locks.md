@@ -121,7 +121,10 @@ table's own lock makes safe, and replacing a view locks its tables first, as in 
 
 `DROP VIEW` and a view's rename held the view while they waited for its table, whose rename needs the view. Locking the
 table first would deadlock two migrations that each drop the view and alter the table. They lock the view, request its
-sources without waiting, and release the view if they have to wait.
+sources without waiting, and release the view if they have to wait. The first version then kept the source while it waited
+for the view again, and locked the sources of a view that had been created anew without holding that view. With four clients
+that each dropped the view, altered the table and created the view, 308 of 808 transactions got 40P01. After a wait for a
+source, the view is now requested without waiting, and a replaced view starts the procedure again.
 
 `DROP SCHEMA` announced each relation separately, with a catalog row, a broadcast and a polling task on every loop.
 One announcement now lists all relations of a statement, and its catalog row stands for all tables. Dropping 1,000

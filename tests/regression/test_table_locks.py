@@ -254,6 +254,17 @@ def test_two_migrations_drop_one_view_and_alter_its_table(server):
     assert migration.result().sqlstate is None
 
 
+def test_queued_migrations_recreate_one_view(server):
+    blocker = server.open_session(0)
+    blocker.run_query(f"{CREATE_ACCOUNTS}; CREATE VIEW balances AS TABLE accounts")
+    blocker.run_query("BEGIN; LOCK accounts")
+    migrations = [server.open_session(index % 2).start_query("""DROP VIEW balances;
+        ALTER TABLE accounts ALTER id SET DEFAULT 1;
+        CREATE VIEW balances AS TABLE accounts""") for index in range(4)]
+    blocker.run_query("COMMIT")
+    assert [migration.result().sqlstate for migration in migrations] == [None] * len(migrations)
+
+
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK", "ROLLBACK TO before_cursor"])
 @pytest.mark.parametrize("locking", ["", "FOR UPDATE"])
 def test_cursor_keeps_advisory_locks_in_a_rollback_to_a_later_savepoint(server, locking, ending):
