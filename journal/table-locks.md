@@ -138,3 +138,28 @@ trip, so such a request waits for a prepared holder instead, until 200 ms after 
 abort is on its way, so every abort is a call, and `ROLLBACK` and an error wait for the session's unanswered ones. Those
 include the holders of transferred locks. A former or dead primary is not awaited, because that would delay the retries
 after each failover.
+
+## A write's snapshot and the modes that block only writers
+
+PostgreSQL locks a statement's tables before its snapshot. Here a shard takes `ROW EXCLUSIVE` with the first locking request,
+which follows the snapshot if the statement reads several shards or has a subquery. A `DELETE` that waited for `SHARE` thus missed
+the holder's new rows. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Always lock the table before such a snapshot | A round trip and a participant more for each of these statements |
+| A shard rejects a snapshot from before the release of such a lock | A statement that has returned rows cannot run again, and one that finds no rows sends no locking request |
+| An advisory lock in PostgreSQL's modes, held until the transaction ends | Each path that locks on a shard, `COPY` and DDL included, would have to take it, or deadlock with a queued `LOCK TABLE` |
+| `SHARE` and stronger modes announce themselves (`TargetLocks`) | No message unless a lock is announced. These modes now need every coordinator too |
+
+Under an announcement, such a statement first locks the table's first shard, which every `LOCK TABLE` needs. A statement that was
+already running gets a shared advisory lock until it ends, and `LOCK TABLE` waits for that before it locks any shard. The key
+contains the announcing transaction's id, so that two requests for `SHARE` do not conflict. `DECLARE` with a locking clause
+always locks the first shard, because its snapshot outlives the statement.
+
+A statement that holds the first shard can need another one that a queued `LOCK TABLE` already holds. `LOCK TABLE` therefore
+locks tentatively at first, as DDL does, and the statement overtakes it. It also locks the first shard before the others. Without that,
+a second `SHARE` got the other shards, overtook the queued write on the first, and blocked the `INSERT` of the first `SHARE`'s holder.
+
+Two cases remain. A transaction that has blocked a running statement with `CREATE INDEX` deadlocks with it in a later
+`LOCK TABLE`. And a committing request that is already in flight does not notice if a failover loses its advisory lock.

@@ -6,6 +6,7 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
+#include "coordinator/locks/target_locks.h"
 
 namespace tessera {
 namespace {
@@ -172,7 +173,33 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 
+void invalidate_plan(SessionContext& session, PreparedStatement& statement) {
+  for (const DescriptorPtr& relation : statement.compiled->relations) {
+    session.loop.descriptor_cache.invalidate_descriptor(relation);
+  }
+  statement.catalog_generation = 0;
+}
+
+void check_plan_attempt_count(int stale_plan_count) {
+  if (stale_plan_count < kMaxPlanAttemptCount) return;
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not lock a table due to concurrent changes of its definition");
+}
+
 }  // namespace
+
+Task<> lock_cursor_tables(SessionContext& session, StatementCompiler& compiler,
+                          PreparedStatement& query) {
+  TargetLocks target_locks(session);
+  for (int stale_plan_count = 0;;) {
+    if (!compiler.is_current(query)) co_await compiler.refresh_statement(query);
+    co_await authorize_statement(session, query.compiled);
+    co_await session.access_share_locks.lock_tables(query.compiled->locked_relations);
+    if (co_await target_locks.lock_cursor_targets(*query.compiled)) co_return;
+    check_plan_attempt_count(++stale_plan_count);
+    invalidate_plan(session, query);
+  }
+}
 
 std::string_view format_command(CommandKind command) {
   constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
@@ -200,6 +227,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   const auto should_flush = [&] {
     return session.client.is_output_full() && transaction.get_committed_id() == 0;
   };
+  TargetLocks target_locks(session);
   for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
@@ -219,6 +247,12 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
                                  plan->speculation.role != SpeculationRole::kOrderDependent;
     if (!is_locked_write && speculation.has_candidates())
       co_await speculation.require_exclusive_locks();
+    if (starts_plan && !portal.view && can_read_before_locking(*plan) &&
+        !co_await target_locks.lock_targets(*statement.compiled)) {
+      check_plan_attempt_count(++stale_plan_count);
+      invalidate_plan(session, statement);
+      continue;
+    }
     const bool allows_speculation = is_locked_write && speculation.allows_speculation(*plan);
     const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
@@ -243,9 +277,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         prefetch_object(session);
-        // The commit verifies the locks of a write that returns nothing.
+        // The commit verifies the locks of a write that returns nothing, except for `target_locks`.
         if (transaction.has_advisory_locks() && session.statement_uses_tables &&
-            plan->returns_rows())
+            (plan->returns_rows() ||
+             (target_locks.has_transferred_lock() && transaction.get_committed_id() == 0)))
           co_await transaction.verify_advisory_locks();
         if (allows_speculation) {
           speculation.record_results(statement.compiled->plan, portal.parameters, batch);
@@ -289,15 +324,12 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     portal.execution.reset();
     if (failure->sqlstate == SqlState::kStalePlan) {
       ++stale_plan_count;
-      for (const DescriptorPtr& relation : statement.compiled->relations) {
-        session.loop.descriptor_cache.invalidate_descriptor(relation);
-      }
-      statement.catalog_generation = 0;
+      invalidate_plan(session, statement);
     }
     const bool has_visible_effect =
         !starts_plan || writer.get_row_count() > 0 ||
         session.get_irreversible_call_count() != irreversible_call_count;
-    if (has_visible_effect || stale_plan_count == kMaxPlanAttemptCount ||
+    if (has_visible_effect || stale_plan_count >= kMaxPlanAttemptCount ||
         !co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate)) {
       if (failure->sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
       throw SqlError(std::move(*failure));

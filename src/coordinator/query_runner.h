@@ -26,4 +26,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
 // Returns "SELECT", "INSERT", "UPDATE", "DELETE" or "COPY".
 std::string_view format_command(CommandKind command);
 
+// Takes the table locks of `query`, which locks rows, before the snapshot of its cursor.
+Task<> lock_cursor_tables(SessionContext& session, StatementCompiler& compiler,
+                          PreparedStatement& query);
+
 }  // namespace tessera

@@ -20,6 +20,8 @@
 
 namespace tessera {
 
+class TargetLocks;
+
 // The state of one session that statements work with.
 struct SessionContext final : SessionServices {
   SessionContext(LoopContext& loop_context, const SessionStartup& startup,
@@ -50,6 +52,8 @@ struct SessionContext final : SessionServices {
   ForeignKeyEnforcer foreign_keys{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};
+  // Those of the running statement, or null.
+  TargetLocks* target_locks = nullptr;
   DeferrableKeys deferrable_keys{*this};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.

@@ -142,9 +142,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
     PreparedStatement& query = *cursor->source->statement;
-    if (!compiler_.is_current(query)) co_await compiler_.refresh_statement(query);
-    co_await authorize_statement(session_, query.compiled);
-    co_await session_.access_share_locks.lock_tables(query.compiled->locked_relations);
+    co_await lock_cursor_tables(session_, compiler_, query);
     // FETCH locks the rows, and skips those that the transaction has changed by then.
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     session_.transaction.begin_statement(/*is_last_statement=*/false);

@@ -280,3 +280,21 @@ def test_cursor_keeps_advisory_locks_in_a_rollback_to_a_later_savepoint(server, 
     assert observer.fetch_value(count_free_locks) == 0
     holder.run_query(ending)
     assert observer.fetch_value(count_free_locks) == 10
+
+
+def test_write_with_subquery_loses_no_update_of_concurrent_locker(server):
+    def run_increments(session, sql):
+        for _ in range(40):
+            session.run_query(sql)
+
+    session = server.open_session()
+    session.run_query(CREATE_ACCOUNTS)
+    increment = "UPDATE accounts SET balance = (SELECT max(balance) + 1 FROM accounts) WHERE id = 1"
+    locked_increment = f"BEGIN; LOCK accounts IN SHARE ROW EXCLUSIVE MODE; {increment}; COMMIT"
+    futures = [
+        start_thread(run_increments, server.open_session(index), sql)
+        for index, sql in enumerate([increment, locked_increment])
+    ]
+    for future in futures:
+        future.result()
+    assert session.fetch_value("SELECT balance FROM accounts") == 180

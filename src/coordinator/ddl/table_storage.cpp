@@ -30,6 +30,14 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
   co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
 }
 
+Task<> run_lock_request(SessionContext& session, ShardRequest request) {
+  session.transaction.begin_statement();
+  const std::unique_ptr<ShardStream> stream =
+      session.transaction.get_distributed_transaction().start_request(std::move(request));
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
 // Returns `table` without the properties that make no difference to the rows that a plan reads,
 // locks and writes.
 RelationDescriptor strip_annotations(RelationDescriptor table) {
@@ -165,11 +173,19 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, 
     request.shards.push_back({.shard_id = shard_id});
     if (policy.mode < LockMode::kShare) break;
   }
-  session.transaction.begin_statement();
-  const std::unique_ptr<ShardStream> stream =
-      session.transaction.get_distributed_transaction().start_request(std::move(request));
-  std::string batch;
-  co_await stream->read_batch(batch);
+  if (request.shards.size() > 1 && policy.mode < LockMode::kAccessExclusive &&
+      policy.wait_policy == LockWaitPolicy::kWait) {
+    // The first shard's queue orders the requests for the whole table. A transaction that this one
+    // waits for can need another shard, so it must be able to overtake.
+    ShardRequest tentative_request = request;
+    tentative_request.is_tentative = true;
+    ShardRequest first_request = tentative_request;
+    first_request.shards.resize(1);
+    tentative_request.shards.erase(tentative_request.shards.begin());
+    co_await run_lock_request(session, std::move(first_request));
+    co_await run_lock_request(session, std::move(tentative_request));
+  }
+  co_await run_lock_request(session, std::move(request));
 }
 
 // The rows must be read at a snapshot that is taken after a lock, unless nobody else can have

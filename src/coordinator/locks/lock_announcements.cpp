@@ -5,6 +5,7 @@
 #include "coordinator/coordinator_loops.h"
 #include "coordinator/ddl/background_transaction.h"
 #include "coordinator/locks/lock_announcements.pb.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/session_context.h"
 #include "runtime/task_group.h"
 
@@ -94,11 +95,14 @@ void record_announcement(LoopContext& loop, const LockAnnouncement& announcement
   if (is_new) loop.event_loop.spawn_task(expire(loop, announcement));
 }
 
-Task<> transfer_locks(LoopContext& loop, std::vector<uint32_t> table_oids, RpcCaller caller) {
+Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCaller caller) {
+  std::vector<uint32_t>& table_oids = announcement.table_oids;
   std::ranges::sort(table_oids);
   proto::AnnounceLockResponse response;
   TaskGroup transfers(loop.event_loop);
   for (SessionActivity* activity : loop.sessions) {
+    if (TargetLocks* target_locks = activity->get_session().target_locks)
+      target_locks->start_transfers(announcement, kAnnouncementTimeout, transfers);
     AccessShareLocks& locks = activity->get_session().access_share_locks;
     for (size_t index = 0; index < locks.get_lock_count(); ++index) {
       if (!std::ranges::binary_search(table_oids, locks.get_table_oid(index))) continue;
@@ -177,7 +181,7 @@ void serve_lock_announcements(LoopContext& loop) {
       [&loop](const proto::AnnounceLockRequest& request, RpcCaller caller) {
         const LockAnnouncement announcement = decode_announcement(request);
         record_announcement(loop, announcement, expire_announcement);
-        loop.event_loop.spawn_task(transfer_locks(loop, announcement.table_oids, caller));
+        loop.event_loop.spawn_task(transfer_locks(loop, announcement, caller));
       });
   loop.rpc_node.register_handler<proto::WithdrawLockRequest>(
       [&loop](const proto::WithdrawLockRequest& request, RpcCaller /*caller*/) {

@@ -1,6 +1,7 @@
 #include "coordinator/locks/table_locks.h"
 
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/system_catalogs/system_table.h"
 
 namespace tessera {
@@ -12,14 +13,18 @@ constexpr int kMaxAttemptCount = 8;
 constexpr Duration kCoordinatorTimeout = 5s;
 
 // A transaction that has read `table` on an unreachable coordinator could still commit.
-Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
-                       LockWaitPolicy wait_policy) {
+Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& table) {
   if (co_await session.access_share_locks.announce_lock(table.oid, kCoordinatorTimeout) ==
       AnnouncementResult::kIncomplete) {
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not lock table "{}": a coordinator is unreachable)", table.name)
         .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");
   }
+}
+
+Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
+                       LockWaitPolicy wait_policy) {
+  co_await announce_table_lock(session, table);
   if (!co_await session.access_share_locks.exclude_other_sessions(table, wait_policy)) {
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not lock table "{}": a reader that lost its lock can be committing)",
@@ -31,27 +36,17 @@ Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
 // Returns false if a concurrent change has replaced the descriptor.
 Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& table,
                           LockPolicy policy) {
-  if (policy.mode == LockMode::kAccessExclusive &&
-      table.persistence != RelationPersistence::kTemporary) {
+  const bool is_shared = table.persistence != RelationPersistence::kTemporary;
+  if (is_shared && policy.mode == LockMode::kAccessExclusive) {
     co_await exclude_readers(session, table, policy.wait_policy);
   } else {
     co_await session.access_share_locks.lock_table(table, policy.wait_policy);
   }
-  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
-  const uint32_t savepoint_id = transaction.get_savepoint_id();
-  try {
-    co_await lock_on_shards(session, table, policy);
-    co_return true;
-  } catch (SqlError& error) {
-    if (error.sqlstate == SqlState::kLockNotAvailable &&
-        policy.wait_policy == LockWaitPolicy::kNoWait) {
-      throw make_table_lock_error(table);
-    }
-    if (error.sqlstate != SqlState::kStalePlan) throw;
+  if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive) {
+    co_await announce_table_lock(session, table);
+    co_await wait_for_target_statements(session, table, policy);
   }
-  transaction.start_rollback(savepoint_id);
-  co_await transaction.finish_rollback();
-  co_return false;
+  co_return co_await try_lock_on_shards(session, table, policy);
 }
 
 Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolicy policy) {
@@ -87,6 +82,25 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
 }
 
 }  // namespace
+
+Task<bool> try_lock_on_shards(SessionContext& session, const RelationDescriptor& table,
+                              LockPolicy policy) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.get_savepoint_id();
+  try {
+    co_await lock_on_shards(session, table, policy);
+    co_return true;
+  } catch (SqlError& error) {
+    if (error.sqlstate == SqlState::kLockNotAvailable &&
+        policy.wait_policy == LockWaitPolicy::kNoWait) {
+      throw make_table_lock_error(table);
+    }
+    if (error.sqlstate != SqlState::kStalePlan) throw;
+  }
+  transaction.start_rollback(savepoint_id);
+  co_await transaction.finish_rollback();
+  co_return false;
+}
 
 Task<> lock_tables(SessionContext& session, const ast::LockTableStatement& statement) {
   for (const ast::TableName& name : statement.tables)

@@ -69,10 +69,17 @@ LockTag classify_lock(const LockRecord& lock) {
     return {"transactionid"};
   auto [database_oid, numbers] = decode_advisory_key(lock.key());
   const bool is_shared = mode != LockMode::kExclusive;
-  // See AccessShareLocks.
   if (database_oid == 0) {
-    return {"relation", is_shared ? LockMode::kAccessShare : LockMode::kAccessExclusive,
-            static_cast<uint32_t>(numbers.at(0).get_integer())};
+    const auto table_oid = static_cast<uint32_t>(numbers.at(0).get_integer());
+    // See AccessShareLocks.
+    if (numbers.size() == 1)
+      return {"relation", is_shared ? LockMode::kAccessShare : LockMode::kAccessExclusive,
+              table_oid};
+    // See TargetLocks. LOCK TABLE appears with the weakest mode that conflicts with the target's.
+    const auto target_mode = static_cast<LockMode>(numbers[1].get_integer());
+    const LockMode conflicting_mode =
+        target_mode == LockMode::kRowShare ? LockMode::kExclusive : LockMode::kShare;
+    return {"relation", is_shared ? target_mode : conflicting_mode, table_oid};
   }
   return {"advisory", is_shared ? LockMode::kShare : mode, 0, database_oid, std::move(numbers)};
 }

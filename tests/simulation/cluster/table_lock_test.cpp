@@ -24,6 +24,31 @@ TEST(TableLock, LockerDoesNotPassAnUnreachableReader) {
   EXPECT_EQ(cluster.run_query(reader, "INSERT INTO audits VALUES (0); COMMIT"), "");
 }
 
+TEST(TableLock, WriteTakesItsSnapshotAfterAnAnnouncedLock) {
+  ScenarioCluster cluster;
+  SqlClient& locker = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(locker, "BEGIN; LOCK accounts IN SHARE MODE"), "");
+  const auto reply = ScenarioCluster::start_query(
+      open_client(cluster, 1), "DELETE FROM accounts WHERE balance = 77 RETURNING id");
+  cluster.simulator.run_for(1s);
+  ASSERT_EQ(cluster.run_query(locker, "UPDATE accounts SET balance = 77 WHERE id = 1; COMMIT"), "");
+  EXPECT_EQ(cluster.wait_for_reply(reply), "1");
+}
+
+TEST(TableLock, ShareWaitsForAWriteThatHasOnlyItsSnapshot) {
+  ScenarioCluster cluster;
+  SqlClient& locker = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(locker, "SELECT pg_advisory_lock(1)"), "");
+  const auto reply = ScenarioCluster::start_query(
+      open_client(cluster, 1),
+      "UPDATE accounts SET balance = 77 WHERE id = "
+      "(SELECT length(pg_advisory_xact_lock(1)::text) + min(id) FROM accounts)");
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.run_query(locker, "BEGIN; LOCK accounts IN SHARE MODE NOWAIT"), "error 55P03");
+  ASSERT_EQ(cluster.run_query(locker, "ROLLBACK; SELECT pg_advisory_unlock(1)"), "t");
+  EXPECT_EQ(cluster.wait_for_reply(reply), "");
+}
+
 TEST(TableLock, RestartedCoordinatorFindsTheLockOfAnUnreachableOne) {
   ScenarioCluster cluster;
   SqlClient& locker = open_client(cluster, 0);

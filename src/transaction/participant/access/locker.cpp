@@ -100,10 +100,10 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
                                                target.primary->get_shard_id(), row_id->first,
                                                row_id->second);
   }
-  // Writers can have overtaken a tentative exclusive lock.
-  const bool is_overtaken =
-      (policy.mode == LockMode::kAccessExclusive || policy.mode == kWriteBlockingChangeLock) &&
-      lock.get_holders().size() > 1;
+  // Writers can have overtaken a tentative lock.
+  const bool is_overtaken = (policy.mode == LockMode::kAccessExclusive ||
+                             (row_id == nullptr && policy.mode >= LockMode::kShare)) &&
+                            lock.get_holders().size() > 1;
   if ((held_modes & get_mode_bit(policy.mode)) != 0 && !is_overtaken) co_return true;
   if (held_modes != 0 && transaction.undo_log) {
     transaction.undo_log->upgrades.emplace_back(&lock, held_modes);

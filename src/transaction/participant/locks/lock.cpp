@@ -135,7 +135,7 @@ bool Lock::has_contenders(size_t count) const {
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
   if (!has_conflicting_holder(waiter.transaction, waiter.mode)) return is_relation_ || is_advisory_;
-  if (waiter.mode != LockMode::kRowExclusive) return false;
+  if (waiter.mode != LockMode::kRowExclusive && waiter.mode != LockMode::kRowShare) return false;
   return std::ranges::all_of(holders_, [&](const Holder& holder) {
     const LockSet::TentativeLock& tentative = holder.transaction->locks.tentative_lock;
     const LockModes final_modes = holder.modes & ~(tentative.lock == this ? tentative.modes : 0);
