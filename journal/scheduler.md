@@ -110,3 +110,27 @@ Of 66 statements that put an expensive expression or a large value in one clause
 
 Followers report their share in replication responses, and long writes use the lowest. Otherwise a load into
 one shard would be paced only by its primary, whose lag falls while the clients wait for a follower.
+
+### The target lag
+
+`bench/cluster/interference.py --seconds 4 --rows 400000 --buyers 300000` on an idle machine with 16 server cores,
+without ThinLTO, at 60% of the peak (79,000 to 89,000 transactions/s). Each cell is the p99 in ms of one run, and a
+second figure is from a second cluster. At least 99% of the mix was served, without a retry.
+
+| Beside | 150 µs | 100 µs | **60 µs** | Seconds per operation at 60 µs, and alone |
+|---|---|---|---|---|
+| Nothing | 10.4, 11.1 | 11.5 | 9.8, 17.9 | |
+| One heavy statement | 25.7 | 9.7 | 9.4 | |
+| 40 heavy statements | 167.9 | 118.3 | 43.0 | |
+| Reports | 20.4 | 28.3 | 9.7 | 1.37, 0.12 |
+| `COPY` | 27.1 | 10.4 | 13.2 | 4.47 (it outlasted the mix), 0.54 |
+| A global index | 38.1 | | 13.5 | 2.08, 0.20 |
+| A rewrite | 110.6 | | 9.4 | 2.33, 0.28 |
+| `create_distributed_table` | 8.9 | | 7.9 | 0.40 |
+| `DELETE` | 9.5 | | 37.9 | 0.28 |
+
+The last two rows include their setup, a `CREATE TABLE AS` and an `INSERT ... SELECT`, which took most of the run.
+The times alone are from a build with 150 µs, which has no effect without short requests.
+
+40 statements still miss twice the healthy p99, and so did one run with `DELETE`. Neither cause is known. `UPDATE`,
+a local index and a backup were not measured on the idle machine.

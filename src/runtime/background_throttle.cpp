@@ -7,7 +7,8 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kTargetLag = 150us;
+// At 100 and 150 µs, reports more than doubled the p99 of the mix (journal/scheduler.md).
+constexpr Duration kTargetLag = 60us;
 constexpr double kMinDecreaseFactor = 0.5;
 constexpr double kIncreasePerWindow = 0.01;
 // In short requests per millisecond. Between the two, the minimum share falls from 1 to 0.
