@@ -228,6 +228,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     return session.client.is_output_full() && transaction.get_committed_id() == 0;
   };
   TargetLocks target_locks(session);
+  const size_t earlier_lock_count = session.access_share_locks.get_lock_count();
   for (int stale_plan_count = 0;;) {
     if (starts_plan && !compiler.is_current(statement))
       co_await compiler.refresh_statement(statement);
@@ -334,6 +335,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       if (failure->sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
       throw SqlError(std::move(*failure));
     }
+    if (failure->sqlstate == SqlState::kStalePlan)
+      session.access_share_locks.release_fast_path_locks(earlier_lock_count);
   }
 }
 

@@ -95,6 +95,12 @@ void AccessShareLocks::release_locks(size_t kept_count) {
   transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 
+void AccessShareLocks::release_fast_path_locks(size_t kept_count) {
+  size_t count = locks_.size();
+  while (count > kept_count && !locks_[count - 1].holder) --count;
+  release_locks(count);
+}
+
 void AccessShareLocks::end_transaction(bool is_outcome_known) {
   release_locks();
   overtakes_ = false;

@@ -66,6 +66,9 @@ class AccessShareLocks {
     return locks_.size() > 1 && transaction_.get_distributed_transaction().is_committing();
   }
   void release_locks(size_t kept_count = 0);
+  // For an attempt that has been undone. Its plan can have named a dropped table, whose revoked
+  // lock would fail each further attempt. A lock on a shard is kept, and so are all before it.
+  void release_fast_path_locks(size_t kept_count);
   // Releases all locks. If the transaction can still commit, its announcements expire by polling.
   void end_transaction(bool is_outcome_known);
 
