@@ -222,6 +222,12 @@ The new build also ran these there, once each:
 | One client, twice | 1,425 and 1,585 transactions/s, with a median of 0.71 and 0.64 ms; a read takes 0.19 and 0.16 |
 | The same on PostgreSQL 15 | 2,350 and 2,486, with 0.36 and 0.35 ms; a read takes 0.15 |
 
+**On an idle machine the four kept changes gained nothing, and were removed** (95e2cc3, bd4ae09 and a41a8d2 have them). The same
+switching build ran the uniform mix twice for 30 s on 16 cores. With all four off and all on, a coordinator took 10.9 and 11.4 µs per
+resumption, and then 10.3 and 10.5; a worker took 35.1 and 36.0, and then 32.9 and 33.7. Three alternating runs had also given
+164,000, 142,000 and 148,000 transactions/s without them, and 140,000, 137,000 and 143,000 with them. The compilers beside the first
+experiment had probably caused the cache misses that it removed.
+
 ## Scans
 
 `count(*)` of 5 million cached orders took 48, 51, 61, 62 and 73 ms, at about 74 ns of CPU per row

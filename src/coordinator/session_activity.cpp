@@ -1,6 +1,5 @@
 #include "coordinator/session_activity.h"
 
-#include "common/prefetch.h"
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/monitoring/lock_views.h"
@@ -118,8 +117,6 @@ void SessionActivity::record_statement(std::string_view text) {
   query_start_time_ = state_change_time_ = session_.transaction.get_statement_timestamp();
   if (!transaction_start_time_) transaction_start_time_ = query_start_time_;
 }
-
-void SessionActivity::prefetch_statement() const { prefetch_bytes(query_.data(), query_.size()); }
 
 void SessionActivity::record_idle_state(BlockStatus status) {
   idle_status_ = status;

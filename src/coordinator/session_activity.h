@@ -39,7 +39,6 @@ class SessionActivity {
 
   // Keeps the start of `text`.
   void record_statement(std::string_view text);
-  void prefetch_statement() const;
   void record_idle_state(BlockStatus status);
   void describe_session(proto::SessionActivityResponse_Session& description) const;
   [[nodiscard]] SessionContext& get_session() const { return session_; }

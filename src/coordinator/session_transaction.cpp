@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "common/prefetch.h"
-
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -61,12 +59,6 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       services_(services),
       client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {}
-
-void SessionTransaction::prefetch_state() const {
-  // About the size of the driver's object.
-  constexpr size_t kTransactionSize = 640;
-  prefetch_bytes(transaction_.get(), kTransactionSize);
-}
 
 void SessionTransaction::update_timestamps() {
   statement_timestamp_ =

@@ -54,7 +54,6 @@ class SessionTransaction {
   // Throws 25006, naming `command`, in a read-only transaction.
   void check_writable(std::string_view command) const;
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
-  void prefetch_state() const;
   TransactionSpeculation& get_speculation() { return speculation_; }
 
   // Sets the innermost savepoint for later statements; 0 means none.

@@ -27,10 +27,6 @@ class SessionSettings {
 
   // The reference is valid until the next change or end_transaction.
   [[nodiscard]] const SettingValues& get_values() const { return *current_; }
-  // Each change of a setting or role replaces the object.
-  [[nodiscard]] const std::shared_ptr<const SettingValues>& share_values() const {
-    return current_;
-  }
   [[nodiscard]] const TransactionModes& get_transaction_modes() const { return modes_; }
 
   [[nodiscard]] const RoleIdentity& get_login_role() const { return startup_->session_role; }

@@ -115,13 +115,6 @@ class SqlSession final : public Session {
     co_await context_.catalog.select_database(std::move(name));
     co_await log_in_session(context_, std::move(startup_));
   }
-  void prefetch_state(std::string_view statement_name) const override {
-    compiler_.prefetch_statement(statement_name);
-    prefetch_object(context_.settings.get_values());
-    context_.transaction.prefetch_state();
-    context_.access_share_locks.prefetch_locks();
-    context_.activity.prefetch_statement();
-  }
   Task<> execute_query(std::string_view text) override;
   Task<> parse_statement(std::string_view name, std::string_view text,
                          std::span<const uint32_t> parameter_type_oids) override;
@@ -161,6 +154,8 @@ class SqlSession final : public Session {
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
+  // With many clients, a session has left the cache by the time of its next statement.
+  void prefetch_state() { prefetch_object(*this); }
   // Sends `error` as FATAL and closes the connection if the session is still idle after `delay`.
   void schedule_termination(Duration delay, SqlError error);
   void admit_statement(const ast::Statement* syntax) {
@@ -193,6 +188,7 @@ class SqlSession final : public Session {
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
+  prefetch_state();
   cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
@@ -275,6 +271,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
 }
 
 void SqlSession::bind_portal(const BindRequest& request) {
+  prefetch_state();
   auto portal = std::make_shared<Portal>();
   portal->statement = compiler_.get_statement(request.statement_name);
   const CompiledStatement& compiled = *portal->statement->compiled;

@@ -76,9 +76,6 @@ class StatementCompiler {
   void add_statement(std::string_view name, PreparedStatementPtr statement);
   // Throws 26000.
   [[nodiscard]] const PreparedStatementPtr& get_statement(std::string_view name) const;
-  void prefetch_statement(std::string_view name) const {
-    if (!name.empty()) named_statements_.prefetch(absl::string_view(name.data(), name.size()));
-  }
   // Returns whether the statement existed.
   bool remove_statement(std::string_view name);
   void remove_named_statements() { named_statements_.clear(); }

@@ -4,7 +4,6 @@
 
 #include "common/prefetch.h"
 #include "pgwire/message_reader.h"
-#include "pgwire/session.h"
 #include "runtime/tls_stream.h"
 
 namespace tessera {
@@ -15,20 +14,8 @@ constexpr size_t kOutputFullSize = size_t{64} << 10;
 // A connection that waits for its client keeps no larger buffer.
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
 constexpr size_t kPrefetchedBufferSize = 192;
-// About the size of a coordinator's Session.
-constexpr size_t kPrefetchedSessionSize = 2560;
 // PostgreSQL regards a greater length as malformed.
 constexpr size_t kMaxProtocolLength = size_t{1} << 30;
-
-// Returns the statement name if `input` starts with a Bind of the unnamed portal, or else "".
-std::string_view peek_statement_name(std::string_view input) {
-  constexpr size_t kPortalNameOffset = 1 + sizeof(uint32_t);
-  if (input.size() <= kPortalNameOffset || input[0] != 'B' || input[kPortalNameOffset] != '\0') {
-    return "";
-  }
-  input.remove_prefix(kPortalNameOffset + 1);
-  return input.substr(0, input.find('\0'));
-}
 
 }  // namespace
 
@@ -119,23 +106,17 @@ bool ClientChannel::is_output_full() const {
 
 void ClientChannel::request_flush() {
   if (is_linked()) return;
-  if (group_.flush_queue.empty())
-    group_.loop.defer_callback([&group = group_] { flush_channels(group); });
-  group_.flush_queue.push_back(*this);
-}
-
-// Waking a local client's thread costs more than the rest of a write. Consecutive writes to the
-// connections of one thread wake it once (journal/cpu-per-transaction.md).
-void ClientChannel::flush_channels(ChannelGroup& group) {
-  group.flush_queue.sort([](const ClientChannel& left, const ClientChannel& right) {
-    return left.peer_cpu_ < right.peer_cpu_;
-  });
-  while (!group.flush_queue.empty()) {
-    ClientChannel& channel = group.flush_queue.front();
-    group.flush_queue.pop_front();
-    channel.write_output();
-    channel.output_.release_memory(kMaxIdleBufferCapacity);
+  if (group_.flush_queue.empty()) {
+    group_.loop.defer_callback([&queue = group_.flush_queue] {
+      while (!queue.empty()) {
+        ClientChannel& channel = queue.front();
+        queue.pop_front();
+        channel.write_output();
+        channel.output_.release_memory(kMaxIdleBufferCapacity);
+      }
+    });
   }
+  group_.flush_queue.push_back(*this);
 }
 
 Task<bool> ClientChannel::flush_output(TimePoint deadline) {
@@ -174,19 +155,13 @@ void ClientChannel::handle_readable() {
   prefetch_object(*this);
   prefetch_bytes(read_ahead_.get_data(), kPrefetchedBufferSize);
   prefetch_bytes(output_.get_data(), kPrefetchedBufferSize);
-  prefetch_bytes(session_, kPrefetchedSessionSize);
   while (!has_input_ended_) {
     is_read_paused_ = read_ahead_.get_size() >= kMaxReadAheadSize;
     if (is_read_paused_) return;
     const IoResult result = stream_->read_bytes(group_.read_buffer);
     if (result.is_closed) return end_input();
     if (result.byte_count == 0) return;
-    const std::string_view bytes(group_.read_buffer.data(), result.byte_count);
-    if (session_ != nullptr && read_ahead_.is_empty()) {
-      session_->prefetch_state(peek_statement_name(bytes));
-    }
-    read_ahead_.append_bytes(bytes);
-    peer_cpu_ = stream_->get_peer_cpu();
+    read_ahead_.append_bytes({group_.read_buffer.data(), result.byte_count});
     progress_.notify_all();
   }
 }

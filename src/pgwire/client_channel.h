@@ -25,7 +25,6 @@ struct FrontendMessage {
 };
 
 struct ChannelGroup;
-class Session;
 class TlsContext;
 
 // The buffered stream of one client. It splits the input into messages, whose views stay valid
@@ -66,15 +65,12 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // While `error` is not null, the methods above throw it instead of waiting for the client.
   void set_interruption(const SqlError* error);
 
-  // While `session` is not null, the arrival of input prefetches its state.
-  void set_session(const Session* session) { session_ = session; }
   // `handler` is called once, when the client stops sending or the channel breaks.
   void set_disconnect_handler(Callback handler);
   // Ends all waits for input, and discards the input that has not been taken.
   void stop_input();
 
  private:
-  static void flush_channels(ChannelGroup& group);
   void handle_readable() override;
   void handle_writable() override;
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
@@ -84,9 +80,6 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
 
   ChannelGroup& group_;
   std::unique_ptr<Stream> stream_;
-  const Session* session_ = nullptr;
-  // Stream::get_peer_cpu after the last read.
-  int peer_cpu_ = -1;
   ByteQueue input_;
   // Separate from `input_`, because appending there would invalidate the current message.
   ByteQueue read_ahead_;

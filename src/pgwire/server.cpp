@@ -230,9 +230,7 @@ class StreamPgwireServer : public PgwireServer {
     state.sessions.emplace(key.process_id,
                            RegisteredSession{key.secret, session.get(), &dispatcher});
     channel.set_disconnect_handler([&state, key] { state.schedule_cancellation(key.process_id); });
-    channel.set_session(session.get());
     const absl::Cleanup unregister_session = [&] {
-      channel.set_session(nullptr);
       channel.set_disconnect_handler(nullptr);
       state.loop.cancel_timer(state.sessions.extract(key.process_id).mapped().cancel_timer_id);
     };

@@ -110,10 +110,6 @@ class Session {
   // Call it first, and send its error as FATAL: 3D000 if there is no such database.
   virtual Task<> select_database(std::string /*name*/) { co_return; }
 
-  // Starts loading what the next statement will use into the cache, which with many clients it has
-  // left since the last one. `statement_name` is that of a received Bind, or empty.
-  virtual void prefetch_state(std::string_view /*statement_name*/) const {}
-
   // Query: runs all statements of `text`, and ends an implicit transaction.
   virtual Task<> execute_query(std::string_view text) = 0;
 

@@ -242,9 +242,6 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
   session.renew_lease(request, event_loop_.get_time());
   log_writer_.raise_ceiling(request.timestamp_ceiling());
 
-  for (const proto::ShardAppend& append : request.appends()) {
-    if (const ShardReplica* replica = find_replica(append.shard_id())) replica->prefetch_state();
-  }
   proto::ReplicationResponse response;
   for (int index = 0; index < request.appends_size(); ++index) {
     proto::ShardAppend& append = *request.mutable_appends(index);

@@ -91,12 +91,11 @@ class RpcPeer {
   template <typename Response, typename Request>
   Task<RpcResult<Response>> call_method(const Request& request, Duration timeout = kNoTimeout) {
     struct Awaiter : std::suspend_always {
-      using Promise = typename Task<RpcResult<Response>>::promise_type;
-      void await_suspend(std::coroutine_handle<Promise> handle) {
+      void await_suspend(std::coroutine_handle<> handle) {
         peer.template start_call<Response>(request, timeout,
                                            [this, handle](RpcResult<Response> received) {
                                              result = std::move(received);
-                                             peer.get_loop().schedule_task(handle.promise());
+                                             peer.get_loop().schedule_coroutine(handle);
                                            });
       }
       RpcPeer& peer;

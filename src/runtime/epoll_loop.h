@@ -43,7 +43,6 @@ class EpollLoop : public EventLoop {
   void schedule_coroutine(std::coroutine_handle<> handle) override {
     ready_queue_.add_coroutine(handle);
   }
-  void schedule_task(const TaskFrame& frame) override { ready_queue_.add_task(frame); }
   void defer_callback(Callback callback) override {
     ready_queue_.add_deferred(std::move(callback));
   }

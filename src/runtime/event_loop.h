@@ -67,8 +67,6 @@ class EventLoop {
 
   // Resumes `handle` later in this iteration, in FIFO order.
   virtual void schedule_coroutine(std::coroutine_handle<> handle) = 0;
-  // The same for a Task, whose awaiters can then be prefetched too.
-  virtual void schedule_task(const TaskFrame& frame) { schedule_coroutine(frame.handle); }
   // Runs `callback` once all ready I/O and coroutines have run, before the loop sleeps. Batches
   // are flushed here. Work that a deferred callback schedules or defers also runs before the sleep.
   virtual void defer_callback(Callback callback) = 0;

@@ -50,8 +50,6 @@ class Stream {
   // Returns a text that both ends of a loopback connection compute alike, and that no other open
   // connection has. It is empty if the stream is not a plain loopback connection.
   [[nodiscard]] virtual std::string get_loopback_id() const { return ""; }
-  // Returns the CPU from which the other end of a loopback connection sent its last input, or -1.
-  [[nodiscard]] virtual int get_peer_cpu() const { return -1; }
 };
 
 // Accepts connections until it is destroyed.

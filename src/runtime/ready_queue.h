@@ -1,10 +1,10 @@
 #pragma once
 
 #include <coroutine>
-#include <span>
 #include <utility>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
@@ -12,16 +12,23 @@ namespace tessera {
 // The scheduled coroutines and deferred callbacks of one event loop.
 class ReadyQueue {
  public:
-  void add_coroutine(std::coroutine_handle<> handle) { coroutines_.push_back({.handle = handle}); }
-  void add_task(const TaskFrame& frame) {
-    __builtin_prefetch(&frame);
-    coroutines_.push_back({.frame = &frame});
+  void add_coroutine(std::coroutine_handle<> handle) {
+    prefetch_bytes(handle.address(), kPrefetchedFrameSize);
+    coroutines_.push_back(handle);
   }
   void add_deferred(Callback callback) { deferred_.push_back(std::move(callback)); }
   [[nodiscard]] bool is_empty() const { return coroutines_.empty() && deferred_.empty(); }
 
   // Resumes coroutines until none is scheduled or `is_running` becomes false.
-  void run_coroutines(const bool& is_running);
+  void run_coroutines(const bool& is_running) {
+    while (is_running && !coroutines_.empty()) {
+      running_coroutines_.swap(coroutines_);
+      for (const std::coroutine_handle<> handle : running_coroutines_) {
+        if (is_running) handle.resume();
+      }
+      running_coroutines_.clear();
+    }
+  }
 
   // Alternates between coroutines and deferred callbacks until both queues are empty or
   // `is_running` becomes false.
@@ -44,16 +51,10 @@ class ReadyQueue {
   }
 
  private:
-  // Exactly one member is set.
-  struct Coroutine {
-    std::coroutine_handle<> handle;
-    const TaskFrame* frame = nullptr;
-  };
+  static constexpr size_t kPrefetchedFrameSize = 256;
 
-  static void prefetch_frames(std::span<const Coroutine> group);
-
-  std::vector<Coroutine> coroutines_;
-  std::vector<Coroutine> running_coroutines_;
+  std::vector<std::coroutine_handle<>> coroutines_;
+  std::vector<std::coroutine_handle<>> running_coroutines_;
   std::vector<Callback> deferred_;
   std::vector<Callback> running_deferred_;
 };

@@ -1,31 +1,13 @@
 #pragma once
 
 #include <coroutine>
-#include <cstddef>
-#include <cstdint>
 #include <exception>
-#include <memory>
 #include <optional>
-#include <type_traits>
 #include <utility>
 
 namespace tessera {
 
-// The memory that a suspended Task uses when it resumes, so that the loop can prefetch it.
-struct TaskFrame {
-  std::coroutine_handle<> handle;
-  // Null unless the awaiter is a Task.
-  const TaskFrame* awaiter_frame = nullptr;
-  // The coroutine's first argument, which is `*this` in a method. It can have been destroyed.
-  const void* object = nullptr;
-  uint32_t object_size = 0;
-  uint32_t frame_size = 0;
-};
-
 namespace task_internal {
-
-// Passes the size from operator new to the promise. It is stale if the allocation was elided.
-inline constinit thread_local uint32_t last_frame_size = 0;
 
 template <typename T>
 struct ResultStorage {
@@ -47,30 +29,15 @@ struct ResultStorage<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : TaskFrame, task_internal::ResultStorage<T> {
+  struct promise_type : task_internal::ResultStorage<T> {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;
       }
     };
 
-    promise_type() = default;
-    template <typename Object>
-      requires std::is_class_v<Object> && requires { sizeof(Object); }
-    explicit promise_type(const Object& first_argument, const auto&... /*other_arguments*/)
-        : TaskFrame{.object = std::addressof(first_argument), .object_size = sizeof(Object)} {}
-
-    static void* operator new(size_t size) {
-      task_internal::last_frame_size = size;
-      return ::operator new(size);
-    }
-    static void operator delete(void* frame, size_t size) { ::operator delete(frame, size); }
-
     Task get_return_object() {
-      const auto own_handle = std::coroutine_handle<promise_type>::from_promise(*this);
-      handle = own_handle;
-      frame_size = task_internal::last_frame_size;
-      return Task(own_handle);
+      return Task(std::coroutine_handle<promise_type>::from_promise(*this));
     }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
@@ -90,12 +57,8 @@ class [[nodiscard]] Task {
   }
 
   [[nodiscard]] bool await_ready() const noexcept { return false; }
-  template <typename Promise>
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> awaiter) noexcept {
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<> awaiter) noexcept {
     handle_.promise().continuation = awaiter;
-    if constexpr (std::is_base_of_v<TaskFrame, Promise>) {
-      handle_.promise().awaiter_frame = &awaiter.promise();
-    }
     return handle_;
   }
   T await_resume() {

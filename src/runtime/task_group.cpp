@@ -36,9 +36,7 @@ TaskGroup::Child TaskGroup::run_child(Task<> task) {
   } catch (...) {
     if (!first_error_) first_error_ = std::current_exception();
   }
-  if (--running_count_ == 0 && waiter_ != nullptr) {
-    loop_.schedule_task(*std::exchange(waiter_, nullptr));
-  }
+  if (--running_count_ == 0 && waiter_) loop_.schedule_coroutine(std::exchange(waiter_, nullptr));
 }
 
 void TaskGroup::destroy_children() {

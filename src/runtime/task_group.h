@@ -22,10 +22,7 @@ class TaskGroup {
    public:
     explicit Awaiter(TaskGroup& group) : group_(group) {}
     [[nodiscard]] bool await_ready() const noexcept { return group_.running_count_ == 0; }
-    template <typename Promise>
-    void await_suspend(std::coroutine_handle<Promise> handle) noexcept {
-      group_.waiter_ = &handle.promise();
-    }
+    void await_suspend(std::coroutine_handle<> handle) noexcept { group_.waiter_ = handle; }
     void await_resume() { group_.finish_wait(); }
 
    private:
@@ -63,7 +60,7 @@ class TaskGroup {
   EventLoop& loop_;
   absl::InlinedVector<std::coroutine_handle<>, 4> children_;
   size_t running_count_ = 0;
-  const TaskFrame* waiter_ = nullptr;
+  std::coroutine_handle<> waiter_;
   std::exception_ptr first_error_;
 };
 

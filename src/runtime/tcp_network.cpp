@@ -92,14 +92,6 @@ class TcpStream : public Stream, private DescriptorWatcher {
     return fmt::to_string(fmt::join(endpoints, " "));
   }
 
-  [[nodiscard]] int get_peer_cpu() const override {
-    if (!is_loopback_) is_loopback_ = !get_loopback_id().empty();
-    int cpu = -1;
-    socklen_t size = sizeof(cpu);
-    if (*is_loopback_) ::getsockopt(descriptor_, SOL_SOCKET, SO_INCOMING_CPU, &cpu, &size);
-    return cpu;
-  }
-
  private:
   void handle_event(Event event) override {
     if (event == kWritable) return observer_->handle_writable();
@@ -114,7 +106,6 @@ class TcpStream : public Stream, private DescriptorWatcher {
   StreamObserver* observer_ = nullptr;
   bool may_have_input_ = true;
   bool has_writable_events_ = true;
-  mutable std::optional<bool> is_loopback_;
 };
 
 class TcpListener : public Listener, private DescriptorWatcher {

@@ -83,7 +83,6 @@ class TlsStream : public Stream, private StreamObserver {
   void limit_unsent_bytes(size_t byte_count) override {
     transport_->limit_unsent_bytes(byte_count);
   }
-  [[nodiscard]] int get_peer_cpu() const override { return transport_->get_peer_cpu(); }
 
  private:
   static BIO_METHOD* create_bio_method() {

@@ -23,9 +23,8 @@ class WaitQueue {
     ~Awaiter() { cancel_timer(); }
 
     [[nodiscard]] bool await_ready() const noexcept { return false; }
-    template <typename Promise>
-    void await_suspend(std::coroutine_handle<Promise> handle) {
-      frame_ = &handle.promise();
+    void await_suspend(std::coroutine_handle<> handle) {
+      handle_ = handle;
       queue_.waiters_.push_back(*this);
       if (deadline_ == TimePoint::max()) return;
       timer_id_ = loop_.start_timer(deadline_, [this] {
@@ -46,13 +45,13 @@ class WaitQueue {
     void wake_coroutine() {
       unlink();
       cancel_timer();
-      loop_.schedule_task(*frame_);
+      loop_.schedule_coroutine(handle_);
     }
 
     WaitQueue& queue_;
     EventLoop& loop_;
     TimePoint deadline_;
-    const TaskFrame* frame_ = nullptr;
+    std::coroutine_handle<> handle_;
     TimerId timer_id_ = 0;
     bool has_timed_out_ = false;
   };

@@ -78,12 +78,12 @@ void SessionCatalog::select_database(uint32_t oid, std::string name) {
 }
 
 uint64_t SessionCatalog::get_scope_id() const {
+  const std::vector<std::string>& search_path = settings_.get_values().search_path;
+  const RoleIdentity& role = settings_.get_current_role();
   if (scope_.database_oid != database_oid_ || scope_.temporary_schema_id != temporary_schema_id_ ||
-      scope_settings_ != settings_.share_values()) {
-    scope_settings_ = settings_.share_values();
-    const RoleIdentity& role = settings_.get_current_role();
-    scope_ = {database_oid_, temporary_schema_id_, scope_settings_->search_path, role.oid,
-              role.name};
+      scope_.search_path != search_path || scope_.role_oid != role.oid ||
+      scope_.role_name != role.name) {
+    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid, role.name};
     scope_id_ = get_loop().catalog_state.name_scopes.intern_scope(scope_);
   }
   return scope_id_;

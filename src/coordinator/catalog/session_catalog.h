@@ -115,7 +115,6 @@ class SessionCatalog : public CatalogStore {
   std::vector<DescriptorPtr> definition_types_;
   // The last results of get_scope_id and get_generation, and their inputs.
   mutable NameScope scope_;
-  mutable std::shared_ptr<const SettingValues> scope_settings_;
   mutable uint64_t scope_id_ = 0;
   mutable std::pair<uint64_t, uint64_t> generation_inputs_;
   mutable uint64_t generation_ = 0;

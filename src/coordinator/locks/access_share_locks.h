@@ -54,7 +54,6 @@ class AccessShareLocks {
   // Runs beside the session's statements. After its first suspension it can outlive this object.
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
 
-  void prefetch_locks() const { __builtin_prefetch(locks_.data()); }
   [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
   [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
   [[nodiscard]] bool has_transferred_lock() const {

@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "common/check.h"
-#include "common/prefetch.h"
 #include "replication/protocol_constants.h"
 
 namespace tessera {
@@ -26,21 +25,6 @@ ShardReplica::ShardReplica(ReplicaContext& context, ShardId shard_id, Epoch init
     : context_(context), shard_id_(shard_id), log_(context.memory_budget.get_usage()) {
   lease_history_.record_grant(initial_epoch, inherited_lease_bound);
   state_machine_ = create_state_machine(shard_id, *this);
-}
-
-void ShardReplica::prefetch_state() const {
-  // About the size of a ShardState, and of an entry that writes one row.
-  constexpr size_t kStateSize = 512;
-  constexpr size_t kMaxPayloadSize = 256;
-  constexpr LogIndex kMaxEntryCount = 3;
-  prefetch_object(*this);
-  prefetch_bytes(state_machine_.get(), kStateSize);
-  const LogIndex applied_index = log_.get_applied_index();
-  const LogIndex last_index = std::min(log_.get_last_index(), applied_index + kMaxEntryCount);
-  for (LogIndex index = applied_index + 1; index <= last_index; ++index) {
-    const std::string& payload = log_.get_entry(index).payload();
-    prefetch_bytes(payload.data(), std::min(payload.size(), kMaxPayloadSize));
-  }
 }
 
 const ShardPlacement& ShardReplica::get_placement() const {

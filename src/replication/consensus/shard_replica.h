@@ -76,10 +76,6 @@ class ShardReplica final : public Replica {
   // size of an entry says nothing about the work that it causes.
   void apply_queued_entries(TimePoint deadline);
 
-  // Starts loading what an append will use into the CPU's cache. Call it for all replicas of a
-  // request first, so that their cache misses overlap.
-  void prefetch_state() const;
-
   // ---- For ShardTakeover and ShardPrimary ----
 
   [[nodiscard]] proto::ShardVote create_vote() const;
