@@ -325,3 +325,41 @@ The failback had three faults, each reproduced by `Failback.*`:
   and by the time they have finished, the next bulk update has started. The end of the oldest transaction now starts an attempt.
 - It aborted the transactions after 30 s. Nobody has asked for a failback, and its delay only leaves the load uneven. It now waits.
   Long transactions that always overlap can therefore keep a shard away from its preferred primary; `tessera_move_shard` forces it.
+
+## An independent check, after key directories, grouped pipelines and verified locks
+
+A separate model run that had written none of the system, at load averages of 40 to 390.
+
+### Promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| The brief | P1 to P3 and P5 to P7, F1, F3, the isolation levels and the error classes | The suite's recorder, as before |
+| The brief | P4, without the duration of its pauses | `--moves` |
+| guarantees.md, failures.md | Progress during single faults, a majority after clean stops, an exit despite a hung disk, and the failback | The runner, with the new faults `interrupt` and `restart_without_one` |
+| transactions.md, indexes.md | A read or write that skips shards misses no row. Grouped statements behave as if they ran in order | The side recorder |
+| locks.md | A holder that has lost a table, row or advisory lock commits nothing. `NOWAIT`, `SKIP LOCKED` and `pg_try_` exclude as well | The side recorder |
+| backup.md | A backup is one snapshot, beside DDL and failovers | The side recorder, and one restore per run |
+| bench.md | TPC-C's consistency conditions | `tessera bench tpcc` |
+
+The suite's own recorder sends no pipeline, deletes and inserts no keys under an index that it reads, and takes no advisory lock.
+The previous side recorder had not been kept. The new one is `--side` (tests/faults/side). Its checker rejects eight falsified
+histories. With a build whose key directory forgot its deletion timestamps, it reported 161 wrong reads in one minute, and the
+suite's recorder none.
+
+### The runs that had failed
+
+The old side recorder and the starred lists of faults had to be rebuilt from their descriptions above, so only 92108 is an exact repetition.
+"Side" is `--side 32 --memory-mib 256`, and a star marks stops, kills and lost disks.
+
+| Commit | Seed | Flags | Episodes | Result |
+|---|---|---|---|---|
+| 07eda3e | 92108 | `--schema 10 --overlap 2 --shards 64` | 53 | Passed |
+| 07eda3e | 92101 | side, `--partitions` | 45 | Failed: finding 1 seven times, finding 2 once, and the recorder's mistake below |
+| 7252fe5 | 92101 | The same, with the recorder repaired | 46 | Failed: finding 1 six times |
+| 07eda3e | 92105 | side, `--partitions` * | 33 | Failed: finding 1 seven times |
+| 07eda3e | 92109 | side, `--overlap 2 --shards 8` *, with hung disks | 33 | Failed: finding 1 once |
+| 7252fe5 | 92107 | side, `--partitions --moves --overlap 3` | 7 | Failed: finding 3, so there was no final state; finding 2 four times |
+| 09b8ef1 | 93101 | `--side 1 --extended 8 --partitions --overlap 2 --shards 128` | 26 | Passed |
+
+The previous findings 1 (a lost `ACCESS SHARE`) and 2 (no exit on a hung disk) did not recur.
