@@ -197,7 +197,12 @@ class FaultRunner:
         write_record(faults_file, fault)
         is_recovered = self.wait_for_recovery(fault.healed_time)
         print_fault(fault)
-        self.injector.shard_mover.restore_placement()
+        try:
+            self.injector.shard_mover.restore_placement()
+        except AssertionError as error:
+            # The recorders must still read the final state.
+            self.violations.append(Violation("P4", "placement not restored", str(error)))
+            return False
         return is_recovered
 
     def run_faults(self, fault_names: Iterable[str]) -> tuple[History, list[Violation]]:
