@@ -363,3 +363,59 @@ The old side recorder and the starred lists of faults had to be rebuilt from the
 | 09b8ef1 | 93101 | `--side 1 --extended 8 --partitions --overlap 2 --shards 128` | 26 | Passed |
 
 The previous findings 1 (a lost `ACCESS SHARE`) and 2 (no exit on a hung disk) did not recur.
+
+### The final build
+
+All runs used f42cea2, up to five at a time. No run had a lost or partial commit, a wrong read, audit or verdict, two holders of a lock, or a crash.
+
+| Seed | Flags | Episodes | Committed by both recorders | Result |
+|---|---|---|---|---|
+| 94101 | `--partitions --extended 8` | 95 | 87,793 | Passed |
+| 94102 | `--schema 10 --overlap 2 --shards 64` | 42 | 103,547 | Passed |
+| 94103 | side, `--partitions --overlap 3` | 25 | | Failed: finding 3, so there was no final state |
+| 94104 | `--side 0 --overlap 2 --shards 256` | 31 | 135,452 | Passed |
+| 94105 | `--partitions --moves --overlap 2 --workers 5` | 27 | 70,210 | Passed |
+| 94106 | `--side 0 --partitions` * | 40 | 209,224 | Failed: finding 1 four times |
+| 94107 | side, `--overlap 2` *, with hung disks | 24 | 85,907 | Failed: finding 1 once |
+| 94108 | `--side 0 --partitions --moves --overlap 2` | 9 | 169,922 | Passed |
+| 94109 | `--extended 800 --memory-mib 256 --evict --partitions --overlap 2` | 53 | 96,721 | Passed |
+| 92107 | side, `--partitions --moves --overlap 3` | 4 | 82,225 | Failed: finding 3, and finding 2 once |
+
+The side recorder completed 79 backups in these runs, and three failed. Five were restored, and each passed the checks.
+
+One run of 250 s used six virtual machines: four workers with 512 MiB, two coordinators, 2,048 shards and TLS. It had six power losses, which
+dropped unsynced writes: three of one worker, one of a coordinator and a controller, one of all workers with etcd, and one of
+everything except a coordinator. Its three partitions isolated a worker, split the machines in halves, and dropped one worker's outgoing packets.
+Both recorders, the mix at 600 tps and TPC-C ran throughout.
+
+| Check | Result |
+|---|---|
+| Both histories (`--extended 8`, and updates of 8 MB) | No violation |
+| Money | 17 audits during the run and the final one were exact |
+| Orders | All 57,236 acknowledged ones were stored, and 19 of the 42 with an unknown outcome |
+| TPC-C's conditions and `tessera check` | Passed |
+
+### Findings
+
+None is fixed. No limit of the suite was changed, so runs with `--side` can fail.
+
+1. **A failback still exceeds the suite's 32.5 s.** Beside nothing but consecutive updates of 32 MB it took 1.5 to 5.3 s, so the previous
+   fixes work. The side workload also has DDL that waits for readers, and locks that are almost always held. There, a restarted worker had
+   one of its 8 primaries after 39 s. Without bulk updates (94106), a single shard stayed away in each of the three cases that were read; which lock kept it
+   was not determined. Writes continue meanwhile. failures.md now states the limit.
+2. **READ COMMITTED gives 40001 "could not serialize access due to concurrent update"** when a shard changes its primary during a statement, which the
+   brief excludes. It hit five two-row updates and one `FOR UPDATE SKIP LOCKED`, all on tables without key changes. By the source, the cause is that
+   `ShardState` keeps one timestamp of the last key change for all tables, and the side workload reinserts keys in another table. A timestamp for each relation
+   would confine the error to such tables. sql.md now states the actual condition.
+3. **Restoring the placement after random moves exceeded the suite's 120 s** beside bulk updates and DDL. Moves kept completing in both logs that were
+   read, but each can wait 30 s for open transactions, and a shard can need several.
+
+### Mistakes in the suite
+
+- The side recorder omitted the rest of a pipeline after its first missing reply. A pipeline that had committed nevertheless then looked like a
+  deletion of all rows, which gave seven false reports in the first run of 92101. It now records every statement.
+- The timeout of finding 3 killed the recorders before they had read the final state. It is now a violation, and the other checks still run.
+
+Not covered: the duration of P4's pauses, full disks and I/O errors, `tessera admin abandon`, reference tables under writes, revoked privileges,
+incremental backups, concurrent distribution, backups during a power loss, and the latency that paced checkpoints and throttling are meant to keep low.
+The checks do not observe whether a given pipeline was grouped.
