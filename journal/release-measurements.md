@@ -109,3 +109,110 @@ The default marketplace is 966.9 MB as text, and its backup takes 123 MiB. The c
 | `tessera backup DIRECTORY` | 5.6 | 176 |
 | `tessera restore DIRECTORY`, into a new cluster | 6.3 | 159 |
 | `tessera check`, of the original and the restored cluster | 3.1 and 2.3 | |
+
+## The build f42cea2
+
+The sections above are for 7b685c9. This one is for f42cea2, built by `make build`, on the same kind of machine with
+the same cores. The virtual CPUs waited 11 s for the host in 1,282 s, 5 s of them during the first six events.
+Every figure is from one run unless it says otherwise, and every audit was exact.
+
+### Events
+
+`bench/cluster/latency_events.py --buyers 200000 --output DIRECTORY --events NAME`. The files in
+bench/results/latency are the timelines of these runs.
+
+| Event | Offered tps | Served | p99, ms | Slowest, ms | Retried, unknown, failed | |
+|---|---|---|---|---|---|---|
+| kill | 78895 | 100% | 177.2 | 258 | 330, 13, 0 | |
+| pause | 83310 | 100% | 313.3 | 409 | 342, 4, 0 | |
+| kill_with_leader | 88840 | 100% | 230.4 | 303 | 324, 4, 0 | |
+| kill_with_etcd_leader | 93866 | 100% | 1359.9 | 1416 | 326, 6, 0 | |
+| isolate | 36793 | 100% | 159.7 | 274 | 365, 9, 0 | |
+| cut_from_coordinators | 36599 | 100% | 469.0 | 581 | 309, 29, 0 | |
+| sigterm | 95681 | 100% | 40.2 | 113 | 0, 0, 0 | |
+| rejoin | 100030 | 98% | 360.4 | 411 | 0, 0, 0 | |
+| throttle | 105464 | 100% | 643.1 | 707 | 41, 31, 0 | suspected after 0.6 s |
+| hung_disk | 113865 | 100% | 264.2 | 289 | 65, 59, 0 | suspected after 2.0 s |
+| add_worker | 40000 | 100% | 12.5 | 108 | 0, 0, 0 | rebalanced in 8 s |
+| none | 112034 | 100% | 10.9 | 33 | 0, 0, 0 | |
+| kill_coordinator | 106450 | 100% | 104.4 | 131 | 134, 122, 0 | |
+| moves | 105199 | 100% | 17.7 | 113 | 0, 0, 0 | 30 moves, 0 refused |
+| heavy_1 | 107763 | 100% | 14.6 | 87 | 0, 0, 0 | 3 x 57014, coordinator 394 MiB, worker 783 MiB |
+| heavy_40 | 104674 | 96% | 350.2 | 395 | 0, 0, 0 | 120 x 57014, coordinator 318 MiB, worker 971 MiB |
+| none, `--seconds 372 --buyers 500000` | 100464 | 100% | 9.6 | 178 | 0, 0, 0 | |
+
+The rejoin is slower than at 7b685c9 (307 ms), and its p99 was still 251 ms in the last 100 ms. The cause was not
+investigated. The timelines of kill, sigterm and moves each have a p99 of 88 to 106 ms seconds away from the event.
+
+The long run served 100,000 transactions/s in each 10 s. The p99 of its 3,720 intervals of 100 ms has a median of 7 ms, a
+90th percentile of 11 ms and a 99th of 35 ms. For each 10 s, these are the highest p99 and the number of intervals above 10 ms:
+
+```
+136/6 12/3 14/10 11/2 13/3 13/4 9/0 15/2 11/1 13/4 14/9 17/2 14/6 13/5 119/4 58/12 146/23 20/3 17/19
+18/11 22/13 96/33 124/19 61/47 166/23 45/35 34/46 20/20 71/28 129/24 13/2 16/6 17/5 15/4 13/9 18/15 45/38
+```
+
+### Maintenance beside the mix
+
+`bench/cluster/interference.py --buyers 200000 --workloads NAME...`, in this order on one cluster:
+
+| Beside 95491 tps | Served | p50, ms | p99, ms | Retried | Running | Queued | |
+|---|---|---|---|---|---|---|---|
+| none | 100% | 1.4 | 8.6 | 0 | 5.5+6.7+0.8+1.1 | 0.4+0.8+0.5+0.9 | |
+| reports | 100% | 1.1 | 5.6 | 0 | 5.3+7.2+0.8+0.4 | 0.2+0.4+0.6+0.5 | 3 x 2.08 s |
+| backup | 100% | 1.4 | 8.8 | 0 | 5.4+6.7+0.9+1.2 | 0.4+0.8+0.7+1.1 | 1 x 8.85 s |
+| copy | 100% | 1.5 | 9.7 | 0 | 5.6+7.1+0.8+0.9 | 0.3+0.5+0.5+1.0 | 1 x 6.54 s |
+| local-index | 100% | 4.4 | 77.3 | 0 | 5.0+6.4+0.8+2.5 | 0.8+1.3+0.8+1.6 | 3 x 2.05 s |
+| global-index | 100% | 1.8 | 25.3 | 0 | 5.4+6.9+0.7+1.4 | 0.5+0.7+0.6+1.2 | 2 x 3.35 s |
+| rewrite | 100% | 2.0 | 86.0 | 0 | 5.3+6.6+0.8+1.5 | 0.5+0.9+0.7+1.2 | 1 x 6.42 s |
+| create-as | 100% | 1.4 | 8.3 | 0 | 5.6+7.0+0.7+1.0 | 0.3+0.6+0.5+0.9 | 1 x 7.82 s |
+| distribute | 100% | 1.4 | 12.4 | 0 | 5.6+7.0+0.8+0.9 | 0.3+0.6+0.6+0.8 | 1 x 0.79 s |
+| concurrently | 100% | 1.5 | 14.7 | 0 | 5.5+7.0+0.8+1.0 | 0.3+0.6+0.7+0.9 | 1 x 0.79 s |
+| insert-select | 100% | 1.5 | 13.9 | 0 | 5.5+7.1+0.8+0.9 | 0.3+0.5+0.5+0.9 | 1 x 6.80 s |
+| update | 100% | 1.6 | 14.9 | 0 | 5.4+7.1+0.8+1.1 | 0.4+0.6+0.8+1.0 | 1 x 6.88 s |
+| delete | 100% | 1.5 | 11.6 | 0 | 5.6+7.2+0.8+0.9 | 0.3+0.5+0.6+0.9 | 1 x 0.29 s |
+| none | 100% | 1.2 | 5.7 | 0 | 5.6+7.2+0.8+0.6 | 0.2+0.4+0.5+0.6 | |
+
+**The rows distribute, concurrently and delete do not measure their operation.** Their setup is the statement of
+create-as or insert-select, which takes longer than the 6 s of the mix, so the operation almost certainly ran after the
+mix. They need a larger `--seconds`, and the manual omits them. The other operations that took more than 6 s also
+committed after the mix had ended, so their durations are lower bounds.
+
+### Other loads
+
+`bench/cluster/mix_targets.py --sections variants escrow`:
+
+```
+warm-up: 159662 tps, p50 2.2, p99 12.7, checkout 16.8
+simple: 135516 tps, p50 2.5, p99 14.7, checkout 18.7
+with moves: 141462 tps, p50 2.4, p99 14.5, checkout 18.8
+  59 moves, 0 refused
+transfer: 16059 tps, p50 1.9, p99 3.8, checkout 0.0
+escrow skewed: 138735 tps, p50 2.2, p99 13.6, checkout 17.4
+escrow transfer: 88395 tps, p50 4.2, p99 8.4, checkout 0.0
+escrow one listing: 35925 tps, p50 5.2, p99 10.1, checkout 10.1
+```
+
+All but the warm-up are 4 to 21% below the single runs of 7b685c9. The builds did not alternate on one machine, so
+this neither shows nor excludes a regression.
+
+`bench/cluster/maintenance.py --operations copy --settle-seconds 1`, three loads of 5 million rows:
+
+```
+copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
+```
+
+`bench/cluster/mix_cpu.py --buyers 200000 --seconds 12 " -c 512 -j 6 --uniform --rate 10000"`:
+
+```
+9971 tps, p50 1.1, p99 4.1 ms, 465 us (137+197+100+31), queued 275, 10.86 switches, 4.6 cores
+```
+
+`bench/cluster/overload.py --threads=6 --warmup=2 --duration=7`, directly after `tessera bench load`:
+
+```
+512 clients: 168629 tps, p99 12.2 ms, 0 retries
+2048 clients: 132312 tps, p99 52.7 ms, 0 retries
+512 clients beside 1000 waiters: 174491 tps, p99 11.8 ms, 0 retries; the row had 334 commits/s and 999 waiters
+512 clients beside 1000 incrementing clients: 59048 tps, p99 65.0 ms, 0 retries; the row had 25310 commits/s and 0 waiters
+```
