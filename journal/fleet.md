@@ -238,3 +238,51 @@ probes its peers at the same rate however few requests it has. That rate is the 
 
 One run omitted the restoration and the final check of the failback. It had two faults, the kills of two workers and of a worker and a coordinator,
 beside at least 1,000 finished moves. The history check found no violation. The mix had a p99 of 4.7 s.
+
+## The fleet with f42cea2
+
+These runs use the shipped binary and the method of "The fleet after larger batches", on one set of machines. Rates cover the seconds in which
+all generators ran. Every audit and order check was exact, no transaction failed, and 3 tries were repeated in all. The round trip
+is the median time of a TCP connect from a coordinator to a worker: about 2.2 ms when idle, and 2.3 ms at 50,000 transactions/s.
+
+The rows are in the order of the runs, and the tables grow within each cluster.
+
+| Cluster | Load | Clients per generator | Seconds | Transactions/s | p99 of the generators, ms | Packets per transaction |
+|---|---|---|---|---|---|---|
+| First | Uniform | 3,600 | 60 | 504,600 | 285 to 336 | 0.57 |
+| First | Uniform | 2,400 | 60 | 429,600 | 216 to 262 | 0.77 |
+| First | Skewed | 1,200 | 20 | 318,100 | 164 to 195 | 1.4 |
+| First | Skewed, 50,000 offered | 300 | 30 | 50,100 | 46 to 63; median 49 | 11 |
+| First | Uniform, clients with TLS | 2,400 | 20 | 377,600 | 231 to 305 | 0.86 |
+| Second | Skewed, 50,000 offered | 300 | 30 | 50,000 | 45 to 55; median 48 | 11 |
+| Second | Uniform | 3,600 | 60 | 515,400 | 272 to 336 | 0.56 |
+
+The peak is no higher than that of f6b6e68, which ran 506,000 for 20 s with 3,600 clients and 450,000 with 2,400. It is below the 551,000 of the
+short run without ThinLTO and PGO. Those were other machines, so no difference can be attributed to the code.
+
+At 50,000 transactions/s, the target is 20 ms plus five round trips, or 31.7 ms, and every generator misses it. The median generator's p99 was 16 to 17 ms for
+reads, 28 to 31 for single-shard writes, and 69 to 78 for checkouts. The p99 of the round trip itself was 10 and 19 ms.
+
+The second cluster's fixed rate started on newly loaded tables. Transactions took up to 4.6 s until 7 s after the start, which is 2 s after the warm-up,
+and so the p99 of transfers was 1.4 s in that run. The first entries of the slow-statement log are updates of `inventory`. That fits the earlier guess of a queue on
+the hottest rows before they speculate, but does not prove it.
+
+**Lookups.** One pgbench client read random rows of a table with a million rows on the idle second cluster, for 3 s per run, and checked each row. By a local index on another
+column, five runs on three coordinators had medians of 13.7, 13.2, 13.1, 19.0 and 13.1 ms. The p99 was 156 ms in the first, a few seconds after the load, and 24 to 39 ms in the others.
+By the distribution column, the median was 2.6 ms and the p99 6.8.
+
+**Scaling,** with 2,400 clients per generator and a new cluster for each run of 20 s. The three smaller clusters ran at the same time on disjoint machines, which changed
+between runs. They alternated with the largest.
+
+| Workers | Coordinators | Thousand transactions/s | Share of linear, by medians | By means |
+|---|---|---|---|---|
+| 5 | 2 | 102.2, 83.6, 105.7 | 100% | 100% |
+| 10 | 4 | 169.4, 179.0, 159.5 | 83% | 87% |
+| 20 | 8 | 330.0, 337.9, 338.2 | 83% | 86% |
+| 40 | 16 | 579.3, 585.2, 577.1 | 71% | 75% |
+
+The target of 85% is missed. About half of the gain over the earlier 64% is a slower base: 40 workers are 4% faster than then, and 5 workers are 6% slower.
+
+**A failed load.** At the start of the second cluster, the controller suspected three healthy workers within 1.5 s of placing the shards, because their probes were late. It moved
+their primaries, and moved them back 4 s later. `tessera bench load` had started right after `tessera admin wait`, and failed in its second `create_distributed_table`; my script
+did not keep the error. It does not retry, and a second load succeeded. The later starts waited 5 s before loading. TLS handshakes at the start are the first suspect.

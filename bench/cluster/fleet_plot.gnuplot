@@ -9,13 +9,13 @@ set multiplot layout 1,2
 set grid
 set ylabel "Thousand transactions/s"
 
-stats scaling every ::0::0 using (($3 + $4) / 2 / $1) nooutput
+stats scaling every ::0::0 using ($3 / $1) nooutput
 set title "Peak, with 2 coordinators for 5 workers"
 set xlabel "Workers"
 set xrange [0:42]
 set key top left
-plot scaling using 1:(($3 + $4) / 2000) with linespoints linewidth 2 pointtype 7 \
-         linecolor "#0072b2" title "Measured", \
+plot scaling using 1:($3 / 1000) with linespoints linewidth 2 pointtype 7 \
+         linecolor "#0072b2" title "Median of three runs", \
      x * STATS_mean / 1000 dashtype 2 linecolor "#777777" title "Linear"
 
 set title "Moves, a killed coordinator and a lost worker"
