@@ -33,14 +33,15 @@ THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
-SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging tests/cluster)
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging tests/cluster \
+  tests/reproductions)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
 PROFILE_DIRECTORY := build/instrumented/profiles
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
 .PHONY: build build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
-  test-mutations lint format clean execution-profile
+  test-exclusive test-mutations lint format clean execution-profile
 .NOTPARALLEL:
 
 build:
@@ -91,7 +92,12 @@ $(NODE_MODULES): tests/clients/node/package-lock.json
 test: build-tests $(NODE_MODULES)
 	@scripts/install-packages $(TEST_PACKAGES)
 	$(CTEST) --test-dir build/release
-	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadfile
+	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadfile -m 'not exclusive'
+
+# The tests that need much memory, much time or exact timing, one at a time.
+test-exclusive: build
+	@scripts/install-packages $(TEST_PACKAGES)
+	/usr/bin/python3 -m pytest -m exclusive
 
 test-asan: build-asan
 	TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan

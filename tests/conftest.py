@@ -27,8 +27,10 @@ def remove_cluster(cluster: LocalCluster) -> None:
 def manage_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
     clusters: list[LocalCluster] = []
 
-    def create_cluster(start: bool = True, **settings: int | None) -> LocalCluster:
-        cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), **settings)
+    def create_cluster(
+        start: bool = True, cluster_type: type[LocalCluster] = LocalCluster, **settings: int | None
+    ) -> LocalCluster:
+        cluster = cluster_type(tmp_path_factory.mktemp("cluster"), **settings)
         clusters.append(cluster)
         if start:
             cluster.start_nodes()

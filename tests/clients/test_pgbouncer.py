@@ -1,29 +1,12 @@
 """Shares two server connections between many clients with PgBouncer in transaction mode."""
 
-import socket
-import subprocess
-import tempfile
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 
 from client_database import ClientDatabase
-from local_cluster import reserve_ports, wait_until
-from postgres_server import SERVER_USER
+from pgbouncer import run_pgbouncer
 
-CONFIGURATION = """
-[databases]
-{dbname} = host={host} port={port} user={user} password={password}
-[pgbouncer]
-listen_addr = 127.0.0.1
-listen_port = {listen_port}
-unix_socket_dir =
-auth_type = any
-pool_mode = transaction
-default_pool_size = 2
-server_reset_query_always = 1
-"""
 TRANSFER_SCRIPT = r"""
 \set source random(1, 50)
 \set target random(51, 100)
@@ -34,27 +17,11 @@ COMMIT;
 """
 
 
-def is_listening(port: int) -> bool:
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
-
-
 @pytest.fixture
 def pooled_database(database: ClientDatabase) -> Iterator[ClientDatabase]:
-    (port,) = reserve_ports()
-    # PgBouncer refuses to run as root, and SERVER_USER cannot enter pytest's directories.
-    with tempfile.NamedTemporaryFile("w", suffix=".ini") as configuration:
-        configuration.write(CONFIGURATION.format(listen_port=port, **database.get_parameters()))
-        configuration.flush()
-        Path(configuration.name).chmod(0o644)
-        command = ["/usr/sbin/pgbouncer", "--quiet", configuration.name]
-        with subprocess.Popen(command, user=SERVER_USER) as process:
-            try:
-                wait_until(lambda: is_listening(port))
-                environment = {**database.environment, "PGPORT": str(port)}
-                yield ClientDatabase(environment, database.is_distributed)
-            finally:
-                process.kill()
+    settings = {"pool_mode": "transaction", "default_pool_size": 2, "server_reset_query_always": 1}
+    with run_pgbouncer(database.get_parameters(), **settings) as port:
+        yield ClientDatabase({**database.environment, "PGPORT": str(port)}, database.is_distributed)
 
 
 def test_multiplexes_transactions(pooled_database: ClientDatabase) -> None:

@@ -1,15 +1,22 @@
 // Preloaded into a node to shift its wall clock by CLOCK_OFFSET_MS milliseconds. libfaketime cannot
-// be used, because its initialization recurses through jemalloc.
+// be used, because its initialization recurses through jemalloc. If CLOCK_OFFSET_ARGUMENT is set,
+// only a process with that command-line argument is affected.
 
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 static long long offset_nanoseconds;
 
-__attribute__((constructor)) static void read_offset(void) {
-  offset_nanoseconds = atoll(getenv("CLOCK_OFFSET_MS")) * 1000000;
+__attribute__((constructor)) static void read_offset(int argument_count, char** arguments) {
+  const char* selected_argument = getenv("CLOCK_OFFSET_ARGUMENT");
+  int is_selected = selected_argument == NULL;
+  for (int index = 0; !is_selected && index < argument_count; ++index) {
+    is_selected = strcmp(arguments[index], selected_argument) == 0;
+  }
+  if (is_selected) offset_nanoseconds = atoll(getenv("CLOCK_OFFSET_MS")) * 1000000;
 }
 
 int clock_gettime(clockid_t clock_id, struct timespec* time) {

@@ -15,6 +15,7 @@ from typing import Any
 
 from certificates import build_etcd_tls_flags, create_certificates
 from faults.history import RECOVERY_TIMEOUT_SECONDS
+from faults.preload import build_preload_library
 from local_cluster import TESSERA_BINARY, LocalCluster, Node
 
 RPC_PORT = 7400
@@ -62,14 +63,10 @@ class NamespaceCluster(LocalCluster):
         super().__init__(directory, **settings)
         self.random = random.Random(seed)
         self.clock_skew_ms = clock_skew_ms
-        self.clock_library = directory / "clock_offset.so"
         clock_source = Path(__file__).with_name("clock_offset.c")
-        subprocess.run(
-            ["clang-19", "-O2", "-shared", "-fPIC", "-o", self.clock_library, clock_source],
-            check=True,
-        )
+        self.clock_library = build_preload_library(clock_source, directory)
         node_counts = {
-            "etcd": 3,
+            "etcd": self.settings.get("etcd_members", 3),
             "controller": 2,
             "coordinator": self.settings.get("coordinators", 2),
             "worker": self.settings["workers"],
@@ -165,15 +162,18 @@ class NamespaceCluster(LocalCluster):
         ]
         return program + [f"--{flag}={value}" for flag, value in flags.items() if value is not None]
 
+    def start_node(self, name: str) -> None:
+        with (self.directory / "logs" / f"{name}.log").open("ab") as log_file:
+            self.processes[name] = subprocess.Popen(
+                [*self.namespaces[name].command_prefix, *self.build_node_command(name)],
+                stdout=log_file, stderr=log_file,
+            )
+
     def start_nodes(self, **options: Any) -> subprocess.CompletedProcess[str]:
         """Starts the stopped nodes. The first call also waits until the cluster accepts writes."""
         is_first_start = not self.processes
         for name in sorted(self.roles.keys() - self.get_pids().keys()):
-            with (self.directory / "logs" / f"{name}.log").open("ab") as log_file:
-                self.processes[name] = subprocess.Popen(
-                    [*self.namespaces[name].command_prefix, *self.build_node_command(name)],
-                    stdout=log_file, stderr=log_file,
-                )
+            self.start_node(name)
         script = ":" if not is_first_start else "".join(
             f"until psql -h {self.addresses[node['name']]} -c"
             " 'CREATE TABLE startup (id int PRIMARY KEY); DROP TABLE startup'; do sleep 0.2; done;"

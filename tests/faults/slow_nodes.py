@@ -2,13 +2,14 @@
 
 import os
 import signal
-import subprocess
 import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest.mock import patch
+
+from faults.preload import build_preload_library
 
 STOPPED_SECONDS = 0.15
 RUNNING_SECONDS = 0.02
@@ -18,11 +19,8 @@ RUNNING_SECONDS = 0.02
 def enable_hung_disks() -> Iterator[None]:
     """hang_disk works on the processes that start within this context."""
     with tempfile.TemporaryDirectory(prefix="tessera-hung-disk-") as directory:
-        library_path = f"{directory}/hung_disk.so"
         source_path = Path(__file__).with_name("hung_disk.c")
-        subprocess.run(
-            ["clang-19", "-O2", "-shared", "-fPIC", "-o", library_path, source_path], check=True
-        )
+        library_path = build_preload_library(source_path, Path(directory))
         with patch.dict(os.environ, LD_PRELOAD=library_path, HUNG_DISK_DIRECTORY=directory):
             yield
 

@@ -1,0 +1,13 @@
+"""Compiles the libraries that inject faults through LD_PRELOAD."""
+
+import subprocess
+from pathlib import Path
+
+
+def build_preload_library(source_path: Path, output_directory: Path) -> str:
+    """Compiles the C file `source_path`, and returns the library's path."""
+    library_path = output_directory / f"{source_path.stem}.so"
+    subprocess.run(
+        ["clang-19", "-O2", "-shared", "-fPIC", "-o", library_path, source_path], check=True
+    )
+    return str(library_path)

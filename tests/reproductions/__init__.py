@@ -1,0 +1,1 @@
+"""Reproductions of reported bugs on real processes; see README.md."""

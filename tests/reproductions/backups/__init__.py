@@ -1,0 +1,1 @@
+"""Backups, dumps, restores and upgrades."""

@@ -1,0 +1,90 @@
+"""Data and backups of release 0.1."""
+
+import os
+import subprocess
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from local_cluster import TESSERA_BINARY
+from reproductions.harness.client_cluster import run_program, run_psql
+from reproductions.harness.promises import check_equal, known_bug
+
+ARCHIVE_DIRECTORY = Path(__file__).parent / "release_0_1"
+ARCHIVED_PORT = 9708
+RELEASE_0_1_BINARY = os.environ.get("TESSERA_0_1")
+
+
+def upgrade_archived_cluster(start_cluster, archive_name):
+    """Starts the current binary on the data that release 0.1 stored for ARCHIVE_NAME.sql."""
+    cluster = start_cluster(start=False, port=ARCHIVED_PORT, workers=3, threads=1)
+    archive_path = ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=cluster.directory, check=True)
+    cluster.start_nodes()
+    return cluster
+
+
+CONDITION = "(document @? '-$[*]')"
+
+
+@known_bug
+def test_upgrade_leaves_expression_index_stale(start_cluster):
+    """UPG-1, IDX-1: an index agrees with its table although its expression's result has changed."""
+    cluster = upgrade_archived_cluster(start_cluster, "jsonpath_index")
+    scanned_count = cluster.run_script(f"SELECT count(*) FILTER (WHERE {CONDITION}) FROM events")
+    selected_count = cluster.run_script(f"SELECT count(*) FROM events WHERE {CONDITION} = true")
+    check = cluster.run_tool("check", check=False)
+    check_equal((selected_count, check.returncode), (scanned_count, 0))
+
+
+WRITES = r"""
+    \set VERBOSITY sqlstate
+    BEGIN; INSERT INTO buyers VALUES (2, 'Mrs Lee') RETURNING 'inserted'; ROLLBACK;
+    BEGIN; UPDATE buyers SET name = 'Dr Smith' RETURNING 'updated'; ROLLBACK;
+    BEGIN; DELETE FROM buyers RETURNING 'deleted'; ROLLBACK;"""
+
+
+@known_bug
+def test_upgrade_makes_regex_index_unwritable(start_cluster):
+    """UPG-1, UPG-2: a table with an index on a regular expression stays writable."""
+    cluster = upgrade_archived_cluster(start_cluster, "regex_index")
+    check_equal(
+        cluster.run_script(WRITES, check=False).splitlines(), ["inserted", "updated", "deleted"]
+    )
+
+
+QUERY = "SELECT string_agg(command, '; ' ORDER BY command) FROM tessera_tables"
+
+
+@known_bug
+@pytest.mark.exclusive
+@pytest.mark.skipif(not RELEASE_0_1_BINARY, reason="TESSERA_0_1 names no binary of release 0.1")
+def test_backup_before_upgrade_loses_distribution(start_cluster, tmp_path):
+    """BAK-2, UPG-2: a backup of a running 0.1 cluster is refused, or keeps distribution and escrow
+    columns.
+    """
+    with patch("local_cluster.TESSERA_BINARY", RELEASE_0_1_BINARY):
+        source = start_cluster(workers=3, threads=1)
+        environment = source.get_tool_environment()
+    run_psql(
+        """
+        CREATE TABLE balances (id int PRIMARY KEY, cents bigint NOT NULL);
+        SELECT create_distributed_table('balances', 'id');
+        ALTER TABLE balances ALTER COLUMN cents SET (escrow = true);
+        INSERT INTO balances SELECT generate_series(1, 100), 5;""",
+        environment,
+    )
+    expected_properties = run_psql(QUERY, environment)
+    backup = run_program(
+        TESSERA_BINARY, "backup", tmp_path / "backup", environment=environment, check=False
+    )
+    if backup.returncode != 0:
+        print(backup.stdout)
+        return
+    source.kill_nodes()
+
+    target = start_cluster(workers=3, threads=1)
+    restore = target.run_tool("restore", tmp_path / "backup", check=False)
+    print(restore.stdout)
+    check_equal((restore.returncode, target.run_script(QUERY)), (0, expected_properties))

@@ -1,0 +1,1 @@
+"""Results beside other sessions, schema changes and skewed clocks."""

@@ -1,0 +1,8 @@
+SET client_min_messages = warning;
+DROP TABLE IF EXISTS jobs;
+CREATE TABLE jobs (id int);
+BEGIN;
+LOCK TABLE jobs IN SHARE MODE;
+SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+SHOW transaction_isolation;
+COMMIT;

@@ -1,0 +1,94 @@
+"""Escrow and speculative increments cause no serialization failure in other statements."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.statements import get_sqlstate, receive_sqlstate, send_statement
+
+
+ESCROW_INCREMENT = "UPDATE balances SET balance_cents = balance_cents + 1"
+
+
+@known_bug
+def test_bulk_escrow_increment_fails_under_repeatable_read(start_cluster):
+    """ESC-4, ESC-1: an escrow increment of 100,000 rows commits beside another increment."""
+    cluster = start_cluster(memory_mib=256)
+    session_a, session_b = cluster.open_connection(), cluster.open_connection()
+    session_a.execute(
+        """
+        CREATE TABLE balances (seller_id int PRIMARY KEY, balance_cents bigint);
+        ALTER TABLE balances ALTER COLUMN balance_cents SET (escrow = true);
+        INSERT INTO balances SELECT seller_id, 0 FROM generate_series(1, 100000) AS seller_id;"""
+    )
+    session_a.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    session_b.execute(f"{ESCROW_INCREMENT} WHERE seller_id = 99000")
+    sqlstate = get_sqlstate(session_a, f"{ESCROW_INCREMENT} WHERE seller_id >= 1; COMMIT")
+    check_promise(
+        sqlstate == "00000", f"expected SQLSTATE 00000 from the increment; got {sqlstate}"
+    )
+
+
+CONTENDER_COUNT = 8
+# A coordinator speculates on a statement only after 16 safe commits.
+WARM_UP_COUNT = 40
+ROUND_COUNT = 3
+INCREMENT = "UPDATE counters SET total = total + 1 WHERE counter_id = 1"
+
+
+def increment_until_stopped(connection, stop_event):
+    while not stop_event.is_set():
+        connection.execute("BEGIN")
+        get_sqlstate(connection, INCREMENT)
+        time.sleep(0.002)
+        get_sqlstate(connection, "COMMIT")
+
+
+def begin_email_change(connection, email):
+    connection.execute("BEGIN")
+    connection.execute(INCREMENT)
+    connection.execute(f"UPDATE users SET email = '{email}' WHERE user_id = 1")
+
+
+def insert_order(writer, buyer, order_id):
+    """Inserts one order while `writer` has locked its buyer's row for 2 s, and returns the
+    SQLSTATE.
+    """
+    for index in range(WARM_UP_COUNT):
+        begin_email_change(writer, f"{order_id}-{index}")
+        writer.execute("COMMIT")
+    begin_email_change(writer, order_id)
+    send_statement(buyer, f"INSERT INTO orders VALUES ({order_id}, 1, 2)")
+    sqlstate = receive_sqlstate(buyer, 2)
+    writer.execute("COMMIT")
+    return sqlstate or receive_sqlstate(buyer, 10)
+
+
+@intermittent_bug
+def test_insert_with_two_foreign_keys_fails_instead_of_waiting(start_cluster):
+    """ISO-1, HOT-1: an INSERT with two foreign keys waits for a row that a speculating transaction
+    has locked.
+    """
+    cluster = start_cluster(shards=16, threads=1)
+    with ThreadPoolExecutor(CONTENDER_COUNT) as executor:
+        writer, buyer = cluster.open_connection(), cluster.open_connection()
+        writer.execute(
+            """
+        CREATE TABLE counters (counter_id int PRIMARY KEY, total int);
+        CREATE TABLE users (user_id int PRIMARY KEY, email text UNIQUE);
+        CREATE TABLE orders (order_id int PRIMARY KEY, buyer_id int REFERENCES users,
+                             seller_id int REFERENCES users);
+        INSERT INTO counters VALUES (1, 0);
+        ALTER TABLE counters SET (speculative_increments = true);
+        INSERT INTO users VALUES (1, 'first'), (2, 'second');"""
+        )
+        stop_event = threading.Event()
+        try:
+            for _ in range(CONTENDER_COUNT):
+                executor.submit(increment_until_stopped, cluster.open_connection(), stop_event)
+            sqlstates = [insert_order(writer, buyer, order_id) for order_id in range(ROUND_COUNT)]
+        finally:
+            stop_event.set()
+            writer.close()
+    check_promise(set(sqlstates) == {"00000"}, f"expected 00000 from each INSERT; got {sqlstates}")

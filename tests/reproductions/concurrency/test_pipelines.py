@@ -1,0 +1,127 @@
+"""A pipeline behaves as if its statements ran in order."""
+
+import time
+from contextlib import suppress
+
+import pytest
+
+from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.wire_client import (
+    FLUSH,
+    SYNC,
+    SqlError,
+    encode_bind,
+    encode_execute,
+    encode_parse,
+    encode_query,
+    encode_statement,
+    extract_rows,
+)
+
+
+@known_bug
+def test_group_leaves_lock_timeout_for_cursor(database):
+    """PRO-2, LOCK-1: after pipelined inserts, a FETCH waits for a lock if lock_timeout is 0."""
+    session, holder = database.open_wire_connection(0), database.open_wire_connection(1)
+    session.run_query("CREATE TABLE results (id bigint PRIMARY KEY)")
+    session.run_query("SELECT create_distributed_table('results', 'id')")
+    session.exchange_messages(encode_parse("INSERT INTO results VALUES ($1)", "add_result"), SYNC)
+    holder.run_query("BEGIN; SELECT pg_advisory_xact_lock(3)")
+
+    session.run_query(
+        "BEGIN; DECLARE jobs CURSOR FOR"
+        " SELECT id, pg_advisory_xact_lock(id) FROM generate_series(1, 5) AS id; FETCH 1 FROM jobs"
+    )
+    inserts = [encode_bind([key], "add_result") + encode_execute() for key in range(6)]
+    extract_rows(session.exchange_messages(*inserts, SYNC))
+    session.send_messages(encode_query("FETCH ALL FROM jobs"))
+    time.sleep(1)
+    holder.run_query("COMMIT")
+    responses = session.read_until("Z")
+    results = [value if kind == "E" else "row" for kind, value in responses if kind in "DE"]
+    check_equal(results, ["row"] * 4)
+
+
+ROW_COUNT = 5000
+
+
+@intermittent_bug
+def test_grouped_inserts_reorder_sequence_values(start_cluster):
+    """PRO-2, TX-10: the sequence values of large pipelined inserts do not interleave."""
+    statement_count = 4
+    cluster = start_cluster()
+    connection = cluster.open_wire_connection(timeout_seconds=60)
+    connection.run_query(
+        "CREATE TABLE documents (id bigserial PRIMARY KEY, statement_number int, body text)"
+    )
+    connection.run_query("SELECT create_distributed_table('documents', 'id')")
+    text = "INSERT INTO documents (statement_number, body) VALUES "
+    text += ", ".join(["($1, $2)"] * ROW_COUNT)
+    extract_rows(connection.exchange_messages(encode_parse(text, "insert_documents"), SYNC))
+    pipeline = []
+    for number in range(statement_count):
+        pipeline += [encode_bind([number, "x" * 3000], "insert_documents"), encode_execute()]
+    extract_rows(connection.exchange_messages(*pipeline, SYNC))
+
+    ranges = connection.run_query(
+        "SELECT min(id), max(id) FROM documents GROUP BY statement_number ORDER BY statement_number"
+    )
+    print(f"id ranges of the statements: {ranges}")
+    overlap_count = sum(int(left[1]) > int(right[0]) for left, right in zip(ranges, ranges[1:]))
+    check_equal(overlap_count, 0)
+
+
+INSERT = "INSERT INTO tokens VALUES ($1, md5(repeat($2, 4000000)))"
+
+
+def encode_insert(key):
+    return encode_bind([key, "secret"], "add_token") + encode_execute()
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_grouped_inserts_share_statement_timeout(start_cluster):
+    """PRO-2, PRO-3: statement_timeout applies to each statement of a pipeline."""
+    statement_count = 64
+    cluster = start_cluster()
+    connection = cluster.open_wire_connection(timeout_seconds=100)
+    connection.run_query("CREATE TABLE tokens (id bigint PRIMARY KEY, digest text)")
+    connection.run_query("SELECT create_distributed_table('tokens', 'id')")
+    extract_rows(connection.exchange_messages(encode_parse(INSERT, "add_token"), SYNC))
+    start_time = time.monotonic()
+    extract_rows(connection.exchange_messages(encode_insert(-1), SYNC))
+    timeout_ms = round(12 * 1000 * (time.monotonic() - start_time))
+    connection.run_query(f"SET statement_timeout = {timeout_ms}")
+
+    pipeline = [encode_insert(key) for key in range(statement_count)]
+    responses = connection.exchange_messages(*pipeline, SYNC)
+    row_count = responses.count(("C", "INSERT 0 1"))
+    sqlstates = [value[0] for message_type, value in responses if message_type == "E"]
+    check_equal((row_count, sqlstates), (statement_count, []))
+
+
+@known_bug
+def test_terminated_session_keeps_locks_and_commits(database):
+    """PRO-5, PRO-1: a session that is terminated before its Sync holds no lock and commits nothing.
+    """
+    session, operator = database.open_wire_connection(0), database.open_wire_connection(1)
+    operator.run_query("CREATE TABLE accounts (id bigint PRIMARY KEY, cents bigint)")
+    operator.run_query("SELECT create_distributed_table('accounts', 'id')")
+    operator.run_query("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+
+    update = encode_statement("UPDATE accounts SET cents = 0")
+    session.send_messages(update, FLUSH)
+    session.read_until("C")
+    assert (
+        operator.fetch_value(f"SELECT pg_terminate_backend({session.process_id})") == "t"
+    ), f"pg_terminate_backend({session.process_id}) did not return true"
+    time.sleep(5)
+    lock_sqlstate = None
+    try:
+        operator.run_query("SELECT FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
+    except SqlError as error:
+        lock_sqlstate = error.sqlstate
+    with suppress(OSError):
+        session.exchange_messages(SYNC)
+    total = operator.fetch_value("SELECT sum(cents) FROM accounts")
+    check_equal((lock_sqlstate, total), (None, "200"))

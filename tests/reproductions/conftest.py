@@ -1,0 +1,123 @@
+"""The fixtures of the reproductions, and the child process of the marker `namespaces`."""
+
+import functools
+import itertools
+import os
+import re
+import subprocess
+import tempfile
+from contextlib import ExitStack
+
+import pytest
+
+from faults.slow_nodes import enable_hung_disks
+from local_cluster import reserve_ports
+from regression.conftest import IS_IN_NAMESPACE, enforce_timeout, run_in_namespaces  # noqa: F401
+from reproductions.harness.client_cluster import ClientCluster, run_program
+from reproductions.harness.partitioned_cluster import PartitionedCluster
+from reproductions.harness.promises import BrokenPromiseError, check_equal
+from servers import NetworkServer
+
+DEFAULT_SETTINGS = {
+    "cluster_type": ClientCluster,
+    "shards": 16,
+    "memory_mib": 512,
+    "cache_mib": None,
+}
+
+
+@functools.cache
+def get_reusable_port(key):
+    """A reserved port stays reserved until the process exits, so consecutive tests share it."""
+    return reserve_ports()[0]
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    """A function that returns a new ClientCluster. `environment` has variables for its nodes."""
+    cluster_indexes = itertools.count()
+    with ExitStack() as cleanup:
+
+        def start_client_cluster(environment=None, start=True, **settings):
+            settings.setdefault("port", get_reusable_port(next(cluster_indexes)))
+            cluster = create_cluster(start=False, **DEFAULT_SETTINGS | settings)
+            cleanup.callback(cluster.close_connections)
+            if start:
+                cluster.start_nodes(env=os.environ | (environment or {}))
+            return cluster
+
+        if IS_IN_NAMESPACE:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        yield start_client_cluster
+
+
+@pytest.fixture
+def start_partitioned_cluster(create_cluster):
+    """A function that returns a new PartitionedCluster. The test needs the marker `namespaces`."""
+
+    def start_linked_cluster(**settings):
+        assert IS_IN_NAMESPACE, "the test lacks the marker `namespaces`"
+        cluster = create_cluster(cluster_type=PartitionedCluster, **settings)
+        NetworkServer(cluster)
+        assert cluster.wait_for_catch_up(), "`admin wait` failed for the new cluster"
+        return cluster
+
+    return start_linked_cluster
+
+
+@pytest.fixture(scope="module")
+def get_module_cluster(create_shared_cluster):
+    @functools.cache
+    def get_cluster(shard_count):
+        settings = {"shards": shard_count, "port": get_reusable_port(f"{shard_count} shards")}
+        return create_shared_cluster(**DEFAULT_SETTINGS | settings)
+
+    return get_cluster
+
+
+@pytest.fixture
+def database(get_module_cluster):
+    """A ClientCluster for a new database of the module's cluster, whose nodes must keep running."""
+    cluster = get_module_cluster(16).create_database()
+    yield cluster
+    cluster.close_connections()
+
+
+@pytest.fixture
+def check_sql_case(get_module_cluster, request):
+    """For test_NAME, a function that compares the output of sql/NAME.sql with sql/NAME.expected."""
+    path = request.path.parent / "sql" / f"{request.node.name.removeprefix('test_')}.sql"
+    environment = get_module_cluster(64).create_database().get_tool_environment()
+
+    def compare_output():
+        command = ["psql", "-XqAt", "--set=VERBOSITY=sqlstate"]
+        actual = run_program(*command, environment=environment, input_text=path.read_text()).stdout
+        expected = path.with_suffix(".expected").read_text()
+        control_row = re.compile(r"^control\|.*", re.MULTILINE)
+        assert control_row.findall(actual) == control_row.findall(expected)
+        check_equal(actual.splitlines(), expected.splitlines())
+
+    return compare_output
+
+
+@pytest.fixture
+def disk_faults():
+    """Enables set_sync_delay and hang_disk for the clusters that the test starts."""
+    with enable_hung_disks():
+        yield
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    """Runs a test with the marker `namespaces` in a child process, and repeats its outcome."""
+    if IS_IN_NAMESPACE or not pyfuncitem.get_closest_marker("namespaces"):
+        return None
+    with tempfile.TemporaryDirectory(prefix="tessera-") as directory:
+        result = run_in_namespaces(pyfuncitem, directory, "--runxfail", "-rs")
+    print(result.stdout, result.stderr)
+    if match := re.search(r"^E +[\w.]+\.BrokenPromiseError: (.*)", result.stdout, re.MULTILINE):
+        raise BrokenPromiseError(match[1])
+    assert result.returncode == 0, re.findall(r"^E +(.*)", result.stdout, re.MULTILINE)
+    if match := re.search(r"^SKIPPED (.*)", result.stdout, re.MULTILINE):
+        pytest.skip(match[1])
+    return True

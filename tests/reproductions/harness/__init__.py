@@ -1,0 +1,1 @@
+"""Clusters, clients, faults and checks that the reproductions share."""

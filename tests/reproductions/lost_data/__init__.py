@@ -1,0 +1,1 @@
+"""Acknowledged commits stay, and every verdict is true."""

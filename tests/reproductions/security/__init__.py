@@ -1,0 +1,1 @@
+"""Privileges, and access without a login."""

@@ -1,0 +1,15 @@
+SET client_min_messages = error;
+DROP TABLE IF EXISTS identity_orders;
+DROP ROLE IF EXISTS identity_client;
+CREATE ROLE identity_client;
+CREATE TABLE identity_orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+GRANT INSERT ON identity_orders TO identity_client;
+SET ROLE identity_client;
+CREATE TEMPORARY TABLE one_row AS SELECT 1 AS n;
+SELECT nextval('identity_orders_id_seq');
+SELECT nextval('identity_orders_id_seq') FROM one_row;
+DROP TABLE one_row;
+RESET ROLE;
+SELECT is_called FROM identity_orders_id_seq;
+DROP TABLE identity_orders;
+DROP ROLE identity_client;

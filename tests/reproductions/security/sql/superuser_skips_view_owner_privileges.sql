@@ -1,0 +1,13 @@
+SET client_min_messages = error;
+DROP TABLE IF EXISTS view_balances CASCADE;
+DROP ROLE IF EXISTS view_client;
+CREATE ROLE view_client;
+CREATE TABLE view_balances (id int PRIMARY KEY, cents int);
+INSERT INTO view_balances VALUES (1, 100);
+CREATE VIEW client_scratch AS SELECT * FROM view_balances;
+ALTER VIEW client_scratch OWNER TO view_client;
+SELECT * FROM client_scratch;
+DELETE FROM client_scratch;
+SELECT * FROM view_balances;
+DROP TABLE view_balances CASCADE;
+DROP ROLE view_client;

@@ -1,0 +1,129 @@
+"""A client without privileges cannot use up a shared resource."""
+
+import resource
+import socket
+import struct
+import threading
+import time
+
+import pytest
+
+from reproductions.harness.client_cluster import ROLE_PASSWORD
+from reproductions.harness.monitors import MemoryMonitor
+from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.statements import run_statement
+
+OPEN_FILE_LIMIT = 4096
+CONNECTION_COUNT = 4300
+LOAD_SECONDS = 40
+
+
+def hold_connections(port, stop_event):
+    """Replaces the connections before the worker's handshake timeout closes them."""
+    connections = []
+    while not stop_event.is_set():
+        old_connections, connections = connections, []
+        for _ in range(CONNECTION_COUNT):
+            if old_connections:
+                old_connections.pop().close()
+            connection = socket.socket()
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.setblocking(False)
+            connection.connect_ex(("127.0.0.1", port))
+            connections.append(connection)
+        stop_event.wait(4)
+    for connection in connections:
+        connection.close()
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_idle_connections_terminate_worker(start_cluster):
+    """SEC-2, LIM-3: more idle connections to its RPC port than its limit of open files do not end a
+    worker.
+    """
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    assert (
+        hard_limit >= 5000
+    ), f"the hard limit of open files is {hard_limit}, but the test needs 5000"
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster = start_cluster(memory_mib=256, shards=4)
+    worker = cluster.nodes["worker-1"]
+    resource.prlimit(worker["pid"], resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, OPEN_FILE_LIMIT))
+    session = cluster.open_connection(options="-c statement_timeout=10s")
+    session.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, v text); SELECT create_distributed_table('t', 'id')"
+    )
+    stop_event = threading.Event()
+    thread = threading.Thread(
+        target=hold_connections, args=(worker["port"], stop_event), daemon=True
+    )
+    thread.start()
+    deadline = time.monotonic() + LOAD_SECONDS
+    for start in range(0, 60_000, 1000):
+        if time.monotonic() > deadline or cluster.list_exited_nodes():
+            break
+        run_statement(
+            session,
+            "INSERT INTO t SELECT g, repeat(md5(g::text), 300) "
+            f"FROM generate_series({start}, {start + 999}) g",
+        )
+    stop_event.set()
+    thread.join(10)
+    exited_nodes = cluster.list_exited_nodes()
+    has_fatal_record = "terminating the process" in cluster.read_log("worker-1")
+    check_promise(
+        not exited_nodes,
+        "expected no node exits; "
+        f'got exited: {exited_nodes}, "terminating the process" in its log: {has_fatal_record}',
+    )
+
+
+MAX_ROW_SIZE = 32 << 20
+FILL_TIMEOUT_SECONDS = 140
+
+
+def run_with_retries(session, text):
+    for _ in range(5):
+        result = run_statement(session, text)
+        if result != "40001":
+            break
+    return result
+
+
+def fill_role_list(session):
+    deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
+    size, index = MAX_ROW_SIZE - 2048, 0
+    while size >= 64 and time.monotonic() < deadline:
+        index += 1
+        result = run_with_retries(session, f"ALTER ROLE client SET a.b{index} = '{'a' * size}'")
+        if result != "ok" and index == 1:
+            return
+        size = 1024 if index == 1 else size // 2
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_role_settings_fill_role_list(start_cluster):
+    """SEC-4, LIM-3: an ordinary role's settings cannot prevent CREATE ROLE."""
+    cluster = start_cluster(memory_mib=1536)
+    MemoryMonitor(cluster)
+    cluster.create_role("client")
+    cluster.create_role("checkout")
+    client = cluster.open_role_connection("client")
+    checkout = cluster.open_role_connection("checkout", coordinator_index=1)
+    fill_role_list(client)
+    durations = []
+    for _ in range(5):
+        time.sleep(0.6)
+        start_time = time.monotonic()
+        run_statement(checkout, "SELECT 1")
+        durations.append(time.monotonic() - start_time)
+    result = run_with_retries(
+        cluster.open_connection(), f"CREATE ROLE support LOGIN PASSWORD '{ROLE_PASSWORD}'"
+    )
+    check_promise(
+        result == "ok",
+        f"expected the superuser's CREATE ROLE succeeds; got {result}; another role's SELECT 1"
+        f" took {sorted(durations)[2] * 1000:.0f} ms (median of 5)",
+    )

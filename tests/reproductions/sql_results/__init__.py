@@ -1,0 +1,1 @@
+"""PostgreSQL's results in one session without faults."""

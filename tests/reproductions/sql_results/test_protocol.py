@@ -1,0 +1,59 @@
+"""Portals and parameters of the extended protocol."""
+
+import asyncio
+import enum
+
+import asyncpg
+import psycopg
+from psycopg.types.enum import EnumInfo, register_enum
+
+from reproductions.harness.promises import check_equal, known_bug
+
+
+async def skip_rows(**connection_options):
+    connection = await asyncpg.connect(**connection_options)
+    try:
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT generate_series(0, 100)")
+            await cursor.forward(10)
+            return (await cursor.fetchrow())[0]
+    except asyncpg.PostgresError as error:
+        return f"{error.sqlstate}: {error}"
+    finally:
+        await connection.close()
+
+
+@known_bug
+def test_asyncpg_cursor_forward_fails(database):
+    """PRO-1, PRO-4: MOVE accepts the name of a protocol-level portal."""
+    check_equal(asyncio.run(skip_rows(**database.get_asyncpg_options())), 10)
+
+
+Priority = enum.Enum("Priority", ["low", "medium", "high"])
+CASES = [
+    ("SELECT %s < %s", [Priority.low, Priority.high], [True]),
+    ("SELECT greatest(%s, %s)::text", [Priority.medium, Priority.high], ["high"]),
+    (
+        "SELECT p::text FROM (VALUES (%s), (%s), (%s)) AS v (p) ORDER BY v.p",
+        [Priority.high, Priority.low, Priority.medium],
+        ["low", "medium", "high"],
+    ),
+    ("SELECT pg_typeof(%s)::text", [Priority.low], ["priority"]),
+    ("SELECT unnest(%s)::text", [[Priority.low]], ["low"]),
+]
+
+
+@known_bug
+def test_declared_enum_parameter_becomes_text(database):
+    """PRO-1, PRO-4, SQL-5: a parameter that Parse declares as an enum has that type."""
+    connection = database.open_connection()
+    connection.execute("CREATE TYPE priority AS ENUM ('low', 'medium', 'high')")
+    register_enum(EnumInfo.fetch(connection, "priority"), connection, Priority)
+    results = []
+    for query, parameters, _ in CASES:
+        try:
+            rows = connection.execute(query, parameters).fetchall()
+            results.append([value for (value,) in rows])
+        except psycopg.DatabaseError as error:
+            results.append(error.sqlstate)
+    check_equal(results, [expected for _, _, expected in CASES])
