@@ -49,7 +49,7 @@ struct Coordinator::Components {
   SharedMemoryPool memory_pool{options.statement_memory_size};
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
-  std::optional<IdBlockClient> id_allocator;
+  std::unique_ptr<IdBlockClient> id_allocator;
   SharedDescriptorCache shared_descriptor_cache;
   StatisticsCache statistics_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
@@ -64,7 +64,8 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
-  auto& id_allocator = components_->id_allocator.emplace(runtime.get_loop(0), *cluster_client);
+  components_->id_allocator = std::make_unique<IdBlockClient>(runtime.get_loop(0), *cluster_client);
+  IdBlockClient& id_allocator = *components_->id_allocator;
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
     RpcNode& rpc_node = rpc_server->get_node(index);
     ClusterView& view = cluster_client->get_view(index);
@@ -117,7 +118,8 @@ Task<> Coordinator::prepare_exit(ShutdownMode mode) {
 std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
                                                      const SessionStartup& startup,
                                                      SessionClient& client) {
-  return create_sql_session(components_->get_started_loop(loop_index), startup, client);
+  return create_sql_session(components_->get_started_loop(loop_index), *components_->id_allocator,
+                            startup, client);
 }
 
 Task<std::optional<ScramVerifier>> Coordinator::find_verifier(size_t loop_index, std::string user) {

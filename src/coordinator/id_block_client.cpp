@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transaction/driver/driver_context.h"
 #include "transaction/id_block.pb.h"
 
 namespace tessera {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kUsagePollInterval = 1s;
+constexpr Duration kFirstBlockPollInterval = 1ms;
 
 // A shard that has lost data reports no transaction up to this block as aborted.
 uint64_t find_lost_id_block(const ClusterMap& map) {
@@ -24,6 +26,14 @@ IdBlockClient::IdBlockClient(EventLoop& loop, ClusterClient& cluster_client)
     : loop_(loop), cluster_client_(cluster_client) {
   cluster_client.add_reporter(0, [this](LoopReport& report) { report.is_starting = !has_block_; });
   loop.spawn_task(request_blocks());
+}
+
+Task<> IdBlockClient::wait_for_first_block(EventLoop& loop, const ClusterView& view) const {
+  const TimePoint deadline = loop.get_time() + kUnavailableTimeout;
+  while (!has_block_ && loop.get_time() < deadline &&
+         has_live_majority(view.get_map(), kIdBlockShardId)) {
+    co_await loop.sleep_for(kFirstBlockPollInterval);
+  }
 }
 
 Task<> IdBlockClient::request_blocks() {

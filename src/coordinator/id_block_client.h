@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "metadata/cluster_client.h"
 #include "metadata/id_block_allocator.h"
 
@@ -16,6 +18,9 @@ class IdBlockClient final : public UniqueIdAllocator {
   [[nodiscard]] bool is_future_id(uint64_t id) const override {
     return allocator_.is_future_id(id);
   }
+  // Returns once the first block has arrived, or kIdBlockShardId has proved unavailable. `view`
+  // belongs to `loop`, which can be any loop of the process.
+  Task<> wait_for_first_block(EventLoop& loop, const ClusterView& view) const;
 
  private:
   Task<> request_blocks();
@@ -23,7 +28,7 @@ class IdBlockClient final : public UniqueIdAllocator {
   EventLoop& loop_;
   ClusterClient& cluster_client_;
   IdBlockAllocator allocator_;
-  bool has_block_ = false;
+  std::atomic<bool> has_block_ = false;
 };
 
 }  // namespace tessera

@@ -46,6 +46,7 @@ SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : 
 SessionTransaction::StatementScope::~StatementScope() {
   if (timer_id_ != 0) owner_.loop_.event_loop.cancel_timer(timer_id_);
   owner_.is_in_statement_ = false;
+  owner_.get_id_reservation().end_client_statement();
   owner_.has_lowered_isolation_level_ = false;
   if (!owner_.cancellation_) return;
   owner_.client_.set_interruption(nullptr);
@@ -86,6 +87,13 @@ void SessionTransaction::check_writable(std::string_view command) const {
   if (settings_.get_transaction_modes().is_read_only) {
     throw SqlError(SqlState::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command);
+  }
+  if (!transaction_->get_id_reservation().allows_write()) {
+    throw SqlError(
+        SqlState::kObjectNotInPrerequisiteState,
+        "cannot execute {} after tessera_next_xact_id in a transaction that already has an id",
+        command)
+        .with_hint("Use pg_current_xact_id() to get the id of the open transaction.");
   }
 }
 

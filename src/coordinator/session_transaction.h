@@ -51,9 +51,11 @@ class SessionTransaction {
   [[nodiscard]] bool is_repeatable_read() const {
     return get_isolation_level() != IsolationLevel::kReadCommitted;
   }
-  // Throws 25006, naming `command`, in a read-only transaction.
+  // Throws 25006, naming `command`, in a read-only transaction, and 55000 unless
+  // IdReservation::allows_write.
   void check_writable(std::string_view command) const;
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
+  IdReservation& get_id_reservation() { return transaction_->get_id_reservation(); }
   TransactionSpeculation& get_speculation() { return speculation_; }
 
   // Sets the innermost savepoint for later statements; 0 means none.

@@ -101,8 +101,10 @@ bool is_order_dependent_command(const CompiledStatement& compiled) {
 
 class SqlSession final : public Session {
  public:
-  SqlSession(LoopContext& loop, const SessionStartup& startup, SessionClient& client)
+  SqlSession(LoopContext& loop, const IdBlockClient& id_blocks, const SessionStartup& startup,
+             SessionClient& client)
       : context_(loop, startup, client),
+        id_blocks_(id_blocks),
         startup_(startup),
         compiler_(context_),
         block_(context_, portals_),
@@ -112,6 +114,8 @@ class SqlSession final : public Session {
   ~SqlSession() override { cancel_idle_timer(); }
 
   Task<> select_database(std::string name) override {
+    // The allocation of an id cannot wait.
+    co_await id_blocks_.wait_for_first_block(context_.loop.event_loop, context_.loop.cluster_view);
     co_await context_.catalog.select_database(std::move(name));
     co_await log_in_session(context_, std::move(startup_));
   }
@@ -146,6 +150,13 @@ class SqlSession final : public Session {
   }
 
  private:
+  // Throws 26000, after which some drivers prepare the statement again.
+  const PreparedStatementPtr& get_prepared_statement(std::string_view name);
+  // No driver repeats a transaction block, and a rollback to a savepoint keeps the reserved id.
+  void record_stale_statement(std::string_view text) {
+    if (block_.get_status() == BlockStatus::kIdle)
+      context_.transaction.get_id_reservation().record_stale_statement(text);
+  }
   // Decodes the parameters into `portal`, which has the request's statement.
   void bind_parameters(const BindRequest& request, Portal& portal);
   // Returns null if the statement cannot join a group of `kind`.
@@ -171,6 +182,7 @@ class SqlSession final : public Session {
 
   // Portals are declared after the context because their executions use its transaction.
   SessionContext context_;
+  const IdBlockClient& id_blocks_;
   // Kept until select_database.
   SessionStartup startup_;
   StatementCompiler compiler_;
@@ -243,6 +255,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
 Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
                                    std::span<const uint32_t> parameter_type_oids) {
   cancel_idle_timer();
+  context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
@@ -270,10 +283,19 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   compiler_.add_statement(name, std::move(statement));
 }
 
+const PreparedStatementPtr& SqlSession::get_prepared_statement(std::string_view name) {
+  try {
+    return compiler_.get_statement(name);
+  } catch (const SqlError&) {
+    record_stale_statement("");
+    throw;
+  }
+}
+
 void SqlSession::bind_portal(const BindRequest& request) {
   prefetch_state();
   auto portal = std::make_shared<Portal>();
-  portal->statement = compiler_.get_statement(request.statement_name);
+  portal->statement = get_prepared_statement(request.statement_name);
   const CompiledStatement& compiled = *portal->statement->compiled;
   check_bind_counts(request, compiled);
   admit_statement(compiled.syntax);
@@ -311,7 +333,7 @@ void SqlSession::bind_parameters(const BindRequest& request, Portal& portal) {
 }
 
 void SqlSession::describe_statement(std::string_view name) {
-  const CompiledStatement& compiled = *compiler_.get_statement(name)->compiled;
+  const CompiledStatement& compiled = *get_prepared_statement(name)->compiled;
   admit_statement(compiled.returns_rows ? compiled.syntax : nullptr);
   std::vector<uint32_t> type_oids;
   type_oids.reserve(compiled.parameter_types.size());
@@ -409,7 +431,9 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
     co_await run_portal(*portal, row_limit, ends_transaction);
   } catch (SqlError& error) {
     portals_.attach_to_savepoint(*portal);
-    translate_error(error, portal->statement->compiled->source->text);
+    const std::string_view text = portal->statement->compiled->source->text;
+    if (error.routine == kStaleStatementRoutine) record_stale_statement(text);
+    translate_error(error, text);
     throw;
   }
   if (block_.has_implicit_transaction()) block_.mark_several_statements();
@@ -548,9 +572,9 @@ void SqlSession::schedule_termination(Duration delay, SqlError error) {
 
 }  // namespace
 
-std::unique_ptr<Session> create_sql_session(LoopContext& loop, const SessionStartup& startup,
-                                            SessionClient& client) {
-  return std::make_unique<SqlSession>(loop, startup, client);
+std::unique_ptr<Session> create_sql_session(LoopContext& loop, const IdBlockClient& id_blocks,
+                                            const SessionStartup& startup, SessionClient& client) {
+  return std::make_unique<SqlSession>(loop, id_blocks, startup, client);
 }
 
 }  // namespace tessera

@@ -98,8 +98,7 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
     return;
   }
   SqlError error(SqlState::kFeatureNotSupported, "cached plan must not change result type");
-  // Drivers prepare the statement again when they see this routine.
-  error.routine = "RevalidateCachedQuery";
+  error.routine = kStaleStatementRoutine;
   throw error;
 }
 

@@ -13,6 +13,9 @@
 
 namespace tessera {
 
+// Drivers prepare a statement again when its error has this routine.
+inline constexpr std::string_view kStaleStatementRoutine = "RevalidateCachedQuery";
+
 // One session's reference to a compiled statement.
 struct PreparedStatement {
   std::shared_ptr<const CompiledStatement> compiled;

@@ -175,7 +175,7 @@ void TransactionBlock::fail_transaction() {
 void TransactionBlock::fail_whole_transaction() {
   const bool is_in_block = status_ != BlockStatus::kIdle;
   if (status_ != BlockStatus::kFailed) {
-    session_.transaction.get_distributed_transaction().consume_reserved_id();
+    session_.transaction.get_id_reservation().fail_transaction();
   }
   abort_transaction(is_in_block);
   if (is_in_block) reset_state(BlockStatus::kFailed);
@@ -183,7 +183,7 @@ void TransactionBlock::fail_whole_transaction() {
 
 void TransactionBlock::abort_transaction(bool keeps_modes) {
   if (std::exchange(is_recoverable_, false)) {
-    session_.transaction.get_distributed_transaction().consume_reserved_id();
+    session_.transaction.get_id_reservation().fail_transaction();
   }
   savepoints_.restore_outermost_modes();
   savepoints_.remove_all_savepoints();

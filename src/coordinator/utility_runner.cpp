@@ -254,6 +254,8 @@ Task<std::string_view> UtilityRunner::change_settings(const ast::SetStatement& s
     co_await authorize_setting(session_, statement.name);
     session_.settings.apply_statement(statement);
   }
+  // Some pools send it instead of DISCARD ALL, to keep the prepared statements.
+  if (statement.kind == kResetAll) session_.transaction.get_id_reservation().cancel_reservation();
   co_return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";
 }
 
@@ -298,6 +300,7 @@ std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& state
   session_.cursors.remove_all_cursors();
   compiler_.remove_named_statements();
   session_.settings.reset_all_settings();
+  session_.transaction.get_id_reservation().cancel_reservation();
   session_.sequence_values = {};
   return "DISCARD ALL";
 }

@@ -8,6 +8,7 @@
 #include "common/sql_error.h"
 #include "metadata/cluster_client.h"
 #include "sql/executor/shard_dispatcher.h"
+#include "transaction/id_reservation.h"
 #include "transaction/lock_revocation.h"
 #include "transaction/messages.pb.h"
 
@@ -135,12 +136,10 @@ class DistributedTransaction : public ShardDispatcher {
   [[nodiscard]] virtual std::vector<TransactionId> list_transaction_ids() const = 0;
   // Returns the id of the current transaction, assigning one if necessary.
   virtual Task<TransactionId> acquire_transaction_id() = 0;
-  // Returns the id of the session's next transaction that takes a lock or fails. Transactions that
-  // only read are skipped, because drivers run them unasked.
+  // Returns the id of the first transaction that takes its first lock, or fails, after the current
+  // statement. Transactions that only read are skipped, because drivers run them unasked.
   virtual TransactionId reserve_next_transaction_id(std::optional<ShardId> home_shard) = 0;
-  // Call it before aborting a transaction because of an error. The reserved id then belongs to
-  // that transaction, and no later one can commit under it.
-  virtual void consume_reserved_id() = 0;
+  virtual IdReservation& get_id_reservation() = 0;
   // Keeps the current transaction, which the client has not asked for, from taking the reserved id.
   virtual void mark_internal() = 0;
   // Asks the home shard of `id`. With `force_abort`, the result is never kInProgress.

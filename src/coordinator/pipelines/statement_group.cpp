@@ -153,7 +153,8 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
   if (portal.has_started || !portal.enum_parameters.empty() || !compiled.plan ||
       !compiled.syntax->is_plannable() ||
       session.transaction.get_isolation_level() == IsolationLevel::kSerializable ||
-      session.transaction.get_speculation().has_candidates()) {
+      session.transaction.get_speculation().has_candidates() ||
+      !session.transaction.get_id_reservation().allows_write()) {
     return std::nullopt;
   }
   const std::optional<GroupKind> kind = find_plan_kind(*compiled.plan);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/task_group.h"
+#include "transaction/driver/abort_notice.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/id_assignment.h"
 #include "transaction/driver/probe_forwarding.h"
@@ -280,16 +281,15 @@ class SessionTransaction final : public DistributedTransaction {
 
   TransactionId reserve_next_transaction_id(std::optional<ShardId> home_shard) override {
     // An id that has been disclosed stays valid, whatever home shard a later call asks for.
-    if (next_id_ == 0) next_id_ = allocate_id(home_shard.value_or(choose_random_shard()));
-    is_next_id_usable_ = false;
-    return next_id_;
+    TransactionId id = id_reservation_.get_pending_id();
+    if (id == 0) id = allocate_id(home_shard.value_or(choose_random_shard()));
+    id_reservation_.reserve_id(id, has_transaction_id());
+    return id;
   }
 
-  void consume_reserved_id() override {
-    if (is_next_id_usable_) next_id_ = 0;
-  }
+  IdReservation& get_id_reservation() override { return id_reservation_; }
 
-  void mark_internal() override { is_next_id_usable_ = false; }
+  void mark_internal() override { id_reservation_.mark_internal(); }
 
   Task<TransactionStatus> resolve_transaction(TransactionId id, bool force_abort) override {
     if (get_home_shard(id) >= get_shard_count() || get_id_block(id) == 0) {
@@ -307,8 +307,10 @@ class SessionTransaction final : public DistributedTransaction {
       case proto::TransactionStatus::COMMITTED:
         co_return TransactionStatus::kCommitted;
       case proto::TransactionStatus::ABORTED:
+        broadcast_abort_notice(session_.context, id);
         co_return TransactionStatus::kAborted;
       case proto::TransactionStatus::EXPIRED:
+        broadcast_abort_notice(session_.context, id);
         co_return TransactionStatus::kUnknown;
       default:
         throw SqlError(SqlState::kSerializationFailure,
@@ -353,9 +355,9 @@ class SessionTransaction final : public DistributedTransaction {
 
   void assign_id(ShardId home_shard) {
     TransactionRecord& transaction = session_.transaction;
-    transaction.is_id_disclosed = next_id_ != 0 && is_next_id_usable_;
-    transaction.id =
-        transaction.is_id_disclosed ? std::exchange(next_id_, 0) : allocate_id(home_shard);
+    const TransactionId reserved_id = id_reservation_.take_id();
+    transaction.is_id_disclosed = reserved_id != 0;
+    transaction.id = reserved_id != 0 ? reserved_id : allocate_id(home_shard);
     transaction.start_time = session_.context.loop.get_wall_time();
     session_index_.emplace(transaction.id, &session_);
   }
@@ -445,7 +447,7 @@ class SessionTransaction final : public DistributedTransaction {
     transaction = {};
     session_.command_id = 0;
     ++session_.transaction_number;
-    is_next_id_usable_ = true;
+    id_reservation_.end_transaction();
   }
 
   DriverSession session_;
@@ -454,9 +456,7 @@ class SessionTransaction final : public DistributedTransaction {
   // Introduces the transaction to a home shard that its statements have not used.
   std::unique_ptr<RequestStream> home_request_;
   std::unique_ptr<RequestStream> rollback_request_;
-  // The reserved id, which the transaction that reserved it does not use.
-  TransactionId next_id_ = 0;
-  bool is_next_id_usable_ = false;
+  IdReservation id_reservation_;
 };
 
 Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& activity) {
@@ -480,11 +480,10 @@ class LoopTransactionDriver final : public TransactionDriver {
           const auto target = session_index_.find(probe.target_transaction_id());
           if (target != session_index_.end()) forward_deadlock_probe(*target->second, probe);
         });
-    rpc_node.register_handler<proto::AbortNotice>(
-        [this](const proto::AbortNotice& notice, RpcCaller /*caller*/) {
-          const auto target = session_index_.find(notice.transaction_id());
-          if (target != session_index_.end()) send_abort(*target->second);
-        });
+    register_abort_notice_handler(context_, [this](TransactionId id) {
+      const auto target = session_index_.find(id);
+      if (target != session_index_.end()) send_abort(*target->second);
+    });
   }
 
   std::unique_ptr<DistributedTransaction> create_transaction() override {

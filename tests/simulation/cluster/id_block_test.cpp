@@ -1,9 +1,11 @@
-// The uniqueness of transaction ids under random faults.
+// The availability of transaction ids, and their uniqueness under random faults.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
+#include "simulation/session/recording_client.h"
 
 namespace tessera {
 namespace {
@@ -55,6 +57,16 @@ TEST(IdBlocks, IncreaseWithEachCoordinatorRestartUnderRandomFaults) {
       cluster.heal_cluster();
     }
   }
+}
+
+TEST(IdBlocks, FirstWriteOnARestartedCoordinatorSucceeds) {
+  ScenarioCluster cluster;
+  for (auto& worker : cluster.workers) worker.process.set_delays({.log = 200ms});
+  cluster.coordinators[0].process.restart_process();
+  RecordingClient client(cluster.simulator, cluster.coordinators[0]);
+  client.select_database("tessera");
+  EXPECT_THAT(client.run_query(make_deposit(cluster.accounts[0])),
+              testing::StartsWith("C(UPDATE 1)"));
 }
 
 }  // namespace

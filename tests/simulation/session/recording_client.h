@@ -18,6 +18,9 @@ class RecordingClient final : private SessionClient {
  public:
   RecordingClient(Simulator& simulator, SimulatedCluster::CoordinatorNode& node);
 
+  void select_database(const std::string& name) {
+    simulator_.run_task(loop_, session_->select_database(name));
+  }
   // These three return the transcript since the last of them.
   std::string run_query(const std::string& text);
   std::string send_sync();
