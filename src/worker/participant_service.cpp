@@ -36,6 +36,13 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
       [this](proto::FinishRequest request, RpcCaller caller) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request), caller));
       });
+  rpc_node.register_handler<proto::DisconnectRequest>(
+      [this](const proto::DisconnectRequest& request, RpcCaller /*caller*/) {
+        for (const ShardId shard_id : request.shard_ids()) {
+          if (const auto transaction = find_transaction(request.transaction_id(), shard_id))
+            get_primary(shard_id)->disconnect_transaction(*transaction);
+        }
+      });
   rpc_node.register_handler<proto::ActivityRequest>(
       [this](const proto::ActivityRequest& /*request*/, RpcCaller caller) {
         rpc_node_.send_response(caller, list_activity());

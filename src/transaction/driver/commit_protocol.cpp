@@ -83,6 +83,13 @@ void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includ
   }
 }
 
+// The connection outlives the transaction, so a shard that has not voted would otherwise keep its
+// locks and report it as in progress without end. If the message is lost, so is the connection.
+void send_disconnect(const TransactionRecord& transaction) {
+  auto requests = group_participants<proto::DisconnectRequest>(transaction, /*includes_home=*/true);
+  for (const auto& [peer, request] : requests.get_groups()) peer->send_message(request);
+}
+
 bool can_commit_in_parallel(const TransactionRecord& transaction) {
   return transaction.allows_parallel_commit && transaction.participants.size() > 1 &&
          transaction.participants.size() <= kMaxParallelShardCount &&
@@ -186,8 +193,10 @@ Task<Timestamp> resolve_commit(DriverSession& session) {
       co_await fetch_transaction_status(session.context, id, /*force_abort=*/true);
   if (transaction_status.code() == proto::TransactionStatus::COMMITTED)
     co_return transaction_status.commit_timestamp();
-  if (transaction_status.code() != proto::TransactionStatus::ABORTED)
+  if (transaction_status.code() != proto::TransactionStatus::ABORTED) {
+    send_disconnect(session.transaction);
     throw make_unknown_outcome_error(id);
+  }
   send_abort(session);
   throw SqlError(SqlState::kSerializationFailure,
                  "could not commit: a shard of transaction {} lost its primary or its connection",

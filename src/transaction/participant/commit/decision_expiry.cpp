@@ -47,17 +47,13 @@ Task<> DecisionExpiry::run_rounds() {
 }
 
 Task<> DecisionExpiry::serve_request(proto::PrepareWatermarkRequest request, RpcCaller caller) {
-  // The wall clock, because the hybrid clock follows the fastest clock of the cluster.
-  const Timestamp cutoff =
-      std::min<Timestamp>(request.cluster_prepare_watermark(),
-                          rpc_node_.get_loop().get_wall_time() - retention_.count());
   try {
     proto::PrepareWatermarkResponse response;
     response.set_prepare_watermark(kMaxTimestamp);
     for (const ShardId shard_id : request.shard_ids()) {
       const auto primary = shards_.find_primary(shard_id);
       if (!primary) throw make_unavailable_error(shard_id);
-      co_await primary->expire_decisions(cutoff);
+      co_await primary->expire_decisions(retention_, request.cluster_prepare_watermark());
       const Timestamp prepare_watermark = co_await primary->find_prepare_watermark();
       response.set_prepare_watermark(std::min(response.prepare_watermark(), prepare_watermark));
     }

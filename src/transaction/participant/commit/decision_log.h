@@ -24,12 +24,15 @@ class DecisionLog {
   DecisionLog(MvccStore& store, ShardId shard_id) : store_(store), shard_id_(shard_id) {}
 
   void record_commit(Decision decision);
-  void record_commit_barrier(TransactionId id) { barrier_ids_.insert(id); }
-  // True if no commit of `id` can be recorded any more. It can have been recorded before.
-  [[nodiscard]] bool has_commit_barrier(TransactionId id) const {
-    return barrier_ids_.contains(id) || is_expired(id);
+  void record_commit_barrier(TransactionId id) {
+    if (!is_expired(id)) barrier_ids_.insert(id);
   }
-  // True if a commit of `id` can have been deleted.
+  // If true, every commit or vote for `id` has been applied. False once `id` has expired.
+  [[nodiscard]] bool has_commit_barrier(TransactionId id) const {
+    return barrier_ids_.contains(id);
+  }
+  // True if a commit or a commit barrier of `id` can have been deleted. The primary then appends no
+  // commit or vote for `id`, but one can follow the EXPIRE entry in the log already.
   [[nodiscard]] bool is_expired(TransactionId id) const;
   void record_data_loss(uint64_t id_block) { lost_id_block_ = std::max(lost_id_block_, id_block); }
   // True if a commit of `id` can have been lost with abandoned replicas.

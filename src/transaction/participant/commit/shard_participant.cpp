@@ -80,7 +80,8 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
       state_(state),
       replica_(replica),
       shard_id_(state.get_shard_id()),
-      epoch_(epoch) {
+      epoch_(epoch),
+      retention_clock_(environment.loop.get_time(), state.get_max_timestamp()) {
   if (shard_id_ >= environment.undecided_counts.size())
     environment.undecided_counts.resize(shard_id_ + 1);
   environment.undecided_counts[shard_id_] = 0;
@@ -284,6 +285,11 @@ void ShardParticipant::check_lock_tokens(absl::Span<const LockToken> tokens,
 
 void ShardParticipant::check_commit_barrier(ShardTransaction& transaction) {
   const TransactionId id = transaction.id;
+  if (state_.get_decisions().is_expired(id)) {
+    abort_transaction(transaction);
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not commit: transaction {} is older than the retention period", id);
+  }
   if (pending_barrier_ids_.contains(id) || state_.get_decisions().has_commit_barrier(id)) {
     abort_transaction(transaction);
     throw SqlError(SqlState::kSerializationFailure,

@@ -10,6 +10,7 @@
 #include "transaction/messages.pb.h"
 #include "transaction/participant/bulk/change_tracker.h"
 #include "transaction/participant/bulk/relation_loader.h"
+#include "transaction/participant/commit/retention_clock.h"
 #include "transaction/participant/commit/shard_state.h"
 #include "transaction/participant/locks/lock_table.h"
 #include "transaction/participant/shard_load.h"
@@ -148,8 +149,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<proto::TransactionStatus> resolve_transaction(TransactionId id, bool force_abort);
   // Returns a timestamp below which no transaction is or will be prepared on this shard.
   Task<Timestamp> find_prepare_watermark();
-  // Deletes decisions below `cutoff`, which must not exceed any shard's prepare watermark.
-  Task<> expire_decisions(Timestamp cutoff);
+  // Deletes the decisions that are older than `retention` and below `cluster_prepare_watermark`,
+  // which must not exceed any shard's prepare watermark.
+  Task<> expire_decisions(Duration retention, Timestamp cluster_prepare_watermark);
   // Returns an id block above `max_known_block` and above every block in this shard's log, once it
   // is durable there. Throws 40001 if the primary stops first.
   Task<uint64_t> allocate_id_block(uint64_t max_known_block);
@@ -191,6 +193,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Replica& replica_;
   ShardId shard_id_;
   Epoch epoch_;
+  RetentionClock retention_clock_;
   bool is_stopped_ = false;
   bool is_draining_ = false;
   WaitQueue drain_started_;

@@ -22,14 +22,15 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
                                                                      bool force_abort) {
   const auto self = shared_from_this();
   // The second pass runs once the commit barrier is applied, and with it any earlier COMMIT or
-  // vote.
+  // vote. An expired id needs one too: its EXPIRE entry can precede such an entry.
+  bool has_applied_barrier = false;
   while (!is_stopped_) {
     if (const auto* vote = state_.find_vote(id)) {
       if (!vote->predecessor_ids.empty()) break;
       co_return make_status(proto::TransactionStatus::VOTED,
                             compute_commit_timestamp(vote->vote_timestamp));
     }
-    const bool had_barrier = state_.get_decisions().has_commit_barrier(id);
+    const bool had_barrier = has_applied_barrier || state_.get_decisions().has_commit_barrier(id);
     const auto is_in_progress = [&] {
       const ShardTransactionPointer transaction = locks_.find_transaction(id);
       if (force_abort || had_barrier || !transaction) return false;
@@ -58,7 +59,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
                                 : proto::TransactionStatus::ABORTED);
     }
     pending_barrier_ids_.insert(id);
-    co_await wait_until_applied(append_entry(proto::ShardEntry::COMMIT_BARRIER, id, 0));
+    has_applied_barrier =
+        co_await wait_until_applied(append_entry(proto::ShardEntry::COMMIT_BARRIER, id, 0));
     pending_barrier_ids_.erase(id);
   }
   co_return make_status(proto::TransactionStatus::UNAVAILABLE);
@@ -80,8 +82,13 @@ Task<Timestamp> ShardParticipant::find_prepare_watermark() {
   co_return watermark;
 }
 
-Task<> ShardParticipant::expire_decisions(Timestamp cutoff) {
+Task<> ShardParticipant::expire_decisions(Duration retention, Timestamp cluster_prepare_watermark) {
   const auto self = shared_from_this();
+  retention_clock_.add_sample(environment_.loop.get_time(), environment_.clock.generate_timestamp(),
+                              retention);
+  const Timestamp cutoff =
+      std::min(cluster_prepare_watermark,
+               retention_clock_.compute_cutoff(environment_.loop.get_wall_time(), retention));
   const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
   if (batch_ids.empty() || is_stopped_) co_return;
   proto::ShardEntry entry;
