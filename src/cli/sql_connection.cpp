@@ -1,5 +1,6 @@
 #include "cli/sql_connection.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
 namespace tessera {
@@ -29,6 +30,23 @@ SqlConnection::Rows SqlConnection::run_query(const std::string& sql) {
   return rows;
 }
 
+void SqlConnection::run_single_statement(const std::string& sql) {
+  bench::StatementError warning;
+  const auto receive_notice = [](void* output, const PGresult* notice) {
+    constexpr std::string_view kPrivilegeNotGrantedState = "01007";
+    bench::StatementError error = bench::get_statement_error(nullptr, notice);
+    if (error.sqlstate == kPrivilegeNotGrantedState)
+      *static_cast<bench::StatementError*>(output) = std::move(error);
+  };
+  PGconn* connection = connection_.get();
+  const PQnoticeReceiver old_receiver = PQsetNoticeReceiver(connection, receive_notice, &warning);
+  const absl::Cleanup reset_receiver = [&] {
+    PQsetNoticeReceiver(connection, old_receiver, nullptr);
+  };
+  check_result(PQexecParams(connection, sql.c_str(), 0, nullptr, nullptr, nullptr, nullptr, 0));
+  if (!warning.sqlstate.empty()) throw QueryError(warning, nullptr);
+}
+
 void SqlConnection::read_rows(const std::string& command,
                               absl::FunctionRef<void(std::string_view)> consume_row) {
   run_query(command);
@@ -44,7 +62,11 @@ void SqlConnection::read_rows(const std::string& command,
 void SqlConnection::write_table(const std::string& table, std::string_view rows) {
   run_query("COPY " + table + " FROM STDIN");
   // The result reports a failure of these calls.
-  PQputCopyData(connection_.get(), rows.data(), static_cast<int>(rows.size()));
+  constexpr size_t kMaxMessageSize = size_t{4} << 20;
+  for (size_t offset = 0; offset < rows.size(); offset += kMaxMessageSize) {
+    const std::string_view data = rows.substr(offset, kMaxMessageSize);
+    PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size()));
+  }
   PQputCopyEnd(connection_.get(), nullptr);
   finish_copy();
 }

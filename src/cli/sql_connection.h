@@ -20,8 +20,10 @@ struct QueryError : std::runtime_error {
   QueryError(const bench::StatementError& error, const char* error_detail)
       : std::runtime_error(error_detail == nullptr ? error.message
                                                    : error.message + "; " + error_detail),
-        kind(error.get_kind()) {}
+        kind(error.get_kind()),
+        sqlstate(error.sqlstate) {}
   bench::ErrorKind kind;
+  std::string sqlstate;
 };
 
 // Returns a connection string for `database`. The PG* variables supply everything else, and also
@@ -39,6 +41,8 @@ class SqlConnection {
   // Returns the rows of the last statement in `sql`.
   Rows run_query(const std::string& sql);
   std::string fetch_value(const std::string& sql) { return run_query(sql).at(0).at(0); }
+  // The server refuses `sql` unless it is one statement. A GRANT without full effect throws too.
+  void run_single_statement(const std::string& sql);
   // `command` is a COPY TO STDOUT. Rows are lines in COPY's text format.
   void read_rows(const std::string& command, absl::FunctionRef<void(std::string_view)> consume_row);
   // `table` is a table name with an optional column list.

@@ -7,6 +7,7 @@
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
+#include "coordinator/system_catalogs/dump_consistency.h"
 
 namespace tessera {
 namespace {
@@ -37,6 +38,14 @@ class ResultWriter {
                      "the cursor's result columns have changed since DECLARE");
     }
     if (cursor_ != nullptr) cursor_->set_columns(compiled_.plan->result_columns);
+  }
+
+  // Requires SessionSystemCatalog::is_dump_transaction.
+  Task<> use_dumped_columns() {
+    if (!copy_options_ && cursor_ == nullptr) co_return;
+    dumped_columns_ = co_await resolve_dumped_columns(session_, compiled_);
+    columns_ = dumped_columns_;
+    if (cursor_ != nullptr) cursor_->set_columns(dumped_columns_);
   }
 
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
@@ -113,6 +122,7 @@ class ResultWriter {
   SessionContext& session_;
   const CompiledStatement& compiled_;
   std::span<const ResultColumn> columns_;
+  std::vector<ResultColumn> dumped_columns_;
   std::span<const WireFormat> formats_;
   Cursor* cursor_;
   const bool discards_rows_;
@@ -244,6 +254,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
+    if (starts_plan && session.system_catalog.is_dump_transaction())
+      co_await writer.use_dumped_columns();
     const bool is_locked_write = starts_plan && portal.statistics == nullptr &&
                                  plan->speculation.role != SpeculationRole::kOrderDependent;
     if (!is_locked_write && speculation.has_candidates())

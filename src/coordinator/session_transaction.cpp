@@ -164,18 +164,33 @@ Task<std::optional<Row>> SessionTransaction::run_plan_separately(
   co_return rows.empty() ? std::nullopt : std::optional(std::move(rows.front()));
 }
 
-Task<std::vector<Row>> SessionTransaction::read_rows_separately(
+Task<std::vector<Row>> SessionTransaction::read_rows_at_snapshot(
     std::shared_ptr<const StatementPlan> plan, Row parameters) {
+  co_await transaction_->acquire_snapshot({}, {});
+  // SERIALIZABLE does not validate the reads of a separate transaction.
+  if (const Timestamp snapshot = transaction_->get_shareable_snapshot(); snapshot != 0)
+    co_return co_await read_rows_separately(std::move(plan), std::move(parameters), snapshot);
+  // Only this transaction knows the shards that its snapshot does not cover.
+  const auto execution = start_execution(std::move(plan), std::move(parameters), *transaction_,
+                                         /*allows_whole_statement=*/false);
+  co_return co_await read_all_rows(*execution);
+}
+
+Task<std::vector<Row>> SessionTransaction::read_rows_separately(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, Timestamp snapshot) {
   throw_if_canceled();
   separate_transaction_ = loop_.transaction_driver->create_transaction();
   const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
   // No deadlock probe knows that the session's transaction waits for this one.
   constexpr Duration kMaxLockWait = 30s;
   const Duration lock_timeout = settings_.get_values().lock_timeout;
-  separate_transaction_->begin_statement({.is_last_statement = true,
-                                          .lock_timeout = lock_timeout > Duration::zero()
-                                                              ? std::min(lock_timeout, kMaxLockWait)
-                                                              : kMaxLockWait});
+  if (snapshot != 0) separate_transaction_->adopt_snapshot(snapshot);
+  separate_transaction_->begin_statement(
+      {.isolation_level =
+           snapshot != 0 ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
+       .is_last_statement = true,
+       .lock_timeout =
+           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait});
   std::vector<Row> rows;
   try {
     auto execution = start_statement(std::move(plan), std::move(parameters),

@@ -82,9 +82,13 @@ class SessionTransaction {
   // Like run_plan, but in a separate transaction that sees all committed data.
   Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);
-  // The same, but returns all rows.
+  // The same, but returns all rows. It reads at `snapshot` unless that is 0.
   Task<std::vector<Row>> read_rows_separately(std::shared_ptr<const StatementPlan> plan,
-                                              Row parameters);
+                                              Row parameters, Timestamp snapshot = 0);
+  // Runs the query `plan` within the current statement, at the snapshot of its REPEATABLE READ or
+  // SERIALIZABLE transaction. The transaction must not have written the plan's tables.
+  Task<std::vector<Row>> read_rows_at_snapshot(std::shared_ptr<const StatementPlan> plan,
+                                               Row parameters);
 
   // Both end the transaction, also when they throw. Its executions must have been destroyed.
   Task<> commit_transaction();

@@ -46,6 +46,7 @@ Task<> import_snapshot(SessionContext& session, std::string id) {
   session.transaction.begin_statement();
   session.transaction.get_distributed_transaction().adopt_snapshot(snapshot);
   session.access_share_locks.allow_overtaking();
+  session.system_catalog.record_snapshot_import();
 }
 
 }  // namespace tessera

@@ -62,16 +62,16 @@ SWAP_TABLES = "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE
 
 
 @contextmanager
-def suspend_backup(cluster, tmp_path, program):
-    """Runs a backup, which a wrapper suspends when `program` reaches the default database."""
+def suspend_backup(cluster, tmp_path, stage):
+    """Runs a backup, which a wrapper suspends "before" or "after" the last database's pg_dump."""
     environment = cluster.get_environment()
     run_script("CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;", environment)
-    (tmp_path / program).write_text(
-        f'#!/bin/sh\ncase "$*" in *postgres*) exec {shutil.which(program)} "$@"; esac\n'
-        f"touch {tmp_path}/suspended\n"
-        f"while [ ! -e {tmp_path}/resumed ]; do sleep 0.05; done\n"
-        f'exec {shutil.which(program)} "$@"\n')
-    (tmp_path / program).chmod(0o700)
+    dump = f'{shutil.which("pg_dump")} "$@"'
+    pause = f"touch {tmp_path}/suspended; until [ -e {tmp_path}/resumed ]; do sleep 0.05; done"
+    (tmp_path / "pg_dump").write_text(
+        f'#!/bin/sh -e\ncase "$*" in *postgres*) exec {dump}; esac\n'
+        + (f"{pause}; {dump}" if stage == "before" else f"{dump}; {pause}"))
+    (tmp_path / "pg_dump").chmod(0o700)
     environment["PATH"] = f"{tmp_path}:{environment['PATH']}"
     with ThreadPoolExecutor() as executor:
         backup = executor.submit(run_tessera, "backup", tmp_path / "backup", env=environment)
@@ -89,10 +89,10 @@ def restore_tables(create_cluster, tmp_path):
         return connection.execute("SELECT a.id, b.id FROM a, b").fetchall()
 
 
-@pytest.mark.parametrize("program", ["pg_dump", "pg_dumpall"])
-def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, program):
+@pytest.mark.parametrize("stage", ["before", "after"])
+def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, stage):
     with cluster.open_connection() as migration, cluster.open_connection() as monitor:
-        with suspend_backup(cluster, tmp_path, program) as (executor, backup):
+        with suspend_backup(cluster, tmp_path, stage) as (executor, backup):
             swap = executor.submit(migration.execute, SWAP_TABLES)
             wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
         swap.result()
@@ -103,23 +103,63 @@ def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, program):
 def test_migration_holds_a_sequence_and_waits_for_a_backup(cluster, create_cluster, tmp_path):
     with cluster.open_connection() as migration, cluster.open_connection() as monitor:
         migration.execute("CREATE SEQUENCE numbers; SET lock_timeout = '20s'")
-        with suspend_backup(cluster, tmp_path, "pg_dump") as (executor, backup):
+        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
             change = executor.submit(
                 migration.execute, f"ALTER SEQUENCE numbers RESTART 5; {SWAP_TABLES}")
             wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
         change.result()
-    assert "deadlock detected" in backup.result().stderr
-    assert restore_tables(create_cluster, tmp_path) == [(2, 1)]
+    assert "Starting again" not in backup.result().stderr
+    assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
 
 
 def test_backup_starts_again_after_losing_its_locks(cluster, create_cluster, tmp_path):
-    with suspend_backup(cluster, tmp_path, "pg_dumpall") as (_, backup):
+    with suspend_backup(cluster, tmp_path, "after") as (_, backup):
         with cluster.open_connection() as migration:
             migration.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
                               " WHERE query LIKE 'SAVEPOINT%'")
             migration.execute(SWAP_TABLES)
     assert "changed during the backup" in backup.result().stderr
     assert restore_tables(create_cluster, tmp_path) == [(2, 1)]
+
+
+def test_backup_ignores_changes_that_do_not_wait_for_it(cluster, create_cluster, tmp_path):
+    query = """SELECT enum_range(NULL::state)::text, history::text, numbers.last_value,
+        (SELECT last_value FROM dropped), has_table_privilege('clerk', 'orders', 'SELECT'),
+        (SELECT count(*) FROM pg_index) FROM orders, numbers"""
+    with cluster.open_connection() as connection:
+        connection.execute("""
+            CREATE TYPE state AS ENUM ('open', 'paid'); CREATE ROLE clerk;
+            CREATE SEQUENCE numbers START 70; CREATE SEQUENCE dropped START 9;
+            CREATE TABLE orders AS SELECT nextval('numbers'), '{open,paid}'::state[] history
+            FROM generate_series(1, 2);
+            GRANT SELECT ON orders TO clerk""")
+        expected_rows = connection.execute(query).fetchall()
+        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
+            result = run_tessera("backup", tmp_path / "backup", env=cluster.get_environment(),
+                                 check=False)
+            assert "in use by another backup" in result.stderr
+            connection.execute("""
+                DELETE FROM orders WHERE nextval = 70; CREATE UNIQUE INDEX ON orders (history);
+                SELECT setval('numbers', 1); DROP SEQUENCE dropped;
+                ALTER ROLE clerk RENAME TO former_clerk""")
+            rename = executor.submit(
+                connection.execute, "ALTER TYPE state RENAME VALUE 'paid' TO 'settled';"
+                                    "ALTER TYPE state RENAME VALUE 'open' TO 'paid'")
+            with cluster.open_connection() as monitor:
+                wait_until(lambda: rename.done()
+                           or monitor.execute("TABLE tessera_lock_waits").fetchall())
+        rename.result()
+    assert "Starting again" not in backup.result().stderr
+    target = create_cluster()
+    run_tessera("restore", tmp_path / "backup", env=target.get_environment())
+    with target.open_connection() as connection:
+        assert connection.execute(query).fetchall() == expected_rows
+
+
+def test_backup_directory_is_private(shared_cluster, tmp_path):
+    tmp_path.chmod(0o755)
+    run_tessera("backup", tmp_path, env=shared_cluster.get_environment())
+    assert tmp_path.stat().st_mode & 0o777 == 0o700
 
 
 def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):

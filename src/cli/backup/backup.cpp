@@ -1,16 +1,18 @@
 #include "cli/backup/backup.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <re2/re2.h>
+#include <sys/file.h>
 
 #include <deque>
+#include <map>
 #include <set>
 #include <thread>
 
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/client_program.h"
+#include "cli/backup/definition_dump.h"
 #include "cli/backup/row_file_writer.h"
 #include "cli/local_files.h"
 #include "cli/parallel_jobs.h"
@@ -26,6 +28,7 @@ constexpr size_t kMaxPartCount = 32;
 // The number of times that a backup can start, if its snapshot is lost or no longer fits the
 // tables.
 constexpr int kMaxStartCount = 10;
+constexpr const char* kBeginCommand = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 struct TableChangeError : std::runtime_error {
   explicit TableChangeError(std::string_view table)
@@ -66,64 +69,15 @@ class TableLocks {
         // The table has been dropped or renamed, which the caller's next listing shows.
         if (error.kind != bench::ErrorKind::kUnexpected) throw;
         connection_.run_query("ROLLBACK TO s; RELEASE s");
+        locked_identities_.erase(table[0]);
       }
     }
-  }
-
-  // Returns last_value and is_called. The read locks the sequence. In another session, its wait for
-  // DDL that waits for these locks would be a deadlock that the server cannot detect.
-  std::vector<std::string> fetch_sequence_state(const std::string& name) {
-    return connection_.run_query("SELECT last_value, is_called FROM " + name).at(0);
   }
 
  private:
   SqlConnection connection_;
   std::set<std::string> locked_identities_;
 };
-
-// Sequences are not transactional, so their values are at least those that the snapshot has used.
-std::string dump_sequence_values(SqlConnection& connection, TableLocks& locks) {
-  std::string script;
-  for (const auto& row :
-       connection.run_query(fmt::format("SELECT oid::regclass, quote_literal(oid::regclass::text) "
-                                        "FROM pg_class WHERE relkind = 'S' AND {}",
-                                        kUserRelationCondition))) {
-    const auto state = locks.fetch_sequence_state(row[0]);
-    script +=
-        fmt::format("SELECT pg_catalog.setval({}, '{}', '{}');\n", row[1], state[0], state[1]);
-  }
-  return script;
-}
-
-// Indexes are created before the rows, because a build would have to fit in one transaction.
-// Foreign keys and NOT VALID checks follow the rows.
-void save_schema(SqlConnection& connection, TableLocks& locks, const std::string& snapshot_id,
-                 BackupDirectory& directory, DatabaseBackup& database) {
-  const TemporaryDirectory temporary_directory("tessera-backup-");
-  const std::string archive_path = temporary_directory.get_path() + "/schema";
-  run_client_program({"pg_dump", "--no-password", "--schema-only", "--create", "--format=custom",
-                      "--file=" + archive_path, "--snapshot=" + snapshot_id,
-                      make_connection_string(database.name)});
-  static const RE2 kIndexEntry(R"(\d+; \d+ \d+ (CONSTRAINT|INDEX) .*)");
-  std::string index_entries;
-  std::string other_entries;
-  for (const auto entry :
-       absl::StrSplit(run_client_program({"pg_restore", "--list", archive_path}), '\n')) {
-    const std::string line(entry);
-    (RE2::FullMatch(line, kIndexEntry) ? index_entries : other_entries) += line + '\n';
-  }
-  const auto print_entries = [&](const std::string& entries) {
-    return run_client_program(
-        {"pg_restore", "--file=-", "--section=post-data", "--use-list=/dev/stdin", archive_path},
-        entries);
-  };
-  database.definitions =
-      directory.add_file(run_client_program({"pg_restore", "--file=-", "--section=pre-data",
-                                             "--create", archive_path}) +
-                         print_entries(index_entries));
-  database.completion =
-      directory.add_file(print_entries(other_entries) + dump_sequence_values(connection, locks));
-}
 
 // Returns the files of the same part in the base backup.
 std::span<const BackupFile> find_base_files(const Manifest& base, const std::string& database_name,
@@ -137,26 +91,30 @@ std::span<const BackupFile> find_base_files(const Manifest& base, const std::str
   return base_table->parts[part_index];
 }
 
-// An open transaction that holds a database's snapshot. The tables are locked before that is taken,
-// so that no DDL which the locks have waited for is newer.
+// One database at the snapshot that another transaction has exported.
 class DatabaseSnapshot {
  public:
-  // Saves the schema.
-  DatabaseSnapshot(const std::string& name, BackupDirectory& directory)
-      : directory_(directory),
-        database_{.name = name},
-        locks_(name),
-        connection_(name),
-        snapshot_id_(connection_.fetch_value(
-            fmt::format("{}; SELECT pg_export_snapshot()", kBeginCommand))) {
-    const SqlConnection::Rows tables = list_tables(connection_);
-    locks_.lock_tables(tables);
+  // Locks the tables, and throws TableChangeError if one has changed since the snapshot.
+  DatabaseSnapshot(const std::string& name, std::string snapshot_id, TableLocks& locks,
+                   BackupDirectory& directory)
+      : directory_(directory), database_{.name = name}, snapshot_id_(std::move(snapshot_id)) {
+    SqlConnection::Rows tables;
+    read_with_retries([&](SqlConnection& reader) { tables = list_tables(reader); });
+    locks.lock_tables(tables);
     for (const auto& table : tables) {
       table_identities_.push_back(table[0]);
       database_.tables.push_back({.copy_target = table[1]});
       table_names_.push_back(table[2]);
     }
-    save_schema(connection_, locks_, snapshot_id_, directory, database_);
+    check_table_identities();
+  }
+
+  void save_schema() {
+    std::string script;
+    read_with_retries([&](SqlConnection& reader) { script = dump_database(reader, snapshot_id_); });
+    database_.definitions = directory_.add_file(script);
+    read_with_retries([&](SqlConnection& reader) { script = dump_sequence_values(reader); });
+    database_.completion = directory_.add_file(script);
   }
 
   DatabaseBackup save_tables(const Manifest& base, size_t thread_count, ProgressMeter& progress) {
@@ -227,10 +185,11 @@ class DatabaseSnapshot {
             fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
         return read_data(reader);
       } catch (const QueryError& error) {
-        if (error.kind == bench::ErrorKind::kUnexpected) check_table_identities();
-        // A rewritten table gives 40001 in every attempt.
+        // A rewritten or altered table gives 40001 in every attempt.
+        const bool is_outdated = absl::StrContains(error.what(), "after the snapshot");
+        if (error.kind == bench::ErrorKind::kUnexpected || is_outdated) check_table_identities();
         if (error.kind != bench::ErrorKind::kRetryable || attempt_count == kMaxAttemptCount ||
-            absl::StrContains(error.what(), "rewritten after the snapshot")) {
+            is_outdated) {
           throw;
         }
       }
@@ -251,26 +210,87 @@ class DatabaseSnapshot {
     }
   }
 
-  static constexpr const char* kBeginCommand = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-
   BackupDirectory& directory_;
   DatabaseBackup database_;
-  TableLocks locks_;
-  SqlConnection connection_;
   std::string snapshot_id_;
   // Both are parallel to DatabaseBackup::tables.
   std::vector<std::string> table_identities_;
   std::vector<std::string> table_names_;
 };
 
-// The bootstrap user exists in every cluster, and its password is not in the catalog.
-std::string dump_roles(SqlConnection& connection) {
-  std::string script =
-      run_client_program({"pg_dumpall", "--no-password", "--roles-only",
-                          "--database=" + connection.fetch_value("SELECT current_database()")});
-  const std::string user = RE2::QuoteMeta(connection.fetch_value("SELECT 10::oid::regrole"));
-  RE2::Replace(&script, fmt::format("\nCREATE ROLE {0};\nALTER ROLE {0} WITH .*", user), "");
-  return script;
+// An open transaction that has exported one snapshot for the roles and all databases. The tables
+// are locked before that is taken, so that no DDL which the locks have waited for is newer.
+class ClusterSnapshot {
+ public:
+  explicit ClusterSnapshot(BackupDirectory& directory) {
+    for (const std::string& name : list_databases()) locks_.try_emplace(name, name);
+    // A new table can change before it is locked. The locks are kept for the next attempt.
+    for (int attempt_count = 1;; ++attempt_count) {
+      try {
+        take_snapshot(directory);
+        return;
+      } catch (const TableChangeError&) {
+        if (attempt_count == kMaxAttemptCount) throw;
+      }
+      databases_.clear();
+      connection_.run_query("ROLLBACK");
+    }
+  }
+
+  Manifest save_contents(BackupDirectory& directory, const Manifest& base, size_t thread_count,
+                         ProgressMeter& progress) {
+    for (DatabaseSnapshot& database : databases_) database.save_schema();
+    Manifest manifest{.roles = directory.add_file(dump_roles(connection_))};
+    for (DatabaseSnapshot& database : databases_) {
+      manifest.databases.push_back(database.save_tables(base, thread_count, progress));
+      locks_.erase(manifest.databases.back().name);
+    }
+    return manifest;
+  }
+
+ private:
+  void take_snapshot(BackupDirectory& directory) {
+    const std::string id =
+        connection_.fetch_value(fmt::format("{}; SELECT pg_export_snapshot()", kBeginCommand));
+    for (const auto& row : connection_.run_query("SELECT datname FROM pg_database ORDER BY 1")) {
+      TableLocks& locks = locks_.try_emplace(row[0], row[0]).first->second;
+      databases_.emplace_back(row[0], id, locks, directory);
+    }
+  }
+
+  // By database name.
+  std::map<std::string, TableLocks> locks_;
+  SqlConnection connection_{""};
+  std::deque<DatabaseSnapshot> databases_;
+};
+
+// The system catalogs of release 0.1 show neither the distribution nor the escrow columns.
+void check_server_release() {
+  if (SqlConnection("")
+          .run_query("SELECT FROM pg_proc WHERE proname = 'tessera_check_replicas'")
+          .empty()) {
+    throw std::runtime_error(
+        "the cluster runs release 0.1, and a backup needs 0.2 or later; stop all nodes and copy "
+        "their data directories instead");
+  }
+}
+
+// Creates the directory if necessary. The result keeps other backups out of it.
+OpenFile lock_empty_directory(const std::filesystem::path& path) {
+  create_private_directory(path);
+  OpenFile directory(path, O_RDONLY | O_DIRECTORY);
+  // Some network file systems cannot lock a directory.
+  if (flock(directory.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw std::runtime_error(
+        fmt::format(R"(directory "{}" is in use by another backup)", path.string()));
+  }
+  if (!std::filesystem::is_empty(path)) {
+    throw std::runtime_error(fmt::format(R"(directory "{}" is not empty)", path.string()));
+  }
+  // Only its owner can change the mode. The files are private in any case.
+  std::error_code ignored_error;
+  std::filesystem::permissions(path, std::filesystem::perms::owner_all, ignored_error);
+  return directory;
 }
 
 Manifest read_base_manifest(const std::filesystem::path& path) {
@@ -288,25 +308,22 @@ void save_cluster(const BackupOptions& options, const Manifest& base) {
   const std::filesystem::path& path = options.path;
   BackupDirectory directory(path, options.base_path);
   ProgressMeter progress("Saved", 0);
-  std::deque<DatabaseSnapshot> snapshots;
-  for (const std::string& name : list_databases()) snapshots.emplace_back(name, directory);
-  SqlConnection connection("");
-  // The roles are read after the schemas that name them.
-  Manifest manifest{.roles = directory.add_file(dump_roles(connection))};
+  check_server_release();
+  Manifest manifest =
+      ClusterSnapshot(directory).save_contents(directory, base, options.thread_count, progress);
   if (!options.base_path.empty())
     manifest.base_directory = std::filesystem::relative(options.base_path, path);
-  for (; !snapshots.empty(); snapshots.pop_front()) {
-    manifest.databases.push_back(
-        snapshots.front().save_tables(base, options.thread_count, progress));
-  }
   directory.write_manifest(manifest);
   progress.print_progress();
 }
 
 bool is_transient(const std::runtime_error& error) {
-  // The second condition means that the exporting session has ended, or did not respond.
+  // A dropped database or relation, and an expired snapshot.
+  constexpr std::string_view kTransientStates[] = {"3D000", "42P01", "72000"};
+  // The last condition means that the exporting session has ended, or did not respond.
   if (const auto* query_error = dynamic_cast<const QueryError*>(&error)) {
     return query_error->kind != bench::ErrorKind::kUnexpected ||
+           std::ranges::count(kTransientStates, query_error->sqlstate) > 0 ||
            absl::StrContains(error.what(), "invalid snapshot identifier");
   }
   return dynamic_cast<const TableChangeError*>(&error) != nullptr ||
@@ -320,10 +337,7 @@ void create_backup(const BackupOptions& options) {
   const Manifest base = read_base_manifest(options.base_path);
   // A wrong address or password is not retried.
   std::ignore = SqlConnection("");
-  create_private_directory(path);
-  if (!std::filesystem::is_empty(path)) {
-    throw std::runtime_error(fmt::format(R"(directory "{}" is not empty)", path.string()));
-  }
+  const OpenFile directory_lock = lock_empty_directory(path);
   for (int start_count = 1;; ++start_count) {
     try {
       return save_cluster(options, base);

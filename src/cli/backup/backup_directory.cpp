@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, roles, databases, base_directory)
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+// In version 1, the scripts also create their databases and have psql's commands.
+constexpr int kFormatVersion = 2;
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kCompressionLevel = 1;
 // The window covers a file and its dictionary.
@@ -120,8 +121,8 @@ Manifest BackupDirectory::read_manifest() const {
   }
   try {
     const auto json = nlohmann::json::parse(read_file(path));
-    if (json.at("format_version") != kFormatVersion) {
-      throw std::runtime_error(fmt::format(R"("{}" has format version {}; expected {})",
+    if (json.at("format_version") != kFormatVersion && json["format_version"] != 1) {
+      throw std::runtime_error(fmt::format(R"("{}" has format version {}; expected 1 or {})",
                                            path.string(), json["format_version"].dump(),
                                            kFormatVersion));
     }

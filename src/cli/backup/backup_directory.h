@@ -33,14 +33,14 @@ struct TableBackup {
 
 struct DatabaseBackup {
   std::string name;
-  // psql scripts to run before and after the rows are loaded. The first creates the database.
+  // Scripts for the schema, and for what must follow the rows. See script_parser.h.
   BackupFile definitions;
   BackupFile completion;
   std::vector<TableBackup> tables;
 };
 
 struct Manifest {
-  // A psql script.
+  // A script.
   BackupFile roles;
   std::vector<DatabaseBackup> databases;
   // For an incremental backup: the path of its base, relative to its own directory.

@@ -1,16 +1,9 @@
 #include "cli/backup/restore.h"
 
 #include <fmt/core.h>
-#include <re2/re2.h>
 
-#include <optional>
-#include <set>
-#include <thread>
-
-#include "cli/backup/backup_directory.h"
-#include "cli/backup/client_program.h"
-#include "cli/parallel_jobs.h"
-#include "cli/sql_connection.h"
+#include "cli/backup/row_loader.h"
+#include "sql/functions/quoting.h"
 
 namespace tessera::backup {
 namespace {
@@ -27,68 +20,38 @@ BackupDirectory open_directory(const BackupOptions& options, const Manifest& man
                                            : options.base_path);
 }
 
-void run_script(const std::string& database, const std::string& script) {
-  run_client_program({"psql", "--no-psqlrc", "--no-password", "--set=ON_ERROR_STOP=1",
-                      "--dbname=" + make_connection_string(database)},
-                     script);
-}
-
-// Returns the names of the cluster's databases. Throws if the cluster has been used.
-std::set<std::string> list_empty_databases() {
-  std::set<std::string> names;
-  for (const std::string& name : list_databases()) {
-    const SqlConnection::Rows objects = SqlConnection(name).run_query(
-        "SELECT 'relation ' || oid::regclass::text FROM pg_class WHERE oid >= 16384 UNION ALL "
-        "SELECT 'role ' || rolname FROM pg_roles WHERE oid >= 16384");
+// Returns the name of one of the cluster's databases. Throws if the cluster has been used.
+std::string check_empty_cluster() {
+  // A wrong address or password is not retried.
+  std::ignore = SqlConnection("");
+  const SqlConnection::Rows databases =
+      RestoreSession("").fetch_rows("SELECT datname FROM pg_database ORDER BY 1");
+  for (const auto& database : databases) {
+    const SqlConnection::Rows objects =
+        RestoreSession(database[0])
+            .fetch_rows(
+                "SELECT 'relation ' || oid::regclass::text FROM pg_class WHERE oid >= 16384 UNION "
+                "ALL "
+                "SELECT 'type ' || oid::regtype::text FROM pg_type WHERE typtype = 'e' UNION ALL "
+                "SELECT 'role ' || rolname FROM pg_roles WHERE oid >= 16384");
     if (!objects.empty()) {
-      throw std::runtime_error(fmt::format(
-          R"(a restore needs a new cluster, but database "{}" has {})", name, objects[0][0]));
+      throw std::runtime_error(
+          fmt::format(R"(a restore needs a new cluster, but database "{}" has {})", database[0],
+                      objects[0][0]));
     }
-    names.insert(name);
   }
-  return names;
+  return databases.at(0)[0];
 }
 
-// Commits `rows` exactly once, also if a worker fails meanwhile.
-void load_rows(SqlConnection& connection, const std::string& copy_target, const std::string& rows) {
-  // Not empty while the outcome of a COMMIT is unknown.
-  std::string transaction_id;
-  for (int attempt_count = 1;; ++attempt_count) {
+// `existing_database` is only used for the connection.
+void create_missing_database(const std::string& name, const std::string& existing_database) {
+  RestoreSession(existing_database).run_with_retries([&](SqlConnection& connection) {
+    constexpr std::string_view kDuplicateDatabaseState = "42P04";
     try {
-      if (!transaction_id.empty()) {
-        const std::string status =
-            connection.fetch_value(fmt::format("SELECT tessera_resolve_xact({})", transaction_id));
-        if (status == "committed") return;
-        if (status != "aborted") {
-          throw std::runtime_error(
-              fmt::format("the status of transaction {} has expired", transaction_id));
-        }
-        transaction_id.clear();
-      }
-      connection.run_query("BEGIN");
-      connection.write_table(copy_target, rows);
-      transaction_id = connection.fetch_value("SELECT txid_current()");
-      connection.run_query("COMMIT");
-      return;
+      connection.run_query("CREATE DATABASE " + quote_identifier(name));
     } catch (const QueryError& error) {
-      const bool is_transient = error.kind == bench::ErrorKind::kRetryable ||
-                                error.kind == bench::ErrorKind::kUnknownOutcome;
-      if (!is_transient || attempt_count == kMaxAttemptCount) throw;
+      if (error.sqlstate != kDuplicateDatabaseState) throw;
     }
-    if (transaction_id.empty()) connection.run_query("ROLLBACK");
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-}
-
-void load_table(const BackupDirectory& directory, const std::string& database,
-                const TableBackup& table, size_t thread_count, ProgressMeter& progress) {
-  std::vector<std::optional<SqlConnection>> connections(thread_count);
-  const std::vector<BackupFile> files = table.list_files();
-  run_parallel_jobs(files.size(), thread_count, [&](size_t index, size_t thread_index) {
-    std::optional<SqlConnection>& connection = connections[thread_index];
-    if (!connection) connection.emplace(database);
-    load_rows(*connection, table.copy_target, directory.read_contents(files[index]));
-    progress.add_bytes(files[index].size);
   });
 }
 
@@ -108,29 +71,45 @@ void verify_backup(const BackupOptions& options) {
 void restore_backup(const BackupOptions& options) {
   const Manifest manifest = BackupDirectory(options.path).read_manifest();
   const BackupDirectory directory = open_directory(options, manifest);
-  const std::set<std::string> existing_databases = list_empty_databases();
+  const std::string first_database = check_empty_cluster();
   ProgressMeter progress("Restored", count_bytes(manifest));
+  FailureLog failures;
   const auto read_script = [&](const BackupFile& file) {
     progress.add_bytes(file.size);
-    return directory.read_contents(file);
+    const std::string script = directory.read_contents(file);
+    try {
+      return parse_script(script);
+    } catch (const std::runtime_error& error) {
+      failures.add_failure("script " + file.name, error.what());
+      return std::vector<ScriptStatement>();
+    }
   };
   try {
-    run_script(*existing_databases.begin(), read_script(manifest.roles));
+    DefinitionLoader roles(first_database, failures);
+    for (ScriptStatement& statement : read_script(manifest.roles))
+      roles.run_statement(std::move(statement));
+    roles.finish_statements();
     for (const DatabaseBackup& database : manifest.databases) {
-      std::string definitions = read_script(database.definitions);
-      if (existing_databases.contains(database.name))
-        RE2::Replace(&definitions, "\nCREATE DATABASE .*", "");
-      run_script(*existing_databases.begin(), definitions);
-      for (const TableBackup& table : database.tables) {
-        load_table(directory, database.name, table, options.thread_count, progress);
-      }
-      run_script(database.name, read_script(database.completion));
+      create_missing_database(database.name, first_database);
+      DefinitionLoader definitions(database.name, failures);
+      for (ScriptStatement& statement : read_script(database.definitions))
+        definitions.run_statement(std::move(statement));
+      const RowLoader loader{directory,   database.name, options.thread_count,
+                             definitions, failures,      progress};
+      for (const TableBackup& table : database.tables) loader.load_table(table);
+      for (ScriptStatement& statement : read_script(database.completion))
+        definitions.postpone_statement(std::move(statement));
+      definitions.finish_statements();
     }
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}; the restore is incomplete, so repeat it in a new cluster", error.what()));
   }
   progress.print_progress();
+  if (failures.get_count() > 0) {
+    throw std::runtime_error(fmt::format(
+        "{} of the backup's parts failed; everything else is restored", failures.get_count()));
+  }
 }
 
 }  // namespace tessera::backup

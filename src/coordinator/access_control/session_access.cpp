@@ -11,8 +11,7 @@ namespace {
 
 constexpr Duration kRevisionLifetime = 1s;
 
-// No database has this OID, so no name of a statement resolves to the entry.
-CatalogKey make_roles_key() { return {1, "pg_catalog", "roles"}; }
+CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
 }  // namespace
 

@@ -102,6 +102,14 @@ RelationDescriptor make_database(std::string name, uint32_t oid) {
           .kind = RelationKind::kDatabase};
 }
 
+// Tools connect to "postgres" to create and drop other databases.
+std::vector<RelationDescriptor> make_initial_entries(const std::string& database_name) {
+  return {make_database(database_name, kInitialDatabaseOid),
+          make_public_schema(kInitialDatabaseOid),
+          make_database(database_name == "postgres" ? "tessera" : "postgres", kPostgresDatabaseOid),
+          make_public_schema(kPostgresDatabaseOid)};
+}
+
 }  // namespace
 
 RelationDescriptor make_public_schema(uint32_t database_oid) {
@@ -273,6 +281,28 @@ Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
   co_return rows[0][0];
 }
 
+Task<std::vector<DescriptorPtr>> CatalogStore::list_snapshot_entries(uint32_t database_oid) {
+  Row parameters{Value::from_integer(database_oid)};
+  const std::vector<Row> rows = co_await transaction_.read_rows_at_snapshot(
+      loop_.catalog_plans.select_rows, std::move(parameters));
+  std::vector<DescriptorPtr> entries = decode_catalog_rows(rows, loop_.catalog_state);
+  if (!entries.empty()) co_return entries;
+  if (!(co_await fetch_snapshot_digest(0)).is_null()) co_return entries;
+  // The snapshot precedes initialize_catalog.
+  for (RelationDescriptor& entry : make_initial_entries(loop_.options.database)) {
+    if (entry.database_oid == database_oid)
+      entries.push_back(std::make_shared<RelationDescriptor>(std::move(entry)));
+  }
+  co_return entries;
+}
+
+Task<Value> CatalogStore::fetch_snapshot_digest(uint32_t database_oid) {
+  Row parameters{Value::from_integer(database_oid)};
+  const std::vector<Row> rows = co_await transaction_.read_rows_at_snapshot(
+      loop_.catalog_plans.select_digest, std::move(parameters));
+  co_return rows[0][0];
+}
+
 Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
   if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
   co_await lock_used_enums(entry);
@@ -405,13 +435,8 @@ Task<uint32_t> CatalogStore::allocate_oid() {
 
 Task<> CatalogStore::initialize_catalog() {
   if (loop_.catalog_state.is_initialized) co_return;
-  // Tools connect to "postgres" to create and drop other databases.
-  const std::string& name = loop_.options.database;
   Row parameters;
-  for (const RelationDescriptor& entry :
-       {make_database(name, kInitialDatabaseOid), make_public_schema(kInitialDatabaseOid),
-        make_database(name == "postgres" ? "tessera" : "postgres", kPostgresDatabaseOid),
-        make_public_schema(kPostgresDatabaseOid)}) {
+  for (const RelationDescriptor& entry : make_initial_entries(loop_.options.database)) {
     std::ranges::move(make_row_parameters(entry), std::back_inserter(parameters));
   }
   co_await transaction_.read_rows_separately(loop_.catalog_plans.insert_initial_rows,

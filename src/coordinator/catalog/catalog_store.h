@@ -15,6 +15,8 @@ class AccessShareLocks;
 
 // The database that a cluster starts with. It cannot be dropped or renamed.
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
+// No database has this OID, so no name of a statement resolves to the entry of the roles.
+inline constexpr uint32_t kRoleListDatabaseOid = 1;
 
 // The schema of one session's temporary relations.
 struct TemporarySchema {
@@ -63,6 +65,9 @@ class CatalogStore {
 
   // Returns a hash of the committed entries of a database, which takes less time than listing them.
   Task<Value> fetch_digest(uint32_t database_oid);
+  // Like list_entries and fetch_digest, with SessionTransaction::read_rows_at_snapshot.
+  Task<std::vector<DescriptorPtr>> list_snapshot_entries(uint32_t database_oid);
+  Task<Value> fetch_snapshot_digest(uint32_t database_oid);
 
   // These three also assign the OIDs that are 0, and keep the kIndex entries of a table equal to
   // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "common/shared_memory_pool.h"
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_parser.h"
 #include "coordinator/copy/record_block.h"
@@ -33,6 +34,13 @@ bool has_volatile_default(const StatementPlan& plan) {
   return false;
 }
 
+// The text of a stored row can be many times its size, so the limit follows the memory budget.
+size_t compute_max_line_size(const LoopContext& loop) {
+  const SharedMemoryPool* pool =
+      loop.spill_storage ? loop.spill_storage->get_memory_pool() : nullptr;
+  return std::clamp(pool == nullptr ? 0 : pool->capacity / 4, kMaxCopyLineSize, size_t{1} << 30);
+}
+
 // Converts the client's CopyData messages to rows. The event loop only finds the ends of the
 // records. The error for an invalid record follows all earlier rows, and has the record's ordinal.
 class ClientRowSource final : public RowSource {
@@ -42,7 +50,7 @@ class ClientRowSource final : public RowSource {
       : session_(session),
         format_(std::move(format)),
         ordinals_(ordinals),
-        reader_(format_->options),
+        reader_(format_->options, compute_max_line_size(session.loop)),
         open_block_(std::make_shared<RecordBlock>(format_)) {}
 
   Task<bool> read_rows(RowBatch& batch) override {

@@ -19,10 +19,9 @@ constexpr size_t kMaxMarkerSize = 4;
   throw SqlError(SqlState::kBadCopyFileFormat, "{}", message).with_hint(std::move(hint));
 }
 
-void check_line_size(size_t size) {
-  if (size > kMaxCopyLineSize) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "COPY line is longer than {} bytes",
-                   kMaxCopyLineSize);
+void check_line_size(size_t size, size_t max_size) {
+  if (size > max_size) {
+    throw SqlError(SqlState::kProgramLimitExceeded, "COPY line is longer than {} bytes", max_size);
   }
 }
 
@@ -134,7 +133,7 @@ std::optional<std::string_view> CopyRecordReader::read_line() {
       if (!is_csv) ++scan_offset_;
     }
   }
-  check_line_size(input_.size() - row_offset_);
+  check_line_size(input_.size() - row_offset_, max_line_size_);
   if (!is_input_finished_ || row_offset_ == input_.size()) return std::nullopt;
   return take_line(input_.size(), input_.size());
 }
@@ -181,7 +180,7 @@ bool CopyRecordReader::is_end_marker(size_t offset) const {
 
 std::string_view CopyRecordReader::take_line(size_t end_offset, size_t next_offset) {
   const std::string_view line(input_.data() + row_offset_, end_offset - row_offset_);
-  check_line_size(line.size());
+  check_line_size(line.size(), max_line_size_);
   validate_utf8(line);
   row_offset_ = scan_offset_ = next_offset;
   is_row_started_ = false;
@@ -202,7 +201,7 @@ bool CopyRecordReader::parse_binary_header() {
     throw_format_error("unrecognized critical flags in COPY file header");
   }
   const size_t header_size = kFixedSize + load_big_endian<uint32_t>(input_, kFlagsOffset + 4);
-  if (header_size > (is_input_finished_ ? input_.size() : kMaxCopyLineSize)) {
+  if (header_size > (is_input_finished_ ? input_.size() : max_line_size_)) {
     throw_format_error("invalid COPY file header (wrong length)");
   }
   if (input_.size() < header_size) return false;
@@ -217,7 +216,7 @@ std::optional<std::string_view> CopyRecordReader::read_binary_row() {
   if (input_.size() < row_offset_ + 2 && !is_input_finished_) return std::nullopt;
   if (input_.size() == row_offset_) return std::nullopt;
   const auto has_bytes = [&](size_t end_offset) {
-    check_line_size(end_offset - row_offset_);
+    check_line_size(end_offset - row_offset_, max_line_size_);
     if (end_offset <= input_.size()) return true;
     if (is_input_finished_) throw_format_error("unexpected EOF in COPY data");
     return false;

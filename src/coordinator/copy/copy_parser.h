@@ -13,7 +13,7 @@
 
 namespace tessera {
 
-// A longer line, or binary row, gets 54000.
+// The limit for a line, or binary row, on a coordinator with little memory.
 inline constexpr size_t kMaxCopyLineSize = size_t{128} << 20;
 
 // Splits the records that a CopyRecordReader returns into fields.
@@ -54,8 +54,9 @@ class CopyFieldSplitter {
 // SqlError.
 class CopyRecordReader {
  public:
-  // `options` must outlive this object.
-  explicit CopyRecordReader(const CopyOptions& options) : options_(options) {}
+  // `options` must outlive this object. A record above `max_line_size` gets 54000.
+  explicit CopyRecordReader(const CopyOptions& options, size_t max_line_size = kMaxCopyLineSize)
+      : options_(options), max_line_size_(max_line_size) {}
 
   void append_input(std::string_view data);
   void finish_input() { is_input_finished_ = true; }
@@ -79,6 +80,7 @@ class CopyRecordReader {
   std::optional<std::string_view> read_binary_row();
 
   const CopyOptions& options_;
+  const size_t max_line_size_;
   std::string input_;
   // The current row starts at `row_offset_`, and has been scanned up to `scan_offset_`.
   size_t row_offset_ = 0;

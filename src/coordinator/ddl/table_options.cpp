@@ -30,14 +30,25 @@ bool parse_escrow_option(const ast::Option& option, bool is_reset) {
   return *is_enabled;
 }
 
+bool is_numeric_option(std::string_view name) {
+  constexpr std::string_view kNames[] = {
+      "autovacuum_analyze_scale_factor", "autovacuum_analyze_threshold",
+      "autovacuum_freeze_max_age", "autovacuum_freeze_min_age", "autovacuum_freeze_table_age",
+      "autovacuum_multixact_freeze_max_age", "autovacuum_multixact_freeze_min_age",
+      "autovacuum_multixact_freeze_table_age", "autovacuum_vacuum_cost_delay",
+      "autovacuum_vacuum_cost_limit", "autovacuum_vacuum_insert_scale_factor",
+      "autovacuum_vacuum_insert_threshold",
+      // From PostgreSQL 18, whose dumps are accepted.
+      "autovacuum_vacuum_max_threshold", "autovacuum_vacuum_scale_factor",
+      "autovacuum_vacuum_threshold", "log_autovacuum_min_duration", "parallel_workers",
+      "toast_tuple_target"};
+  return std::ranges::count(kNames, name) > 0;
+}
+
 void validate_relation_option(std::string_view name, const std::string& value, RelationKind kind) {
   constexpr std::string_view kBooleanOptions[] = {"autovacuum_enabled", "vacuum_truncate",
                                                   "user_catalog_table", kSpeculationOptionName};
   constexpr std::string_view kViewOptions[] = {"security_barrier", "security_invoker"};
-  constexpr std::string_view kNumericPrefixes[] = {
-      "autovacuum_vacuum_",    "autovacuum_analyze_",         "autovacuum_freeze_",
-      "autovacuum_multixact_", "log_autovacuum_min_duration", "parallel_workers",
-      "toast_tuple_target"};
   if (name == "check_option") {
     throw SqlError(SqlState::kFeatureNotSupported, "WITH CHECK OPTION is not supported");
   }
@@ -53,9 +64,7 @@ void validate_relation_option(std::string_view name, const std::string& value, R
     is_valid = absl::EqualsIgnoreCase(value, "auto") || parse_boolean_word(value).has_value();
   } else if (is_table && name == "fillfactor") {
     is_valid = absl::SimpleAtod(value, &number) && number >= 10 && number <= 100;
-  } else if (is_table && std::ranges::any_of(kNumericPrefixes, [&](std::string_view prefix) {
-               return base_name.starts_with(prefix);
-             })) {
+  } else if (is_table && is_numeric_option(base_name)) {
     is_valid = absl::SimpleAtod(value, &number) &&
                (!name.ends_with("_scale_factor") || (number >= 0 && number <= 100));
   } else {
@@ -68,6 +77,15 @@ void validate_relation_option(std::string_view name, const std::string& value, R
 }
 
 }  // namespace
+
+bool is_valid_relation_option(std::string_view name, const std::string& value, RelationKind kind) {
+  try {
+    validate_relation_option(name, value, kind);
+  } catch (const SqlError&) {
+    return false;
+  }
+  return true;
+}
 
 void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
                             RelationDescriptor& relation) {

@@ -14,4 +14,7 @@ void apply_column_option(const ast::Option& option, bool is_reset, uint32_t colu
 void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
                             RelationDescriptor& relation);
 
+// Releases up to 0.2 stored some misspelled options, which have no effect.
+bool is_valid_relation_option(std::string_view name, const std::string& value, RelationKind kind);
+
 }  // namespace tessera

@@ -8,7 +8,7 @@
 namespace tessera {
 
 Task<RelationResolver> RelationResolver::load_relations(SessionContext& session) {
-  auto catalog = co_await session.system_catalog.load_reader();
+  auto catalog = co_await session.system_catalog.load_latest_reader();
   co_return RelationResolver(std::move(catalog), session.transaction.get_format_context());
 }
 

@@ -139,6 +139,14 @@ Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table
                            .dependents = {table.get_qualified_name()},
                            .persistence = table.persistence,
                            .owner_oid = table.owner_oid};
+  if (const ast::Option* option = find_option(column.sequence_options, "persistence")) {
+    if (table.persistence == RelationPersistence::kTemporary) {
+      throw SqlError(SqlState::kInvalidTableDefinition,
+                     "cannot set logged status of a temporary sequence");
+    }
+    entry.persistence = option->value == "logged" ? RelationPersistence::kPermanent
+                                                  : RelationPersistence::kUnlogged;
+  }
   if (const ast::Option* option = find_option(column.sequence_options, "sequence_name")) {
     const ast::TableName name = convert_name_parts(option->list);
     if (!name.schema.empty() && name.schema != table.schema) {

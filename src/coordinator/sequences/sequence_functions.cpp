@@ -118,6 +118,35 @@ SequencePosition compute_position(const Sequence& sequence, const Row& state) {
   return {count == 0 ? base : compute_value(sequence, base, count - 1), count > 0};
 }
 
+// Returns the position for a dump, which must not precede a value that its rows have. A later
+// setval, ALTER SEQUENCE or DROP SEQUENCE is therefore ignored. Returns nothing unless `name` is a
+// sequence at the transaction's snapshot.
+Task<std::optional<SequencePosition>> read_dumped_position(SessionContext& session,
+                                                           const ast::TableName& name) {
+  const auto catalog = co_await session.system_catalog.load_relation_reader();
+  const RelationObject* object = catalog->find_relation(name.schema, name.name);
+  if (object == nullptr || object->kind != RelationObject::Kind::kSequence) co_return std::nullopt;
+  const Sequence sequence{std::make_shared<RelationDescriptor>(*object->descriptor),
+                          &get_sequence(*object->descriptor)};
+  const DescriptorPtr current = co_await session.catalog.find_relation(name, Source::kCatalog);
+  const bool is_current = current && current->id == sequence.relation->id;
+  co_await session.access.require_privilege(is_current ? current : sequence.relation,
+                                            kReadPrivileges);
+  // The session itself can have called setval.
+  if (sequence.relation->persistence == RelationPersistence::kTemporary) co_return std::nullopt;
+  const auto& plan = session.loop.catalog_plans.select_sequence_state;
+  Row parameters{Value::from_integer(static_cast<int64_t>(sequence.relation->id))};
+  const std::vector<Row> old_states =
+      co_await session.transaction.read_rows_at_snapshot(plan, std::move(parameters));
+  const Row old_state = old_states.empty() ? Row() : old_states.front();
+  const Row state = co_await run_state_plan(session, plan, sequence.relation->id, {});
+  const auto get_reset_count = [](const Row& row) {
+    return row.empty() ? 0 : row[0].get_integer();
+  };
+  co_return compute_position(
+      sequence, get_reset_count(state) == get_reset_count(old_state) ? state : old_state);
+}
+
 // Returns false if the state has been retired.
 Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
   const int64_t size = choose_reservation_size(*sequence.definition, range, session.get_time());
@@ -256,6 +285,9 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
 }
 
 Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name) {
+  if (session.system_catalog.is_dump_transaction()) {
+    if (const auto position = co_await read_dumped_position(session, name)) co_return *position;
+  }
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   co_return compute_position(

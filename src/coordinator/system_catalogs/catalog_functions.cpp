@@ -1,6 +1,6 @@
 #include "coordinator/system_catalogs/catalog_functions.h"
 
-#include "coordinator/catalog/session_catalog.h"
+#include "coordinator/session_context.h"
 #include "coordinator/shared_snapshots.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/oid_aliases.h"
@@ -131,6 +131,15 @@ SystemValue get_object_description(const CatalogCall& call) {
   return table == nullptr ? SystemValue() : find_description(call, table->oid, 0);
 }
 
+Task<Value> fetch_shared_description(SessionContext& session, CatalogCall call) {
+  if (call.arguments[1].get_string() != "pg_database") co_return Value();
+  for (const DescriptorPtr& database : co_await session.system_catalog.list_databases()) {
+    const auto comment = database->comments.find(call.arguments[0].get_integer());
+    if (comment != database->comments.end()) co_return Value::from_string(comment->second);
+  }
+  co_return Value();
+}
+
 SystemValue get_column_description(const CatalogCall& call) {
   return find_description(call, kRelationCatalogOid, call.arguments[1].get_integer());
 }
@@ -229,6 +238,7 @@ void add_name_functions(CatalogFunctionList& list) {
   list.add_function("obj_description", {kOid}, kText, get_object_description);
   list.add_function("obj_description", {kOid, kName}, kText, get_object_description);
   list.add_function("col_description", {kOid, kInt4}, kText, get_column_description);
+  list.add_waiting_function("shobj_description", {kOid, kName}, kText, fetch_shared_description);
 }
 
 Task<Value> call_export_snapshot(SessionContext& session, CatalogCall /*call*/) {

@@ -41,7 +41,7 @@ void write_column(const ColumnStatistics& column, double row_count, const Format
 }
 
 Task<> write_column_statistics(SessionContext& session, SystemRows& rows) {
-  const auto catalog = co_await session.system_catalog.load_reader();
+  const auto catalog = co_await session.system_catalog.load_latest_reader();
   for (const auto& [oid, relation] : catalog->get_objects().relations) {
     if (relation.kind != RelationObject::Kind::kTable || relation.is_system()) continue;
     const RelationDescriptor& table = *relation.descriptor;

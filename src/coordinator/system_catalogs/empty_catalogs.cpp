@@ -73,7 +73,6 @@ void add_empty_catalogs(SystemTableList& list) {
   list.add_catalog(1214, "pg_shdepend",
                    "dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, "
                    "deptype char");
-  list.add_catalog(2396, "pg_shdescription", "objoid oid, classoid oid, description text");
   list.add_catalog(3592, "pg_shseclabel", "objoid oid, classoid oid, provider text, label text");
   list.add_catalog(
       3381, "pg_statistic_ext",

@@ -36,8 +36,17 @@ DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDesc
             const RelationObject* relation = find_named_relation(catalog, name);
             return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
           }};
-  return deparse_expression(catalog.create_binding_context(), table,
-                            expand_definition(catalog, table, text), options);
+  const std::string expanded_text = expand_definition(catalog, table, text);
+  try {
+    return deparse_expression(catalog.create_binding_context(), table, expanded_text, options);
+  } catch (const SqlError&) {
+    // An expression that an earlier release stored need not bind, and must not fail a dump.
+    RelationDescriptor owner = table;
+    if (std::ranges::none_of(list_stored_texts(owner),
+                             [&](const std::string* stored) { return *stored == text; }))
+      throw;
+    return {remove_unneeded_quotes(expanded_text), TypeId::kUnknown, ""};
+  }
 }
 
 std::string format_columns(const RelationDescriptor& table, std::span<const uint32_t> columns) {

@@ -1,5 +1,6 @@
 // The catalogs of schemas, relations and columns.
 
+#include "coordinator/ddl/table_options.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/type_properties.h"
 #include "sql/planner/table_statistics.h"
@@ -34,6 +35,7 @@ void write_access_methods(const CatalogReader& /*catalog*/, SystemRows& rows) {
 Value format_options(const RelationDescriptor& descriptor) {
   Row options;
   for (const auto& [name, value] : descriptor.options) {
+    if (!is_valid_relation_option(name, value, descriptor.kind)) continue;
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }
   return options.empty() ? Value() : make_array(options);

@@ -10,16 +10,24 @@ namespace tessera {
 namespace {
 
 constexpr uint32_t kDefaultTablespaceOid = 1663;
+constexpr uint32_t kDatabaseCatalogOid = 1262;
 
 void write_tablespaces(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_values({kDefaultTablespaceOid, "pg_default", kBootstrapRoleOid});
 }
 
 Task<> write_databases(SessionContext& session, SystemRows& rows) {
-  const auto roles = co_await session.access.load_roles();
-  for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
+  const auto catalog = co_await session.system_catalog.load_relation_reader();
+  for (const DescriptorPtr& database : co_await session.system_catalog.list_databases()) {
     rows.add_values({database->oid, database->name, get_owner_oid(*database)});
-    rows.set_fields({{"datacl", format_acl(*database, *roles)}});
+    rows.set_fields({{"datacl", format_acl(*database, catalog->get_roles())}});
+  }
+}
+
+Task<> write_database_comments(SessionContext& session, SystemRows& rows) {
+  for (const DescriptorPtr& database : co_await session.system_catalog.list_databases()) {
+    for (const auto& [oid, comment] : database->comments)
+      rows.add_values({oid, kDatabaseCatalogOid, comment});
   }
 }
 
@@ -81,12 +89,14 @@ void add_server_catalogs(SystemTableList& list) {
                    "oid oid, spcname name, spcowner oid, spcacl _aclitem, spcoptions _text",
                    write_tablespaces);
   list.add_catalog(
-      1262, "pg_database",
+      kDatabaseCatalogOid, "pg_database",
       "oid oid, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, "
       "datistemplate bool, datallowconn bool=t, datconnlimit int4=-1, datfrozenxid xid, "
       "datminmxid xid, dattablespace oid=1663, datcollate text=C, datctype text=C, "
       "daticulocale text, datcollversion text, datacl _aclitem");
   list.tables.back().write_session_rows = write_databases;
+  list.add_catalog(2396, "pg_shdescription", "objoid oid, classoid oid, description text");
+  list.tables.back().write_session_rows = write_database_comments;
   list.add_catalog(kExtensionCatalogOid, "pg_extension",
                    "oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, "
                    "extversion text, extconfig _oid, extcondition _text",

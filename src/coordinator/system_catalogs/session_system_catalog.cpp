@@ -1,5 +1,6 @@
 #include "coordinator/system_catalogs/session_system_catalog.h"
 
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/session_context.h"
 
 namespace tessera {
@@ -31,6 +32,20 @@ Task<std::shared_ptr<const CatalogSnapshot>> build_snapshot(EventLoop& loop,
   co_return snapshot;
 }
 
+std::shared_ptr<const CatalogSnapshot> find_cached_snapshot(const SessionContext& session,
+                                                            const Value& digest) {
+  const auto& cache = session.loop.catalog_snapshots;
+  const auto cached = cache.find(session.catalog.get_database_oid());
+  return cached != cache.end() && cached->second.first == digest ? cached->second.second : nullptr;
+}
+
+void cache_snapshot(SessionContext& session, const Value& digest,
+                    std::shared_ptr<const CatalogSnapshot> snapshot) {
+  auto& cache = session.loop.catalog_snapshots;
+  if (cache.size() == kMaxCachedDatabaseCount) cache.clear();
+  cache[session.catalog.get_database_oid()] = {digest, std::move(snapshot)};
+}
+
 class SystemTableSource final : public RowSource {
  public:
   SystemTableSource(SessionContext& session, const SystemTable& table,
@@ -57,7 +72,7 @@ class SystemTableSource final : public RowSource {
   }
 
   Task<std::shared_ptr<const SystemRows>> load_catalog_rows() {
-    const auto catalog = co_await session_.system_catalog.load_reader();
+    const auto catalog = co_await session_.system_catalog.load_relation_reader();
     CachedRows& cached = catalog->get_cached_rows(table_);
     if (cached.rows) co_return cached.rows;
     Row relation_keys;
@@ -84,51 +99,115 @@ class SystemTableSource final : public RowSource {
 
 }  // namespace
 
+bool SessionSystemCatalog::can_use_transaction_catalog() const {
+  return session_.transaction.is_repeatable_read() && session_.transaction.has_started() &&
+         !session_.catalog.has_changes();
+}
+
+bool SessionSystemCatalog::uses_only_transaction_catalog() const {
+  return session_.settings.get_transaction_modes().is_read_only && can_use_transaction_catalog();
+}
+
+bool SessionSystemCatalog::is_dump_transaction() const {
+  return (has_imported_snapshot_ || transaction_catalog_) && uses_only_transaction_catalog();
+}
+
+bool SessionSystemCatalog::is_current(const StatementReader& cached) const {
+  return cached.reader && cached.statement_number == session_.transaction.get_statement_number() &&
+         cached.scope_id == session_.catalog.get_scope_id();
+}
+
+SessionSystemCatalog::StatementReader SessionSystemCatalog::create_reader(
+    std::shared_ptr<const CatalogSnapshot> objects, std::shared_ptr<const RoleDirectory> roles,
+    DescriptorPtr database) const {
+  return {std::make_shared<CatalogReader>(session_, std::move(objects), std::move(roles),
+                                          std::move(database)),
+          session_.transaction.get_statement_number(), session_.catalog.get_scope_id()};
+}
+
 const CatalogReader* SessionSystemCatalog::find_reader() const {
-  const bool is_current = statement_number_ == session_.transaction.get_statement_number() &&
-                          scope_id_ == session_.catalog.get_scope_id();
-  return is_current ? reader_.get() : nullptr;
+  const StatementReader& cached =
+      uses_only_transaction_catalog() ? transaction_reader_ : latest_reader_;
+  return is_current(cached) ? cached.reader.get() : nullptr;
 }
 
 Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_reader() {
-  if (find_reader() != nullptr) co_return reader_;
-  const bool has_changes = session_.catalog.has_changes();
-  if (!snapshot_ || has_changes || has_changes_ || !session_.transaction.is_repeatable_read()) {
-    co_await load_snapshot();
-    has_changes_ = has_changes;
-  }
-  auto roles = co_await session_.access.load_roles();
-  DescriptorPtr database = co_await session_.access.load_database();
-  statement_number_ = session_.transaction.get_statement_number();
-  scope_id_ = session_.catalog.get_scope_id();
-  co_return reader_ =
-      std::make_shared<CatalogReader>(session_, snapshot_, std::move(roles), std::move(database));
+  return uses_only_transaction_catalog() ? load_relation_reader() : load_latest_reader();
 }
 
-Task<> SessionSystemCatalog::load_snapshot() {
+Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_relation_reader() {
+  if (!can_use_transaction_catalog()) co_return co_await load_latest_reader();
+  if (!is_current(transaction_reader_)) {
+    const auto catalog = co_await load_transaction_catalog();
+    transaction_reader_ = create_reader(catalog->objects, catalog->roles, catalog->database);
+  }
+  co_return transaction_reader_.reader;
+}
+
+Task<std::shared_ptr<const CatalogReader>> SessionSystemCatalog::load_latest_reader() {
+  if (!is_current(latest_reader_)) {
+    co_await load_latest_objects();
+    auto roles = co_await session_.access.load_roles();
+    DescriptorPtr database = co_await session_.access.load_database();
+    latest_reader_ = create_reader(latest_objects_, std::move(roles), std::move(database));
+  }
+  co_return latest_reader_.reader;
+}
+
+Task<std::vector<DescriptorPtr>> SessionSystemCatalog::list_databases() {
+  if (!can_use_transaction_catalog()) co_return co_await session_.catalog.list_entries(0);
+  co_return (co_await load_transaction_catalog())->databases;
+}
+
+Task<std::shared_ptr<const TransactionCatalog>> SessionSystemCatalog::load_transaction_catalog() {
+  if (transaction_catalog_) co_return transaction_catalog_;
+  SessionCatalog& store = session_.catalog;
+  const uint32_t database_oid = store.get_database_oid();
+  const auto catalog = std::make_shared<TransactionCatalog>();
+  catalog->databases = co_await store.list_snapshot_entries(0);
+  const auto database =
+      std::ranges::find(catalog->databases, database_oid, &RelationDescriptor::oid);
+  if (database == catalog->databases.end() || (*database)->name != store.get_database_name()) {
+    throw SqlError(
+        SqlState::kSerializationFailure,
+        R"(could not serialize access: database "{}" was created or renamed after the snapshot)",
+        store.get_database_name());
+  }
+  catalog->database = *database;
+  const std::vector<DescriptorPtr> role_lists =
+      co_await store.list_snapshot_entries(kRoleListDatabaseOid);
+  catalog->roles = std::make_shared<RoleDirectory>(
+      role_lists.empty() ? "" : role_lists.front()->encoded_roles, session_.loop.options.user);
+  const Value digest = co_await store.fetch_snapshot_digest(database_oid);
+  catalog->objects = find_cached_snapshot(session_, digest);
+  if (!catalog->objects) {
+    std::vector<DescriptorPtr> entries = co_await store.list_snapshot_entries(database_oid);
+    catalog->objects = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
+    // The digest is also NULL before the initial entries are stored.
+    if (!digest.is_null()) cache_snapshot(session_, digest, catalog->objects);
+  }
+  co_return transaction_catalog_ = catalog;
+}
+
+Task<> SessionSystemCatalog::load_latest_objects() {
   SessionCatalog& catalog = session_.catalog;
   if (catalog.has_changes()) {
     // The descriptors of unchanged entries keep their addresses.
     std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
-    if (!snapshot_ || snapshot_->get_entries() != entries) {
-      snapshot_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
+    if (!latest_objects_ || latest_objects_->get_entries() != entries) {
+      latest_objects_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
     }
     co_return;
   }
   const uint32_t database_oid = catalog.get_database_oid();
-  auto& cache = session_.loop.catalog_snapshots;
   const Value digest = co_await catalog.fetch_digest(database_oid);
-  if (const auto cached = cache.find(database_oid);
-      cached != cache.end() && cached->second.first == digest) {
-    snapshot_ = cached->second.second;
-    co_return;
-  }
+  latest_objects_ = find_cached_snapshot(session_, digest);
+  if (latest_objects_) co_return;
   std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
-  snapshot_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
+  latest_objects_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
   // Otherwise DDL has committed in between, and may be undone later.
-  const bool matches_digest = co_await catalog.fetch_digest(database_oid) == digest;
-  if (cache.size() == kMaxCachedDatabaseCount) cache.clear();
-  if (matches_digest) cache[database_oid] = {digest, snapshot_};
+  if (co_await catalog.fetch_digest(database_oid) == digest)
+    cache_snapshot(session_, digest, latest_objects_);
 }
 
 std::unique_ptr<RowSource> SessionSystemCatalog::open_table(const RelationDescriptor& relation,

@@ -7,35 +7,74 @@
 
 namespace tessera {
 
-// Gives each statement of a session one snapshot of the catalog, which it loads at its first use. A
-// REPEATABLE READ transaction keeps that snapshot unless it changes the catalog itself.
+// The catalog at the snapshot of a REPEATABLE READ or SERIALIZABLE transaction.
+struct TransactionCatalog {
+  std::shared_ptr<const CatalogSnapshot> objects;
+  std::shared_ptr<const RoleDirectory> roles;
+  std::vector<DescriptorPtr> databases;
+  // The session's element of `databases`.
+  DescriptorPtr database;
+};
+
+// Gives each statement of a session the latest version of the catalog, which it loads at its first
+// use. In a transaction with one snapshot, the system relations show the TransactionCatalog
+// instead, until it changes the catalog itself. So do the functions if it is READ ONLY, as that of
+// pg_dump.
 class SessionSystemCatalog {
  public:
   explicit SessionSystemCatalog(SessionContext& session) : session_(session) {}
 
   // Returns null unless the statement has called load_reader.
   [[nodiscard]] const CatalogReader* find_reader() const;
+  // For functions and DDL.
   Task<std::shared_ptr<const CatalogReader>> load_reader();
+  // For the rows of system relations.
+  Task<std::shared_ptr<const CatalogReader>> load_relation_reader();
+  // For rows that show the present state of the cluster.
+  Task<std::shared_ptr<const CatalogReader>> load_latest_reader();
+  // Returns the databases in the version of load_relation_reader.
+  Task<std::vector<DescriptorPtr>> list_databases();
   // `relation` is a descriptor of get_system_tables.
   std::unique_ptr<RowSource> open_table(const RelationDescriptor& relation,
                                         std::vector<ColumnLookup> lookups);
 
+  void record_snapshot_import() { has_imported_snapshot_ = true; }
+  // Whether the transaction is READ ONLY, and has imported its snapshot or read the catalog at it.
+  // Its client can rely on the definitions of the TransactionCatalog: see dump_consistency.h.
+  [[nodiscard]] bool is_dump_transaction() const;
+  // Requires a running statement of a transaction with one snapshot.
+  Task<std::shared_ptr<const TransactionCatalog>> load_transaction_catalog();
+
   void end_transaction() {
-    reader_.reset();
-    snapshot_.reset();
+    latest_reader_.reader.reset();
+    transaction_reader_.reader.reset();
+    latest_objects_.reset();
+    transaction_catalog_.reset();
+    has_imported_snapshot_ = false;
   }
 
  private:
-  Task<> load_snapshot();
+  struct StatementReader {
+    std::shared_ptr<const CatalogReader> reader;
+    // When `reader` was created.
+    uint64_t statement_number = 0;
+    uint64_t scope_id = 0;
+  };
+
+  [[nodiscard]] bool can_use_transaction_catalog() const;
+  [[nodiscard]] bool uses_only_transaction_catalog() const;
+  [[nodiscard]] bool is_current(const StatementReader& cached) const;
+  [[nodiscard]] StatementReader create_reader(std::shared_ptr<const CatalogSnapshot> objects,
+                                              std::shared_ptr<const RoleDirectory> roles,
+                                              DescriptorPtr database) const;
+  Task<> load_latest_objects();
 
   SessionContext& session_;
-  std::shared_ptr<const CatalogSnapshot> snapshot_;
-  // Whether `snapshot_` has uncommitted changes, which a later statement can have rolled back.
-  bool has_changes_ = false;
-  std::shared_ptr<const CatalogReader> reader_;
-  // When `reader_` was created.
-  uint64_t statement_number_ = 0;
-  uint64_t scope_id_ = 0;
+  std::shared_ptr<const CatalogSnapshot> latest_objects_;
+  std::shared_ptr<const TransactionCatalog> transaction_catalog_;
+  StatementReader latest_reader_;
+  StatementReader transaction_reader_;
+  bool has_imported_snapshot_ = false;
 };
 
 }  // namespace tessera

@@ -196,6 +196,24 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
   return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
 }
 
+// Whether the query of `view` is known to give its columns their names. That of a view in a cycle,
+// or from an earlier release, need not bind.
+bool has_result_names(const BindingContext& context, const RelationDescriptor& view) {
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  try {
+    return std::ranges::equal(expand_view(state, view).columns, view.columns, {},
+                              &ResultColumn::name, &ColumnDescriptor::name);
+  } catch (const SqlError&) {
+    const auto get_name = [](const ast::SelectItem& item) {
+      const bool is_column = item.expression.kind == ast::ExpressionKind::kColumn;
+      return item.alias.empty() && is_column ? item.expression.text : item.alias;
+    };
+    return std::ranges::equal(parse_view_query(view).items, view.columns, {}, get_name,
+                              &ColumnDescriptor::name);
+  }
+}
+
 }  // namespace
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
@@ -203,14 +221,9 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   BindingContext context = catalog.create_binding_context();
   const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
   context.tables = entries;
-  StatementState state(context);
-  state.adds_presence_markers = true;
   const std::string query = hide_added_columns(catalog, context, descriptor,
                                                QueryPrinter(catalog, descriptor).print_query());
-  if (std::ranges::equal(expand_view(state, descriptor).columns, descriptor.columns, {},
-                         &ResultColumn::name, &ColumnDescriptor::name)) {
-    return fmt::format(" {};", query);
-  }
+  if (has_result_names(context, descriptor)) return fmt::format(" {};", query);
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
   std::vector<std::string> names;
   names.reserve(descriptor.columns.size());

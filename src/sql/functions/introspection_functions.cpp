@@ -120,7 +120,6 @@ void register_introspection_functions(RegistryBuilder& builder) {
     builder.add_implementation(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool, return_null);
   }
   builder.add_implementation("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
-  builder.add_implementation("shobj_description", {kOid, kName}, kText, return_null);
   builder.add_function("pg_tablespace_location", {kOid}, kText, [](int64_t /*oid*/) { return ""; });
 }
 

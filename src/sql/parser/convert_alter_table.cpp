@@ -127,7 +127,8 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
       return;
     case Kind::kAddIdentity:
       column.generation = convert_identity(cast_node<Constraint>(command.def).generated_when);
-      column.sequence_options = convert_options(cast_node<Constraint>(command.def).options);
+      column.sequence_options =
+          converter_.convert_identity_options(cast_node<Constraint>(command.def).options);
       return;
     case Kind::kSetIdentity:
       for (ast::Option& option : convert_options(&cast_node<List>(command.def))) {

@@ -109,7 +109,7 @@ ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node
       has_nullability = column.is_not_null = true;
       column.generation = constraint.generated_when == 'a' ? Generation::kIdentityAlways
                                                            : Generation::kIdentityByDefault;
-      column.sequence_options = convert_options(constraint.options);
+      column.sequence_options = convert_identity_options(constraint.options);
     } else if (constraint.contype == CONSTR_GENERATED) {
       if (has_default) throw_conflict("both default and generation expression specified");
       column.generation = Generation::kStored;

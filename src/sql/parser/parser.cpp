@@ -1,10 +1,12 @@
 #include "sql/parser/parser.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
 #include <cstdlib>
 
 #include "sql/parser/comments.h"
+#include "sql/parser/identity_options.h"
 #include "sql/parser/new_stack.h"
 #include "sql/parser/raw_tree.h"
 #include "sql/parser/scanner.h"
@@ -78,8 +80,12 @@ std::vector<ast::Statement> parse_statements(std::string_view text) {
   };
   const auto run_grammar = [&] {
     result = pg_query_raw_parse(terminated_text.c_str());
+    if (result.error == nullptr) return;
     // libpg_query's lookahead takes a comment for the token after NOT, NULLS or WITH.
-    if (result.error == nullptr || !erase_comments(terminated_text)) return;
+    const bool has_comment = erase_comments(terminated_text);
+    const bool has_masked_option = absl::EndsWithIgnoreCase(result.error->message, "logged\"") &&
+                                   mask_identity_persistence(terminated_text);
+    if (!has_comment && !has_masked_option) return;
     free_result();
     // The scan has left the memory context.
     pg_query_exit_memory_context(memory_context);

@@ -77,6 +77,8 @@ class Converter {
   ast::Statement convert_statement(const Node* node);
   ast::Expression convert_expression(const void* node);
   ast::TypeName convert_type_name(const TypeName& type);
+  // LOGGED and UNLOGGED become the option "persistence".
+  [[nodiscard]] std::vector<ast::Option> convert_identity_options(const List* list) const;
 
  private:
   // Adds to the nesting depth while it exists. Throws 54001 past kMaxExpressionDepth.

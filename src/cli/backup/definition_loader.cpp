@@ -1,0 +1,108 @@
+#include "cli/backup/definition_loader.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "sql/functions/quoting.h"
+
+namespace tessera::backup {
+namespace {
+
+// The grantor can have lost USAGE on the schema since its grant, or have become a superuser, whose
+// grants count as the owner's. The open transaction undoes both for this statement.
+void run_as_grantor(SqlConnection& connection, const ScriptStatement& statement) {
+  const std::string& role = statement.grantor;
+  const std::string role_oid = quote_literal(role) + "::regrole::oid";
+  std::string cleanup_sql = "RESET SESSION AUTHORIZATION";
+  if (connection.fetch_value("SELECT rolsuper FROM pg_roles WHERE oid = " + role_oid) == "t") {
+    connection.run_query(fmt::format("ALTER ROLE {} NOSUPERUSER", role));
+    cleanup_sql += fmt::format("; ALTER ROLE {} SUPERUSER", role);
+  }
+  const std::string schema = find_granted_schema(statement);
+  if (!schema.empty() && connection.fetch_value(fmt::format(
+                             "SELECT has_schema_privilege({}, {}::regnamespace::oid, 'USAGE')",
+                             role_oid, quote_literal(schema))) == "f") {
+    connection.run_query(fmt::format("GRANT USAGE ON SCHEMA {} TO {}", schema, role));
+    cleanup_sql += fmt::format("; REVOKE USAGE ON SCHEMA {} FROM {}", schema, role);
+  }
+  connection.run_query("SET SESSION AUTHORIZATION " + role);
+  connection.run_single_statement(statement.text);
+  connection.run_query(cleanup_sql);
+}
+
+}  // namespace
+
+std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement& statement) {
+  return session_.try_transaction([&](SqlConnection& connection) {
+    if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
+    connection.run_single_statement(statement.text);
+  });
+}
+
+void DefinitionLoader::run_statement(ScriptStatement statement) {
+  if (!adds_row_constraint(statement)) {
+    const std::optional<QueryError> error = try_statement(statement);
+    if (!error || create_table_in_parts(statement, *error)) return;
+  }
+  postpone_statement(std::move(statement));
+}
+
+bool DefinitionLoader::create_table_in_parts(const ScriptStatement& statement,
+                                             const QueryError& error) {
+  for (const bool keeps_generation : {true, false}) {
+    std::vector<ScriptStatement> parts = split_table_definition(statement, keeps_generation);
+    if (parts.empty() || try_statement(parts.front())) continue;
+    if (!keeps_generation)
+      log_failure(statement, fmt::format("{}; its generated columns are NULL", error.what()));
+    for (ScriptStatement& part : std::span(parts).subspan(1)) postpone_statement(std::move(part));
+    return true;
+  }
+  return false;
+}
+
+void DefinitionLoader::postpone_constraints(const std::string& table) {
+  // Each row has the statements that drop, create and comment on one object.
+  const SqlConnection::Rows rows = session_.fetch_rows(fmt::format(
+      "SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', {0}, conname), "
+      "format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname, pg_get_constraintdef(oid)), "
+      "format('COMMENT ON CONSTRAINT %I ON %s IS %L', conname, {0}, "
+      "obj_description(oid, 'pg_constraint')) "
+      "FROM pg_constraint WHERE conrelid = {0}::regclass AND contype IN ('c', 'u') UNION ALL "
+      "SELECT 'DROP INDEX ' || indexrelid::regclass::text, pg_get_indexdef(indexrelid), "
+      "format('COMMENT ON INDEX %s IS %L', indexrelid::regclass, "
+      "obj_description(indexrelid, 'pg_class')) FROM pg_index WHERE indrelid = {0}::regclass "
+      "AND indexrelid NOT IN (SELECT conindid FROM pg_constraint)",
+      quote_literal(table)));
+  for (const auto& row : rows) {
+    if (try_statement({row[0]})) continue;
+    postpone_statement({row[1]});
+    if (!row[2].ends_with(" IS NULL")) postpone_statement({row[2]});
+  }
+}
+
+void DefinitionLoader::finish_statements() {
+  for (size_t old_count = 0; std::exchange(old_count, pending_.size()) != pending_.size();) {
+    for (PendingStatement& pending : std::exchange(pending_, {})) {
+      const ScriptStatement& statement = pending.statement;
+      const std::optional<QueryError> error = try_statement(statement);
+      if (!error) continue;
+      if (adds_row_constraint(statement) && !try_statement({statement.text + " NOT VALID"})) {
+        log_failure(statement, fmt::format("{}; the constraint is NOT VALID", error->what()));
+      } else {
+        pending_.push_back({std::move(pending.statement), error->what()});
+      }
+    }
+  }
+  for (const PendingStatement& pending : std::exchange(pending_, {}))
+    log_failure(pending.statement, pending.error_message);
+}
+
+void DefinitionLoader::log_failure(const ScriptStatement& statement, std::string_view cause) {
+  // The rest of a role's definition is its password verifier.
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.find_token(0, tokens.get_count(), {"PASSWORD"});
+  failures_.add_failure(fmt::format("{}: {}", database_name_, tokens.get_text(0, end)), cause);
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,151 @@
+#include "cli/backup/script_parser.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace tessera::backup {
+namespace {
+
+bool is_word_character(char character) {
+  return absl::ascii_isalnum(character) || character == '_' || !absl::ascii_isascii(character);
+}
+
+// Returns the offset after the quote that closes the one at `start`.
+size_t find_quote_end(std::string_view text, size_t start, bool has_backslash_escapes) {
+  const char quote = text[start];
+  for (size_t offset = start + 1; offset < text.size(); ++offset) {
+    if (has_backslash_escapes && text[offset] == '\\') {
+      ++offset;
+    } else if (text[offset] == quote && !text.substr(++offset).starts_with(quote)) {
+      return offset;
+    }
+  }
+  throw std::runtime_error(fmt::format("the quote at offset {} is not closed", start));
+}
+
+size_t find_token_end(std::string_view text, size_t start) {
+  if (text.substr(start).starts_with("E'"))
+    return find_quote_end(text, start + 1, /*has_backslash_escapes=*/true);
+  if (text[start] == '\'' || text[start] == '"')
+    return find_quote_end(text, start, /*has_backslash_escapes=*/false);
+  if (!is_word_character(text[start])) return start + 1;
+  return std::find_if_not(text.begin() + start, text.end(), is_word_character) - text.begin();
+}
+
+// Returns the ranges of the comma-separated elements in the parentheses that open at `start`.
+std::vector<std::pair<size_t, size_t>> list_elements(const TokenList& tokens, size_t start) {
+  std::vector<std::pair<size_t, size_t>> ranges;
+  const size_t end = tokens.find_token(++start, tokens.get_count(), {")"});
+  for (; start < end; start = ranges.back().second + 1)
+    ranges.emplace_back(start, tokens.find_token(start, end, {","}));
+  return ranges;
+}
+
+}  // namespace
+
+TokenList::TokenList(std::string_view text) {
+  for (size_t offset = 0; offset < text.size();) {
+    if (absl::ascii_isspace(text[offset])) {
+      ++offset;
+    } else if (text[offset] == '\\' || text.substr(offset).starts_with("--")) {
+      offset = text.find('\n', offset);
+    } else {
+      tokens_.push_back(text.substr(offset, find_token_end(text, offset) - offset));
+      offset += tokens_.back().size();
+    }
+  }
+}
+
+bool TokenList::has_tokens(size_t start, std::initializer_list<std::string_view> tokens) const {
+  return std::ranges::all_of(tokens,
+                             [&](std::string_view token) { return get_token(start++) == token; });
+}
+
+size_t TokenList::find_token(size_t start, size_t end,
+                             std::initializer_list<std::string_view> tokens) const {
+  int depth = 0;
+  for (size_t index = start; index < end; ++index) {
+    const std::string_view token = get_token(index);
+    if (depth == 0 && std::ranges::count(tokens, token) > 0) return index;
+    if (token == "(" || token == "[") ++depth;
+    if (token == ")" || token == "]") --depth;
+  }
+  return end;
+}
+
+std::string TokenList::get_text(size_t start, size_t end) const {
+  if (start >= end) return {};
+  return {tokens_.at(start).begin(), tokens_.at(end - 1).end()};
+}
+
+std::vector<ScriptStatement> parse_script(std::string_view script) {
+  const TokenList tokens(script);
+  std::vector<ScriptStatement> statements;
+  std::string grantor;
+  for (size_t start = 0, end = 0; start < tokens.get_count(); start = end + 1) {
+    end = tokens.find_token(start, tokens.get_count(), {";"});
+    if (tokens.has_tokens(start + 1, {"SESSION", "AUTHORIZATION"})) {
+      // RESET has no role.
+      grantor = tokens.get_text(start + 3, end);
+    } else if (start < end && tokens.get_token(start) != "SET" &&
+               !tokens.has_tokens(start, {"SELECT", "pg_catalog", ".", "set_config"}) &&
+               !tokens.has_tokens(start, {"CREATE", "DATABASE"})) {
+      statements.push_back({tokens.get_text(start, end), grantor});
+    }
+  }
+  return statements;
+}
+
+bool adds_row_constraint(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  const size_t index = tokens.find_token(0, tokens.get_count(), {"ADD"});
+  const std::string_view kind = tokens.get_token(index + 3);
+  return tokens.has_tokens(index, {"ADD", "CONSTRAINT"}) && (kind == "FOREIGN" || kind == "CHECK");
+}
+
+std::string find_granted_schema(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  const size_t index = tokens.find_token(0, tokens.get_count(), {"."});
+  return index == tokens.get_count() ? "" : std::string(tokens.get_token(index - 1));
+}
+
+// A column is: name type [DEFAULT expression | GENERATED ... STORED] [NOT NULL] [COLLATE name].
+std::vector<ScriptStatement> split_table_definition(const ScriptStatement& statement,
+                                                    bool keeps_generation) {
+  const TokenList tokens(statement.text);
+  const size_t name_start = tokens.get_token(1) == "UNLOGGED" ? 3 : 2;
+  if (tokens.get_token(0) != "CREATE" || tokens.get_token(name_start - 1) != "TABLE") return {};
+  const size_t name_end = tokens.find_token(0, tokens.get_count(), {"("});
+  std::vector<ScriptStatement> statements(1);
+  const auto add_action = [&](const std::string& action) {
+    statements.push_back(
+        {fmt::format("ALTER TABLE {} {}", tokens.get_text(name_start, name_end), action)});
+  };
+  std::vector<std::string> columns;
+  for (const auto& [start, end] : list_elements(tokens, name_end)) {
+    if (tokens.get_token(start) == "CONSTRAINT") {
+      add_action("ADD " + tokens.get_text(start, end));
+      continue;
+    }
+    size_t value_end = tokens.find_token(start, end, {"COLLATE"});
+    if (tokens.has_tokens(value_end - 2, {"NOT", "NULL"})) value_end -= 2;
+    const size_t value_start =
+        tokens.find_token(start, value_end, {"DEFAULT", keeps_generation ? "" : "GENERATED"});
+    if (tokens.get_token(value_start) == "DEFAULT") {
+      add_action(fmt::format("ALTER COLUMN {} SET {}", tokens.get_token(start),
+                             tokens.get_text(value_start, value_end)));
+    }
+    columns.push_back(tokens.get_text(start, value_start) + ' ' + tokens.get_text(value_end, end));
+  }
+  const size_t options_start = tokens.find_token(name_end, tokens.get_count(), {"WITH"}) + 1;
+  for (const auto& [start, end] : list_elements(tokens, options_start))
+    add_action(fmt::format("SET ({})", tokens.get_text(start, end)));
+  statements.front().text =
+      fmt::format("{} ({})", tokens.get_text(0, name_end), fmt::join(columns, ", "));
+  return statements;
+}
+
+}  // namespace tessera::backup

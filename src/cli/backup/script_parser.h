@@ -1,0 +1,55 @@
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tessera::backup {
+
+// One SQL statement of a backup's script, in the syntax that pg_dump prints.
+struct ScriptStatement {
+  // Without the semicolon.
+  std::string text;
+  // For a GRANT or REVOKE under SET SESSION AUTHORIZATION: that role, as SQL text.
+  std::string grantor{};
+};
+
+// The words, quoted strings, quoted names and other characters of SQL text, without its comments
+// and psql's backslash commands. They are substrings of that text.
+class TokenList {
+ public:
+  // Throws std::runtime_error if a quote is not closed.
+  explicit TokenList(std::string_view text);
+
+  [[nodiscard]] size_t get_count() const { return tokens_.size(); }
+  // Returns an empty string if `index` is out of range.
+  [[nodiscard]] std::string_view get_token(size_t index) const {
+    return index < tokens_.size() ? tokens_[index] : std::string_view();
+  }
+  [[nodiscard]] bool has_tokens(size_t start, std::initializer_list<std::string_view> tokens) const;
+  // Returns the first index in [start, end) that has one of `tokens` and is not within brackets
+  // that open in that range. Returns `end` if there is none.
+  [[nodiscard]] size_t find_token(size_t start, size_t end,
+                                  std::initializer_list<std::string_view> tokens) const;
+  // Returns the text of the tokens in [start, end).
+  [[nodiscard]] std::string get_text(size_t start, size_t end) const;
+
+ private:
+  std::vector<std::string_view> tokens_;
+};
+
+// Omits CREATE DATABASE and the statements that only change the session.
+std::vector<ScriptStatement> parse_script(std::string_view script);
+
+// Whether `statement` adds a foreign key or a check to a table.
+bool adds_row_constraint(const ScriptStatement& statement);
+// Returns the schema of the relation in a GRANT or REVOKE as SQL text, or an empty string.
+std::string find_granted_schema(const ScriptStatement& statement);
+// Divides a CREATE TABLE into one for the columns and an ALTER TABLE for each default, check and
+// option. Returns nothing for other statements. Generated columns become ordinary ones unless
+// `keeps_generation` is set.
+std::vector<ScriptStatement> split_table_definition(const ScriptStatement& statement,
+                                                    bool keeps_generation);
+
+}  // namespace tessera::backup

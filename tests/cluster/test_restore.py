@@ -1,0 +1,114 @@
+"""`tessera restore` of unusual objects, and of those that a cluster refuses."""
+
+import subprocess
+
+from local_cluster import run_tessera
+from psql_script import run_script
+
+UNUSUAL_OBJECTS = r"""
+CREATE ROLE "lead;
+\! false
+--'" NOINHERIT CREATEROLE VALID UNTIL 'infinity';
+CREATE ROLE promoted; CREATE ROLE "Clerk=/"; CREATE ROLE former SUPERUSER; CREATE ROLE late;
+GRANT pg_read_all_stats TO promoted WITH ADMIN OPTION GRANTED BY former;
+GRANT promoted TO late GRANTED BY "Clerk=/";
+DROP ROLE former;
+ALTER ROLE promoted SET search_path = "$user", 'a, "b', "select";
+ALTER ROLE late SET search_path = '';
+ALTER ROLE late SET DateStyle = ISO, DMY;
+ALTER ROLE late SET app.note = E'a=\\''b';
+ALTER SCHEMA public RENAME TO shop;
+REVOKE ALL ON SCHEMA shop FROM PUBLIC;
+GRANT USAGE ON SCHEMA shop TO promoted, "Clerk=/";
+SET search_path = shop;
+CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (UNLOGGED) PRIMARY KEY,
+    note text COLLATE "C" NOT NULL DEFAULT E';\\\n\\connect x' CHECK (note <> ', )'), position oid)
+    WITH (fillfactor = 50);
+ALTER SEQUENCE orders_id_seq AS bigint;
+CREATE INDEX notes ON orders (note);
+ALTER TABLE orders ALTER position SET DEFAULT 'notes'::regclass;
+CREATE VIEW note_index AS SELECT 'notes'::regclass;
+INSERT INTO orders (position) VALUES (1);
+SELECT setval('orders_id_seq', 5000000000);
+GRANT SELECT ON orders TO promoted, "Clerk=/" WITH GRANT OPTION;
+GRANT CREATE ON DATABASE tessera TO "Clerk=/" WITH GRANT OPTION;
+SET ROLE promoted; GRANT SELECT ON orders TO PUBLIC;
+SET ROLE "Clerk=/"; GRANT SELECT ON orders TO late; GRANT CREATE ON DATABASE tessera TO late;
+RESET ROLE;
+ALTER ROLE promoted SUPERUSER;
+REVOKE USAGE ON SCHEMA shop FROM "Clerk=/";
+CREATE VIEW a AS SELECT 1 id; CREATE VIEW b AS TABLE a; CREATE OR REPLACE VIEW a AS TABLE b;
+COMMENT ON DATABASE tessera IS 'The shop''s';
+CREATE DATABASE "line
+break" OWNER late;
+"""
+DESCRIPTION_SCRIPT = r"""
+SELECT datname, datdba::regrole, shobj_description(oid, 'pg_database'),
+    ARRAY(SELECT unnest(datacl)::text ORDER BY 1) FROM pg_database ORDER BY 1;
+SELECT nspname FROM pg_namespace ORDER BY 1;
+SELECT seqtypid::regtype, seqmax, relpersistence FROM pg_sequence JOIN pg_class ON oid = seqrelid;
+TABLE shop.orders;
+TABLE shop.orders_id_seq;
+\d+ shop.*
+\dp shop.*
+\dn+
+"""
+
+
+def describe_cluster(cluster):
+    environment = cluster.get_environment()
+    lines = run_script(DESCRIPTION_SCRIPT, environment) + subprocess.check_output(
+        ["pg_dumpall", "--roles-only"], env=environment, text=True).splitlines()
+    # The restoring user replaces the dropped grantor of a membership.
+    return [line.replace(" GRANTED BY tessera", "") for line in lines
+            if not line.startswith(("\\restrict", "\\unrestrict"))]
+
+
+def restore_script(create_cluster, tmp_path, script):
+    """Returns a cluster that has run `script`, its restored copy, and the restore's result."""
+    source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
+    assert not [line for line in run_script(script, source.get_environment()) if "ERROR" in line]
+    run_tessera("backup", tmp_path, env=source.get_environment())
+    result = run_tessera("restore", tmp_path, env=target.get_environment(), check=False)
+    return source, target, result
+
+
+def test_restore_keeps_unusual_objects(create_cluster, tmp_path):
+    source, target, result = restore_script(create_cluster, tmp_path, UNUSUAL_OBJECTS)
+    assert result.returncode == 0, result.stderr
+    description = describe_cluster(source)
+    assert "bigint|9223372036854775807|u" in description and "The shop's" in "".join(description)
+    assert describe_cluster(target) == description
+    # With the new OIDs, pg_dump prints the default that names an index within CREATE TABLE.
+    source.kill_nodes()
+    run_tessera("backup", tmp_path / "second", env=target.get_environment())
+    second_target = create_cluster(workers=3, shards=4)
+    run_tessera("restore", tmp_path / "second", env=second_target.get_environment())
+    assert describe_cluster(second_target) == description
+
+
+def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path):
+    _, target, result = restore_script(create_cluster, tmp_path, """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE events (id int UNIQUE CHECK (id > 0),
+            starts_at timestamptz CONSTRAINT at_noon CHECK (extract(hour FROM starts_at) = 12));
+        COMMENT ON CONSTRAINT at_noon ON events IS 'Local time';
+        INSERT INTO events SELECT generate_series(1, 50), '2025-01-01 12:00';
+        CREATE TABLE notes (id int PRIMARY KEY, body text);
+        INSERT INTO notes SELECT id, repeat('x', CASE id WHEN 20 THEN 33500000 ELSE 1 END)
+        FROM generate_series(1, 50) id;
+        -- This takes one row above the size limit.
+        ALTER TABLE notes ADD footer text DEFAULT repeat('y', 100000);
+        CREATE TABLE orders AS SELECT generate_series(1, 100) id;""")
+    failures = [line for line in result.stderr.splitlines() if line.startswith("FAILED")]
+    assert result.returncode == 1 and len(failures) == 2, result.stderr
+    assert "rows of public.notes, line 20 of" in failures[0]
+    assert "at_noon" in failures[1] and "NOT VALID" in failures[1]
+    with target.open_connection() as connection:
+        assert [connection.execute(f"SELECT count(*) FROM {table}").fetchone()[0]
+                for table in ("events", "notes", "orders")] == [50, 49, 100]
+        assert connection.execute(
+            "SELECT conname, convalidated, obj_description(oid, 'pg_constraint')"
+            " FROM pg_constraint ORDER BY 1").fetchall() == [
+                ("at_noon", False, "Local time"), ("events_id_check", True, None),
+                ("events_id_key", True, None), ("notes_pkey", True, None)]
