@@ -222,10 +222,12 @@ void serve_shards(const NodeArguments& arguments) {
       .writer_count = static_cast<int>(arguments.thread_count),
       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),
                                           RocksDbOptions().background_thread_count),
-      .io_failure_handler = [&runtime](std::string_view reason) {
-        if (is_device_error(reason)) runtime->terminate_on_corruption(reason);
-        runtime->terminate_process(reason);
-      }};
+      .io_failure_handler =
+          [&runtime](std::string_view reason) {
+            if (is_device_error(reason)) runtime->terminate_on_corruption(reason);
+            runtime->terminate_process(reason);
+          },
+      .corruption_handler = std::bind_front(&Runtime::terminate_on_corruption, runtime.get())};
   WorkerOptions options{.node = arguments.node,
                         .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
                         .decision_retention = arguments.decision_retention_seconds * 1s};

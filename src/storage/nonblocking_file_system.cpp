@@ -1,11 +1,13 @@
 #include "storage/nonblocking_file_system.h"
 
 #include <fcntl.h>
+#include <rocksdb/table.h>
 #include <sys/uio.h>
 #include <unistd.h>
 #include <xxhash.h>
 #include <boost/endian/conversion.hpp>
 
+#include <array>
 #include <cerrno>
 #include <string>
 #include <system_error>
@@ -35,6 +37,27 @@ bool has_valid_checksum(std::string_view block) {
   const auto payload_hash = static_cast<uint32_t>(XXH3_64bits(block.data(), payload_size));
   return boost::endian::load_little_u32(trailer + 1) ==
          (payload_hash ^ (trailer[0] * kTypeMultiplier));
+}
+
+// A footer has no checksum. A wrong block handle or magic number keeps RocksDB from opening the
+// file. A wrong version would fail later reads, whose errors RocksDB can drop, and a wrong checksum
+// type would let compactions copy corrupt blocks.
+rocksdb::IOStatus verify_footer(const rocksdb::FSRandomAccessFile& file, uint64_t file_size,
+                                const std::string& path) {
+  constexpr size_t kFooterSize = 53;
+  constexpr size_t kVersionOffset = 41;
+  std::array<uint8_t, kFooterSize> footer{};
+  rocksdb::Slice contents;
+  rocksdb::IOStatus status =
+      file.Read(file_size - std::min(file_size, kFooterSize), kFooterSize, {}, &contents,
+                reinterpret_cast<char*>(footer.data()), /*dbg=*/nullptr);
+  if (!status.ok()) return status;
+  if (footer[0] != rocksdb::kXXH3 ||
+      boost::endian::load_little_u32(&footer[kVersionOffset]) != kTableFormatVersion) {
+    return rocksdb::IOStatus::Corruption("wrong checksum type or format version in the footer",
+                                         path);
+  }
+  return status;
 }
 
 using FailureHandler = std::function<void(std::string_view)>;
@@ -131,7 +154,7 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
     }
     *file =
         std::make_unique<TableFile>(path, descriptor, random_descriptor, size, failure_handler_);
-    return status;
+    return path.ends_with(".sst") ? verify_footer(**file, size, path) : status;
   }
 
  private:

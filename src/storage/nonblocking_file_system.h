@@ -9,6 +9,9 @@
 
 namespace tessera {
 
+// The format of RocksDB's table files whose footers and block checksums this file system verifies.
+inline constexpr uint32_t kTableFormatVersion = 5;
+
 // A block that the kernel is reading into its page cache. Its file must stay open.
 struct PendingRead {
   int descriptor = -1;
@@ -39,7 +42,7 @@ class NonBlockingReadScope {
   [[nodiscard]] const PendingReads& get_pending_reads() const;
   // Returns the path of a file from which this scope, enabled or not, has read a block with a wrong
   // checksum, or null. RocksDB can drop that error in the same way. Every read in a scope must be
-  // one whole block of format version 5 with an XXH3 checksum.
+  // one whole block of kTableFormatVersion with an XXH3 checksum.
   [[nodiscard]] const std::string* find_corrupt_file() const;
 };
 

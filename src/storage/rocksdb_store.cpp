@@ -9,6 +9,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -29,6 +30,7 @@
 #include "storage/engine_context.h"
 #include "storage/garbage_compactor.h"
 #include "storage/key_format.h"
+#include "storage/manifest_digest.h"
 #include "storage/nonblocking_file_system.h"
 #include "storage/shard_partitioner.h"
 #include "storage/table_file_sample.h"
@@ -62,12 +64,6 @@ void check_status(const rocksdb::Status& status, std::string_view operation) {
   throw std::runtime_error(message);
 }
 
-// Corruption discards the worker's data, so RocksDB must confirm it.
-[[noreturn]] void throw_checksum_error(const std::string& path) {
-  check_status(rocksdb::VerifySstFileChecksum({}, {}, path), "read from RocksDB");
-  throw std::runtime_error(fmt::format("a block of \"{}\" had a wrong checksum once", path));
-}
-
 // Writes RocksDB's messages to the node's log. RocksDB's own log file fails an assertion when the
 // disk is full.
 class NodeLogger final : public rocksdb::Logger {
@@ -97,6 +93,58 @@ class RowPrefixExtractor final : public rocksdb::SliceTransform {
     return is_version_key(key.ToStringView());
   }
 };
+
+rocksdb::Options make_database_options(const RocksDbOptions& store_options,
+                                       std::shared_ptr<rocksdb::Cache> block_cache) {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.block_cache = std::move(block_cache);
+  // NonBlockingReadScope relies on these two.
+  table_options.format_version = kTableFormatVersion;
+  table_options.checksum = rocksdb::kXXH3;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table_options.whole_key_filtering = false;
+  // Partitioned indexes and filters in the block cache keep memory independent of the data size.
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
+  table_options.cache_index_and_filter_blocks = true;
+  table_options.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  // A few batches, however small, cause a rewrite of the base level, so it must not be large.
+  options.max_bytes_for_level_base =
+      std::max<uint64_t>(store_options.write_buffer_budget / 2, 16 << 20);
+  options.max_background_compactions = store_options.background_thread_count;
+  options.max_background_flushes = 1;
+  options.bytes_per_sync = 1 << 20;
+  options.avoid_unnecessary_blocking_io = true;
+  // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
+  options.write_buffer_size = 64 << 10;
+  // A compaction of a level other than 0 takes about 12 files.
+  options.max_compaction_bytes = std::clamp<uint64_t>(
+      3 * store_options.write_buffer_budget, 12 * options.target_file_size_base, uint64_t{4} << 30);
+  options.table_properties_collector_factories = {create_table_file_sampler()};
+  options.allow_fallocate = false;
+  options.max_file_opening_threads = store_options.background_thread_count;
+  options.max_manifest_file_size = 64 << 20;
+  options.info_log = std::make_shared<NodeLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// Corruption discards the worker's data, so RocksDB must confirm it. VerifyChecksum omits the
+// filter's partitions, which Open reads if it has a block cache.
+[[noreturn]] void throw_checksum_error(const std::string& path) {
+  rocksdb::SstFileReader reader(make_database_options({}, rocksdb::NewLRUCache(size_t{1} << 20)));
+  check_status(reader.Open(path), "read from RocksDB");
+  check_status(reader.VerifyChecksum(), "read from RocksDB");
+  throw std::runtime_error(fmt::format("a block of \"{}\" had a wrong checksum once", path));
+}
 
 class RocksDbCursor final : public KeyValueCursor {
  public:
@@ -221,49 +269,6 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   mutable uint64_t entry_count_ = 0;
 };
 
-rocksdb::Options make_database_options(const RocksDbOptions& store_options,
-                                       std::shared_ptr<rocksdb::Cache> block_cache) {
-  rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = std::move(block_cache);
-  // NonBlockingReadScope relies on these two.
-  table_options.format_version = 5;
-  table_options.checksum = rocksdb::kXXH3;
-  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table_options.whole_key_filtering = false;
-  // Partitioned indexes and filters in the block cache keep memory independent of the data size.
-  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table_options.partition_filters = true;
-  table_options.cache_index_and_filter_blocks = true;
-  table_options.pin_l0_filter_and_index_blocks_in_cache = true;
-
-  rocksdb::Options options;
-  options.create_if_missing = true;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
-  options.prefix_extractor = std::make_shared<RowPrefixExtractor>();
-  options.compression = rocksdb::kLZ4Compression;
-  options.level_compaction_dynamic_level_bytes = true;
-  // A few batches, however small, cause a rewrite of the base level, so it must not be large.
-  options.max_bytes_for_level_base =
-      std::max<uint64_t>(store_options.write_buffer_budget / 2, 16 << 20);
-  options.max_background_compactions = store_options.background_thread_count;
-  options.max_background_flushes = 1;
-  options.bytes_per_sync = 1 << 20;
-  options.avoid_unnecessary_blocking_io = true;
-  // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
-  options.write_buffer_size = 64 << 10;
-  // A compaction of a level other than 0 takes about 12 files.
-  options.max_compaction_bytes = std::clamp<uint64_t>(
-      3 * store_options.write_buffer_budget, 12 * options.target_file_size_base, uint64_t{4} << 30);
-  options.table_properties_collector_factories = {create_table_file_sampler()};
-  options.allow_fallocate = false;
-  options.max_file_opening_threads = store_options.background_thread_count;
-  options.max_manifest_file_size = 64 << 20;
-  options.info_log = std::make_shared<NodeLogger>();
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  return options;
-}
-
 // Every batch is written as one table file and ingested.
 class RocksDbStore final : public KeyValueStore {
  public:
@@ -293,11 +298,17 @@ class RocksDbStore final : public KeyValueStore {
           }
           return size;
         });
-    options_.listeners.push_back(std::make_shared<Listener>(*this));
+    options_.listeners.push_back(std::make_shared<Listener>(*this, store_options));
     create_private_directory(directory);
+    const std::string operation = fmt::format("open RocksDB in \"{}\"", directory);
+    {
+      rocksdb::FileLock* lock = nullptr;
+      check_status(environment_->LockFile(directory + "/LOCK", &lock), operation);
+      const absl::Cleanup unlock = [&] { environment_->UnlockFile(lock).PermitUncheckedError(); };
+      recover_manifest(directory);
+    }
     rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(options_, directory, &database),
-                 fmt::format("open RocksDB in \"{}\"", directory));
+    check_status(rocksdb::DB::Open(options_, directory, &database), operation);
     database_.reset(database);
     is_open_ = true;
     check_status(database_->GetDbSessionId(session_id_), "read RocksDB's session id");
@@ -318,7 +329,6 @@ class RocksDbStore final : public KeyValueStore {
     return std::make_unique<RocksDbCursor>(*database_, session_id_, pacer_, options);
   }
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override {
-    check_background_status();
     rocksdb::Options options = options_;
     options.table_properties_collector_factories.push_back(
         create_writer_tagger(make_writer_tag(session_id_, writer_id)));
@@ -362,10 +372,7 @@ class RocksDbStore final : public KeyValueStore {
   [[nodiscard]] uint64_t get_compaction_space() const override {
     return std::min<uint64_t>(stored_size_, level0_size_ + options_.max_compaction_bytes);
   }
-  // After a background error, the next batch must be attempted so that it reports the error.
-  [[nodiscard]] bool is_overloaded() const override {
-    return pacer_.is_overloaded() && !has_background_error_;
-  }
+  [[nodiscard]] bool is_overloaded() const override { return pacer_.is_overloaded(); }
   [[nodiscard]] bool has_compaction_backlog() const override { return pacer_.has_backlog(); }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
@@ -442,7 +449,8 @@ class RocksDbStore final : public KeyValueStore {
 
   class Listener final : public rocksdb::EventListener {
    public:
-    explicit Listener(RocksDbStore& store) : store_(store) {}
+    Listener(RocksDbStore& store, const RocksDbOptions& options)
+        : store_(store), options_(options) {}
 
     // Runs on the thread of the compaction.
     void OnCompactionBegin(rocksdb::DB* /*database*/,
@@ -455,23 +463,18 @@ class RocksDbStore final : public KeyValueStore {
           .Increment(static_cast<double>(info.stats.total_output_bytes));
       store_.update_overload(*database);
     }
+    // RocksDB stops compacting after an error, so the store must not stay in use.
     void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                            rocksdb::Status* status) override {
-      const std::lock_guard lock(store_.background_status_mutex_);
-      if (store_.background_status_.ok()) store_.background_status_ = *status;
-      store_.has_background_error_ = true;
+      const auto& handler =
+          status->IsCorruption() ? options_.corruption_handler : options_.io_failure_handler;
+      handler("could not compact RocksDB: " + status->ToString());
     }
 
    private:
     RocksDbStore& store_;
+    const RocksDbOptions options_;
   };
-
-  // RocksDB stops compacting after an error, so the store must not stay in use.
-  void check_background_status() {
-    if (!has_background_error_) return;
-    const std::lock_guard lock(background_status_mutex_);
-    check_status(background_status_, "compact RocksDB");
-  }
 
   // RocksDB does not count a range tombstone toward a level's size, so by itself it would keep the
   // deleted entries until other writes push the tombstone down.
@@ -519,9 +522,6 @@ class RocksDbStore final : public KeyValueStore {
   std::mutex overload_mutex_;
   std::atomic<uint64_t> level0_size_ = 0;
   std::atomic<uint64_t> stored_size_ = 0;
-  std::mutex background_status_mutex_;
-  rocksdb::Status background_status_;
-  std::atomic<bool> has_background_error_ = false;
   std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -21,6 +21,8 @@ struct RocksDbOptions {
   int background_thread_count = 2;
   // Called on any thread when a read, a write or a sync has failed, as on a full disk.
   std::function<void(std::string_view)> io_failure_handler = [](std::string_view) {};
+  // Called on any thread when a compaction has found corrupt data.
+  std::function<void(std::string_view)> corruption_handler = [](std::string_view) {};
 };
 
 // Opens or creates the database in `directory`. Throws std::runtime_error, naming the cause, if

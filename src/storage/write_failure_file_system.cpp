@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <optional>
 #include <utility>
 
 #include "runtime/disk_space_wait.h"
+#include "storage/manifest_digest.h"
 
 namespace tessera {
 namespace {
@@ -19,10 +21,13 @@ using rocksdb::IOStatus;
 
 class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  // Owns `descriptor`, which refers to the same file.
-  ReportingFile(std::unique_ptr<rocksdb::FSWritableFile> file, int descriptor,
+  ReportingFile(std::unique_ptr<rocksdb::FSWritableFile> file, const std::string& path,
                 const FailureHandler& handler)
-      : FSWritableFileOwnerWrapper(std::move(file)), descriptor_(descriptor), handler_(handler) {}
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        descriptor_(open(path.c_str(), O_WRONLY | O_CLOEXEC)),
+        handler_(handler) {
+    if (is_manifest_path(path)) digest_writer_.emplace(path);
+  }
   ~ReportingFile() override { close(descriptor_); }
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
@@ -34,6 +39,7 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
            (errno == EINTR || wait_for_disk_space(errno))) {
     }
     offset_ += size;
+    if (digest_writer_) digest_writer_->append_data(data.ToStringView());
     return check_status(target()->Append(data, options, context));
   }
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
@@ -46,10 +52,10 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return check_status(target()->RangeSync(offset, size, options, context));
   }
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
-    return check_status(target()->Sync(options, context));
+    return check_status(finish_sync(target()->Sync(options, context)));
   }
   IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
-    return check_status(target()->Fsync(options, context));
+    return check_status(finish_sync(target()->Fsync(options, context)));
   }
 
  private:
@@ -59,6 +65,14 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     struct statvfs status{};
     return fstatvfs(descriptor_, &status) == 0 && status.f_bavail * status.f_frsize < kMinFreeSize;
   }
+  IOStatus finish_sync(IOStatus status) {
+    try {
+      if (status.ok() && digest_writer_) digest_writer_->save_digest();
+    } catch (const std::runtime_error& error) {
+      return IOStatus::IOError(error.what());
+    }
+    return status;
+  }
   [[nodiscard]] IOStatus check_status(IOStatus status) const {
     if (!status.ok()) handler_("could not write a RocksDB file: " + status.ToString());
     return status;
@@ -67,6 +81,7 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
   const int descriptor_;
   off_t offset_ = 0;
   const FailureHandler& handler_;
+  std::optional<ManifestDigestWriter> digest_writer_;
 };
 
 // Returns operation(), which is repeated while it fails for lack of space.
@@ -90,9 +105,15 @@ class ReportingFileSystem final : public rocksdb::FileSystemWrapper {
     IOStatus status =
         repeat_until_space([&] { return target()->NewWritableFile(path, options, file, context); });
     if (!status.ok()) return status;
-    const int descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
-    *file = std::make_unique<ReportingFile>(std::move(*file), descriptor, handler_);
+    *file = std::make_unique<ReportingFile>(std::move(*file), path, handler_);
     return status;
+  }
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options,
+                      IODebugContext* context) override {
+    if (is_manifest_path(path)) {
+      target()->DeleteFile(get_digest_path(path), options, context).PermitUncheckedError();
+    }
+    return target()->DeleteFile(path, options, context);
   }
   IOStatus LinkFile(const std::string& source_path, const std::string& target_path,
                     const IOOptions& options, IODebugContext* context) override {
