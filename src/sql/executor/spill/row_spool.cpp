@@ -76,6 +76,7 @@ Task<> RowSpool::write_blocks() {
     for (; written_block_count_ < end_index; ++written_block_count_) {
       Block& block = blocks_[written_block_count_];
       block.file_offset = std::exchange(offset, offset + block.byte_count);
+      block.hash = compute_block_hash(block.data);
       memory_size_ -= sizeof(Block) + block.byte_count;
       std::string().swap(block.data);
     }
@@ -90,7 +91,10 @@ Task<> SpoolReader::load_row(size_t index) {
   std::string_view data = block->data;
   std::string file_data;
   if (data.empty()) {
-    file_data = co_await spool_->file_->read_data(block->file_offset, block->byte_count);
+    file_data = co_await read_block({.file = spool_->file_,
+                                     .offset = block->file_offset,
+                                     .byte_count = block->byte_count,
+                                     .hash = block->hash});
     data = file_data;
   }
   Row row;

@@ -38,6 +38,7 @@ class RowSpool {
     size_t end_index = 0;
     size_t byte_count = 0;
     uint64_t file_offset = 0;
+    BlockHash hash{};
     // Empty once written.
     std::string data;
   };

@@ -5,6 +5,7 @@
 #include <system_error>
 #include <utility>
 
+#include "common/corruption_error.h"
 #include "common/sql_error.h"
 
 namespace tessera {
@@ -74,6 +75,8 @@ class DiskSpillFile final : public SpillFile {
       const bool is_full = error.code() == std::errc::no_space_on_device;
       throw SqlError(is_full ? SqlState::kDiskFull : SqlState::kIoError,
                      "could not use a temporary file: {}", error.what());
+    } catch (const CorruptionError& error) {
+      throw SqlError(SqlState::kIoError, "could not use a temporary file: {}", error.what());
     }
   }
 
@@ -118,10 +121,24 @@ class DiskSpillStorage final : public SpillStorage {
 
 }  // namespace
 
-Task<SpilledBlock> write_block(std::shared_ptr<SpillFile> file, std::string data) {
+BlockHash compute_block_hash(std::string_view data) {
   const XXH128_hash_t hash = XXH3_128bits(data.data(), data.size());
+  return {hash.low64, hash.high64};
+}
+
+Task<std::string> read_block(SpilledBlock block) {
+  std::string data = co_await block.file->read_data(block.offset, block.byte_count);
+  if (compute_block_hash(data) != block.hash) {
+    throw SqlError(SqlState::kDataCorrupted,
+                   "wrong checksum of {} bytes at offset {} of a temporary file", block.byte_count,
+                   block.offset);
+  }
+  co_return data;
+}
+
+Task<SpilledBlock> write_block(std::shared_ptr<SpillFile> file, std::string data) {
   SpilledBlock block{
-      .file = std::move(file), .byte_count = data.size(), .hash = {hash.low64, hash.high64}};
+      .file = std::move(file), .byte_count = data.size(), .hash = compute_block_hash(data)};
   block.offset = co_await block.file->append_data(std::move(data));
   co_return block;
 }

@@ -21,10 +21,12 @@ class SpillFile {
   virtual Task<std::string> read_data(uint64_t offset, size_t byte_count) = 0;
 };
 
+using BlockHash = decltype(SpilledBlock::hash);
+
+BlockHash compute_block_hash(std::string_view data);
 Task<SpilledBlock> write_block(std::shared_ptr<SpillFile> file, std::string data);
-inline Task<std::string> read_block(const SpilledBlock& block) {
-  return block.file->read_data(block.offset, block.byte_count);
-}
+// Throws XX001 if the data does not have the block's hash.
+Task<std::string> read_block(SpilledBlock block);
 
 // The temp_file_limit that several files of one event loop share.
 struct SpillQuota {
