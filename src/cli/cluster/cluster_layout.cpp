@@ -206,6 +206,8 @@ ClusterLayout plan_layout(const fs::path& directory, const ClusterSettings& sett
   add_etcd_tls_ports(layout);
   add_shared_port(layout);
   extend_role(layout, kCoordinatorRole, settings.coordinator_count);
+  // `admin remove` can have removed the last one.
+  add_nodes(layout, kCoordinatorRole, /*node_count=*/1);
   extend_role(layout, kWorkerRole, settings.worker_count);
   return layout;
 }
