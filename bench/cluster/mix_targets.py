@@ -77,7 +77,8 @@ def measure_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
         with cluster.open_connection() as connection:
             connection.execute(script.replace("escrow = true", f"escrow = {value}"))
 
-    run_tessera("bench", "load", "-d", endpoints[0], f"--buyers={arguments.buyers}")
+    run_tessera("bench", "load", "-d", endpoints[0], "--speculate",
+                f"--buyers={arguments.buyers}")
     peak_rate = measure_load("warm-up", PEAK_FLAGS)
     if "mix" in arguments.sections:
         peak_rate = max(measure_load(f"uniform {count}", f"--uniform -c {count}")

@@ -26,7 +26,7 @@ def build_sql_benchmark(name: str, *flags: str) -> list[str]:
 # Each list runs in a database of its own, beside the others.
 WORKLOADS = {
     "marketplace": [
-        [*BENCH, "load", "--buyers=50000"],
+        [*BENCH, "load", "--buyers=50000", "--speculate"],
         [*MIX, "--duration=20", "--uniform"],
         [*MIX, "--duration=8"],
         [*MIX, "--duration=4", "--uniform", "--protocol=simple"],

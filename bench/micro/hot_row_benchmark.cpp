@@ -36,7 +36,8 @@ class HotRowRun {
     cluster_.simulator.run_task(
         client.get_loop(),
         client.execute_with_retries(
-            fmt::format("CREATE TABLE counters (id int PRIMARY KEY, value bigint);"
+            fmt::format("CREATE TABLE counters (id int PRIMARY KEY, value bigint) WITH "
+                        "(speculative_increments);"
                         "CREATE TABLE orders (id bigint PRIMARY KEY);"
                         "SELECT create_distributed_table('counters', 'id'), "
                         "create_distributed_table('orders', 'id');"

@@ -47,7 +47,9 @@ class ExtendedWorkload(Workload):
     async def create_extra_tables(self, connection: Any) -> None:
         for table, columns in TABLES.items():
             await connection.execute(f"DROP TABLE IF EXISTS {table} CASCADE")
-            await connection.execute(f"CREATE TABLE {table} ({columns})")
+            await connection.execute(
+                f"CREATE TABLE {table} ({columns}) WITH (speculative_increments)"
+            )
             await connection.execute("SELECT create_distributed_table($1, $2)", table,
                                      columns.split()[0])
         await connection.execute(

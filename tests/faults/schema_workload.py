@@ -98,7 +98,8 @@ class SchemaWorkload(Workload):
         }.items():
             await connection.execute(
                 f"DROP TABLE IF EXISTS {table} CASCADE;"
-                f"CREATE TABLE {table} ({columns}, generation bigint DEFAULT 0);"
+                f"CREATE TABLE {table} ({columns}, generation bigint DEFAULT 0)"
+                " WITH (speculative_increments);"
                 f"SELECT create_distributed_table('{table}', '{columns.split()[0]}')"
             )
         await connection.execute(

@@ -36,7 +36,7 @@ async def create_tables(connection: Any, endpoint_count: int) -> Setup:
     """Replaces the tables. fault_probes gets one row per shard and endpoint."""
     for table, columns in TABLES.items():
         await connection.execute(f"DROP TABLE IF EXISTS {table}")
-        await connection.execute(f"CREATE TABLE {table} ({columns})")
+        await connection.execute(f"CREATE TABLE {table} ({columns}) WITH (speculative_increments)")
         await connection.execute("SELECT create_distributed_table($1, $2)", table,
                                  columns.split()[0])
     await connection.execute(

@@ -25,9 +25,10 @@ class HotRowWorkload:
         self.has_shared_lock = False
         self.session.run_query(f"""
             DROP TABLE IF EXISTS items, sales, totals;
-            CREATE TABLE items (id int PRIMARY KEY, counter {counter_definition});
+            CREATE TABLE items (id int PRIMARY KEY, counter {counter_definition})
+                WITH (speculative_increments);
             CREATE TABLE sales (id int PRIMARY KEY, number int);
-            CREATE TABLE totals (id int PRIMARY KEY, total int);
+            CREATE TABLE totals (id int PRIMARY KEY, total int) WITH (speculative_increments);
             SELECT create_distributed_table('items', 'id'), create_distributed_table('sales', 'id');
             INSERT INTO items VALUES (1, {initial_value})""")
 
@@ -124,7 +125,8 @@ def test_revalidation_keeps_foreign_key_lock(cluster):
     which changes that code."""
     session = cluster.open_session()
     session.run_query("""
-        CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, counter int);
+        CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, counter int)
+            WITH (speculative_increments);
         CREATE TABLE sales (id int PRIMARY KEY, code int REFERENCES items (code));
         INSERT INTO items VALUES (1, 7, 0)""")
     updater, inserter = start_speculative_transactions(
@@ -144,7 +146,7 @@ def test_table_option_stops_speculation_of_prepared_statement(cluster):
     increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
     session = cluster.open_session()
     session.run_query("""
-        CREATE TABLE items (id int PRIMARY KEY, counter int);
+        CREATE TABLE items (id int PRIMARY KEY, counter int) WITH (speculative_increments);
         INSERT INTO items VALUES (1, 0)""")
     clients = cluster.open_sessions(8)
     for client in clients:
@@ -164,7 +166,7 @@ def test_table_option_stops_speculation_of_prepared_statement(cluster):
 def test_skip_locked_waits_only_for_rows_locked_after_increment(cluster):
     session = cluster.open_session()
     session.run_query("""
-        CREATE TABLE items (id int PRIMARY KEY, counter int);
+        CREATE TABLE items (id int PRIMARY KEY, counter int) WITH (speculative_increments);
         INSERT INTO items SELECT generate_series(1, 4), 0""")
     claim = "SELECT id FROM items WHERE id > 1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
     increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"

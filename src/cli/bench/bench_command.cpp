@@ -22,6 +22,7 @@ struct LoadOptions {
   bool should_skip_distribution = false;
   bool should_drop_tables = false;
   bool should_use_escrow = false;
+  bool should_speculate = false;
 };
 
 void load_database(const LoadOptions& options) {
@@ -30,7 +31,8 @@ void load_database(const LoadOptions& options) {
     session.execute_statement("DROP TABLE IF EXISTS orders, inventory, seller_balances");
   }
   for (const std::string_view file_name :
-       {"schema.sql", "distribute.sql", "load.sql", "escrow.sql"}) {
+       {"schema.sql", "distribute.sql", "load.sql", "escrow.sql", "speculate.sql"}) {
+    if (file_name == "speculate.sql" && !options.should_speculate) continue;
     if (file_name == "escrow.sql" && !options.should_use_escrow) continue;
     if (file_name == "distribute.sql" && options.should_skip_distribution) continue;
     for (const Statement& statement : read_statements(file_name)) {
@@ -87,6 +89,8 @@ void add_load_command(CLI::App& parent) {
                    "Skip create_distributed_table, for plain PostgreSQL");
   command.add_flag("--escrow", options->should_use_escrow,
                    "Declare the escrow columns of escrow.sql (Tessera only)");
+  command.add_flag("--speculate", options->should_speculate,
+                   "Enable the speculative increments of speculate.sql (Tessera only)");
   command.add_flag("--drop", options->should_drop_tables,
                    "First drop the tables orders, inventory and seller_balances");
   command.callback([options] { load_database(*options); });

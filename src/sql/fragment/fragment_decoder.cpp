@@ -86,6 +86,9 @@ class FragmentDecoder {
       if (update->strategy == UpdateNode::Strategy::kProvisional) {
         provisional_update = analyze_provisional_update(*root);
         if (scan != nullptr) update->speculation = analyze_speculative_update(*update, *scan);
+      } else if (update->strategy == UpdateNode::Strategy::kProvisionalInCommit) {
+        provisional_update = analyze_provisional_update(*root);
+        if (provisional_update) provisional_update->requires_commit = true;
       } else if (update->strategy == UpdateNode::Strategy::kEscrow && scan != nullptr) {
         update->escrow = analyze_escrow_update(*update, *scan);
       }

@@ -274,6 +274,9 @@ struct UpdateNode {
     kProvisional,
     // It adds to escrow columns under a shared lock.
     kEscrow,
+    // kProvisional in a request that also commits, and otherwise kExclusive. No client then holds
+    // the lock before the previous writer has ended.
+    kProvisionalInCommit,
   };
 
   std::vector<Assignment> assignments;

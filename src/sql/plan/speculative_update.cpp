@@ -66,15 +66,19 @@ bool is_locked_write(const StatementPlan& plan) {
 }
 
 bool allows_speculation(const RelationDescriptor& relation) {
-  const auto option = relation.options.find(std::string(kSpeculationOptionName));
   // Increments of escrow columns would ignore the claims of speculative ones.
-  return (option == relation.options.end() || option->second == "true") &&
+  return has_speculation_option(relation) &&
          std::ranges::none_of(relation.columns, [](const ColumnDescriptor& column) {
            return column.is_escrow && !column.is_dropped;
          });
 }
 
 }  // namespace
+
+bool has_speculation_option(const RelationDescriptor& relation) {
+  const auto option = relation.options.find(std::string(kSpeculationOptionName));
+  return option != relation.options.end() && option->second == "true";
+}
 
 std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const UpdateNode& update,
                                                                     const ScanNode& scan) {

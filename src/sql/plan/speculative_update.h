@@ -8,8 +8,12 @@
 
 namespace tessera {
 
-// The boolean table option that enables speculative increments. It defaults to true.
+// The boolean table option that lets an UPDATE return before the row's previous writer has ended,
+// through speculation or early release. It defaults to false, because a row lock can protect work
+// outside its transaction (journal/bugs/row-lock-is-no-mutex.md has what it gains for hot rows).
 inline constexpr std::string_view kSpeculationOptionName = "speculative_increments";
+
+bool has_speculation_option(const RelationDescriptor& relation);
 
 // An UPDATE of one row by its primary key that only adds to columns, and returns none of them.
 struct SpeculativeUpdate {

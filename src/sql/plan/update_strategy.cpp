@@ -2,6 +2,7 @@
 
 #include "sql/plan/escrow_update.h"
 #include "sql/plan/provisional_update.h"
+#include "sql/plan/speculative_update.h"
 
 namespace tessera {
 
@@ -10,7 +11,8 @@ UpdateNode::Strategy choose_update_strategy(const PlanNode& node) {
   const auto* scan = std::get_if<ScanNode>(&node.inputs[0]->operation);
   if (scan == nullptr) return kExclusive;
   if (analyze_escrow_update(std::get<UpdateNode>(node.operation), *scan)) return kEscrow;
-  return analyze_provisional_update(node) ? kProvisional : kExclusive;
+  if (!analyze_provisional_update(node)) return kExclusive;
+  return has_speculation_option(*scan->relation) ? kProvisional : kProvisionalInCommit;
 }
 
 }  // namespace tessera

@@ -40,14 +40,15 @@ std::string extract_transaction_id(const std::string& message) {
 Task<> AppendWorkload::create_tables(SqlClient& client) const {
   co_await client.execute_with_retries(fmt::format(
       "DROP TABLE IF EXISTS lists, attachments, tokens, counters;"
-      "CREATE TABLE counters (id int PRIMARY KEY, value int);"
+      "CREATE TABLE counters (id int PRIMARY KEY, value int) WITH (speculative_increments);"
       "SELECT create_distributed_table('counters', 'id');"
       "INSERT INTO counters SELECT id, 0 FROM generate_series(0, 1) AS id;"
       "CREATE SEQUENCE IF NOT EXISTS numbers;"
-      "CREATE TABLE tokens (slot int PRIMARY KEY, token int);"
+      "CREATE TABLE tokens (slot int PRIMARY KEY, token int) WITH (speculative_increments);"
       "SELECT create_distributed_table('tokens', 'slot');"
       "INSERT INTO tokens SELECT n, n FROM generate_series(1, {}) AS n;"
-      "CREATE TABLE lists (key int PRIMARY KEY, elements text NOT NULL);"
+      "CREATE TABLE lists (key int PRIMARY KEY, elements text NOT NULL) WITH "
+      "(speculative_increments);"
       "SELECT create_distributed_table('lists', 'key');"
       "INSERT INTO lists SELECT key, '' FROM generate_series(0, {}) AS key;"
       "CREATE TABLE attachments (element int, part int, data text, PRIMARY KEY (element, part));"

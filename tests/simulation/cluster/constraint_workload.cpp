@@ -30,9 +30,10 @@ Task<> ConstraintWorkload::create_tables(SqlClient& client) {
       {"cascading_children", "parent int REFERENCES parents ON DELETE CASCADE"},
       {"phantoms", "note text"}};
   for (const auto& [name, columns] : kTables) {
-    co_await client.execute_with_retries(fmt::format(
-        "CREATE TABLE {0} (id int PRIMARY KEY, {1}); SELECT create_distributed_table('{0}', 'id')",
-        name, columns));
+    co_await client.execute_with_retries(
+        fmt::format("CREATE TABLE {0} (id int PRIMARY KEY, {1}) WITH (speculative_increments); "
+                    "SELECT create_distributed_table('{0}', 'id')",
+                    name, columns));
   }
   co_await client.execute_with_retries(
       "ALTER TABLE escrow_counters ALTER shared SET (escrow = true); INSERT INTO batches VALUES "

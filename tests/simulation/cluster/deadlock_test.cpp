@@ -17,10 +17,11 @@ class LockChain {
       auto& node = cluster_.coordinators[index % cluster_.coordinators.size()];
       clients_.push_back(&node.process.own_object(std::make_unique<SqlClient>(node)));
     }
-    execute_query(0,
-                  "CREATE TABLE counters (id int PRIMARY KEY, value int);"
-                  "SELECT create_distributed_table('counters', 'id');"
-                  "INSERT INTO counters SELECT id, 0 FROM generate_series(0, 9) AS id");
+    execute_query(
+        0,
+        "CREATE TABLE counters (id int PRIMARY KEY, value int) WITH (speculative_increments);"
+        "SELECT create_distributed_table('counters', 'id');"
+        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, 9) AS id");
     for (int index = 0; index < member_count; ++index) {
       execute_query(index, "BEGIN; " + make_update(index));
     }

@@ -20,7 +20,8 @@ class Escrow : public testing::Test {
   void create_stock(const std::string& amount_definition, const std::string& amount) {
     ASSERT_EQ(cluster_.run_with_retries(fmt::format(
                   "DROP TABLE IF EXISTS stock;"
-                  "CREATE TABLE stock (id int PRIMARY KEY, amount {}, other int, label text);"
+                  "CREATE TABLE stock (id int PRIMARY KEY, amount {}, other int, label text) WITH "
+                  "(speculative_increments);"
                   "INSERT INTO stock VALUES (1, {}, 0, 'a');"
                   "ALTER TABLE stock ALTER amount SET (escrow = true), ALTER other SET (escrow)",
                   amount_definition, amount)),

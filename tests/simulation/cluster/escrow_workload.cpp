@@ -28,7 +28,7 @@ Task<> EscrowWorkload::create_table(SqlClient& client) const {
   co_await client.execute_with_retries(fmt::format(
       "DROP TABLE IF EXISTS wallets;"
       "CREATE TABLE wallets (id int PRIMARY KEY, balance int NOT NULL CHECK (balance BETWEEN 0 AND "
-      "{}), digits numeric, revision int, note text);"
+      "{}), digits numeric, revision int, note text) WITH (speculative_increments);"
       "SELECT create_distributed_table('wallets', 'id');"
       "INSERT INTO wallets SELECT id, {}, 0, 0, repeat('x', {}) FROM generate_series(0, {}) id; {}",
       kMaxBalance, kInitialBalance, has_large_rows_ ? kLargeNoteSize : 1, account_count_ - 1,

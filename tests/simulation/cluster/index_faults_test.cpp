@@ -25,7 +25,7 @@ class IndexWorkload final : public FaultedWorkload {
     co_await client.execute_with_retries(fmt::format(
         "DROP TABLE IF EXISTS vouchers;"
         "CREATE TABLE vouchers (id int PRIMARY KEY, owner int, code int UNIQUE, batch int, "
-        "  revision int DEFAULT 0, UNIQUE (owner, batch));"
+        "  revision int DEFAULT 0, UNIQUE (owner, batch)) WITH (speculative_increments);"
         "SELECT create_distributed_table('vouchers', 'owner');"
         "CREATE INDEX ON vouchers (batch) WITH (global = true);"
         "CREATE INDEX ON vouchers (revision DESC) WHERE id % 2 = 1;"

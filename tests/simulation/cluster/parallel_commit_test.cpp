@@ -23,7 +23,11 @@ constexpr Duration kSettleDuration = 100ms;
 // A transaction of the first coordinator that has deposited to `home` and `participant`.
 class ParallelCommit : public testing::Test {
  protected:
-  ParallelCommit() {
+  explicit ParallelCommit(bool has_default_options = false) {
+    if (has_default_options) {
+      EXPECT_EQ(cluster.run_query(writer, "ALTER TABLE accounts RESET (speculative_increments)"),
+                "");
+    }
     id = cluster.run_query(writer, "BEGIN;" + make_deposit(home) + make_deposit(participant) +
                                        "SELECT pg_current_xact_id()");
   }
@@ -110,6 +114,22 @@ TEST_F(ParallelCommit, HomeShardLearnsTheCommitFromAParticipantThatHasAppliedIt)
   cluster.simulator.run_for(kSettleDuration);
   EXPECT_EQ(look_up(), "committed");
   EXPECT_EQ(read_balance(home), "1");
+}
+
+class DefaultRowLock : public ParallelCommit {
+ protected:
+  DefaultRowLock() : ParallelCommit(/*has_default_options=*/true) {}
+};
+
+TEST_F(DefaultRowLock, IsGrantedOnlyWhenOtherSessionsSeeThePreviousHolder) {
+  const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
+  start_commit();
+  EXPECT_EQ(read_balance(participant), "0");
+  EXPECT_EQ(*update, std::nullopt);
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(cluster.wait_for_reply(update), "");
+  EXPECT_EQ(read_balance(participant), "1");
+  cluster.run_query(successor, "ROLLBACK");
 }
 
 class EarlyRelease : public ParallelCommit, public testing::WithParamInterface<bool> {

@@ -23,7 +23,7 @@ class SchemaChangeWorkload final : public FaultedWorkload {
     co_await client.execute_with_retries(fmt::format(
         "DROP SCHEMA IF EXISTS bank CASCADE; CREATE SCHEMA bank;"
         "CREATE TABLE bank.accounts (id int PRIMARY KEY, balance bigint NOT NULL, code int UNIQUE,"
-        "  marker int DEFAULT 0);"
+        "  marker int DEFAULT 0) WITH (speculative_increments);"
         "SELECT create_distributed_table('bank.accounts', 'id');"
         "INSERT INTO bank.accounts SELECT n, {}, n FROM generate_series(0, {}) AS n;"
         "CREATE VIEW bank.codes AS SELECT id, code FROM bank.accounts;"

@@ -29,10 +29,11 @@ class SpeculationWorkload final : public FaultedWorkload {
   Task<> create_table(SqlClient& client) const override {
     co_await client.execute_with_retries(fmt::format(
         "DROP TABLE IF EXISTS items, sellers, sales, totals;"
-        "CREATE TABLE items (id int PRIMARY KEY, available int, price int, digits numeric);"
-        "CREATE TABLE sellers (id int PRIMARY KEY, sale_count int);"
+        "CREATE TABLE items (id int PRIMARY KEY, available int, price int, digits numeric) WITH "
+        "(speculative_increments);"
+        "CREATE TABLE sellers (id int PRIMARY KEY, sale_count int) WITH (speculative_increments);"
         "CREATE TABLE sales (id int PRIMARY KEY);"
-        "CREATE TABLE totals (id int PRIMARY KEY, last_number int);"
+        "CREATE TABLE totals (id int PRIMARY KEY, last_number int) WITH (speculative_increments);"
         "SELECT create_distributed_table('items', 'id'), create_distributed_table('sellers', 'id'),"
         "  create_distributed_table('sales', 'id'), create_distributed_table('totals', 'id');"
         "INSERT INTO items VALUES (0, {}, 0, 0); INSERT INTO sellers VALUES (1, 0)",

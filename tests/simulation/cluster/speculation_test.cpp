@@ -20,7 +20,7 @@ constexpr char kCredit[] = "UPDATE accounts SET balance = balance + 1 WHERE id =
 // so a transaction uses it only as its first statement.
 class Speculation : public testing::Test {
  protected:
-  void create_hot_stock(const std::string& table_options = "") {
+  void create_hot_stock(const std::string& table_options = "WITH (speculative_increments)") {
     ASSERT_EQ(cluster_.run_with_retries(fmt::format(
                   "DROP TABLE IF EXISTS notes, stock;"
                   "CREATE TABLE stock (id int PRIMARY KEY, available int, price int) {};"
@@ -118,6 +118,8 @@ TEST_F(Speculation, RequiresHotRowReadCommittedAndTheTableOption) {
     EXPECT_EQ(poll_reply(reply), "7");
     commit_transaction(waiter);
   };
+  create_hot_stock(/*table_options=*/"");
+  expect_exclusion("BEGIN");
   create_hot_stock("WITH (speculative_increments = off)");
   expect_exclusion("BEGIN");
   create_hot_stock("WITH (speculative_increments = on)");

@@ -70,11 +70,12 @@ std::string draw_schema(RandomSource& random, const WorkloadOptions& options) {
   std::string text = fmt::format(
       "DROP TABLE IF EXISTS accounts, counters, entries, venues, bookings CASCADE;"
       "CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int,"
-      " balance bigint NOT NULL, write_ids text DEFAULT '', tag int, seat int {0}, padding text);"
+      " balance bigint NOT NULL, write_ids text DEFAULT '', tag int, seat int {0}, padding text) "
+      "WITH (speculative_increments);"
       "CREATE TABLE counters (id int, slot int, amount bigint CHECK (amount >= 0),"
-      " tally numeric DEFAULT 0, tag int, PRIMARY KEY (id, slot));"
+      " tally numeric DEFAULT 0, tag int, PRIMARY KEY (id, slot)) WITH (speculative_increments);"
       "CREATE TABLE entries (id bigserial PRIMARY KEY, account_id int {1}, amount int NOT NULL,"
-      " write_id int, ticket int {0}, padding text);"
+      " write_id int, ticket int {0}, padding text) WITH (speculative_increments);"
       "CREATE TABLE venues (id int PRIMARY KEY);"
       "CREATE TABLE bookings (id int PRIMARY KEY, venue_id int, seat int {2});",
       options.has_deferred_unique_keys ? "UNIQUE DEFERRABLE INITIALLY DEFERRED" : "",

@@ -21,6 +21,7 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::string_view left,
 }  // namespace
 
 void ProvisionalReader::accept_provisional_versions(const ProvisionalUpdate& update) {
+  if (update.requires_commit && !context_.request.run_program().commits()) return;
   if (!context_.is_repeatable_read()) provisional_update_ = &update;
 }
 
