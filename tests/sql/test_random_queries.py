@@ -70,7 +70,14 @@ def run_statement(cursor: Cursor, statement: Statement) -> object:
 
 def compare_statement(oracle: Cursor, cursor: Cursor, statement: Statement) -> str:
     """Returns "results", "errors" or "skipped", or the description of a difference."""
-    expected, actual = run_statement(oracle, statement), run_statement(cursor, statement)
+    expected = run_statement(oracle, statement)
+    # The third run uses the statement's cached shape, if it can have one.
+    for run_index in range(3):
+        if run_index > 0 and statement.modified_table:
+            cursor.execute("ROLLBACK")
+        actual = run_statement(cursor, statement)
+        if actual != expected:
+            break
     if actual == expected:
         outcome = "results"
     elif isinstance(expected, psycopg2.Error) and type(actual) is type(expected):

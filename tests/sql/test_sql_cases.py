@@ -15,6 +15,8 @@ CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
 DISTRIBUTION_LINE = re.compile(
     r"^SELECT create_(distributed|reference)_table\(.*\\g /dev/null$", re.MULTILINE
 )
+# A SELECT, INSERT, UPDATE or DELETE that starts a line, and ends one with its only semicolon.
+PLANNED_STATEMENT = re.compile(r"(?<=;\n)(?:SELECT|INSERT|UPDATE|DELETE|WITH)\b[^;\\]*;$", re.M)
 
 
 def read_case(path: Path, is_distributed: bool) -> str:
@@ -26,6 +28,12 @@ def read_case(path: Path, is_distributed: bool) -> str:
 @cache
 def get_expected_output(path: Path, postgres: PostgresServer) -> list[str]:
     return run_script(read_case(path, is_distributed=False), postgres.get_environment())
+
+
+def assert_equal_output(expected: list[str], actual: list[str]) -> None:
+    difference = difflib.unified_diff(expected, actual, "PostgreSQL", "Tessera", lineterm="", n=2)
+    if actual != expected:
+        pytest.fail("\n".join(difference), pytrace=False)
 
 
 @pytest.mark.parametrize("coordinator_index", [0, 1])
@@ -42,6 +50,28 @@ def test_output_equals_postgres(
     actual = run_script(
         read_case(path, is_distributed), shared_cluster.get_environment(coordinator_index)
     )
-    difference = difflib.unified_diff(expected, actual, "PostgreSQL", "Tessera", lineterm="", n=2)
-    if actual != expected:
-        pytest.fail("\n".join(difference), pytrace=False)
+    assert_equal_output(expected, actual)
+
+
+def add_cache_warmup(match: re.Match[str]) -> str:
+    """Precedes a statement with two runs that are rolled back, so that it uses a cached shape."""
+    script = match.string[:match.start()]
+    is_in_block = re.findall(r"^(BEGIN|START|COMMIT|END|ROLLBACK)\b(?! TO)", script, re.M)[-1:] in (
+        ["BEGIN"], ["START"]
+    )
+    start, end = (
+        ("SAVEPOINT warmup;", "ROLLBACK TO warmup; RELEASE warmup;") if is_in_block
+        else ("BEGIN;", "ROLLBACK;")
+    )
+    return f"{start}\n{match[0]}\n{end}\n" * 2 + match[0]
+
+
+@pytest.mark.parametrize("path", CASE_PATHS, ids=lambda path: path.stem)
+def test_output_of_cached_shapes_equals_postgres(
+    shared_cluster: LocalCluster, postgres: PostgresServer, path: Path
+) -> None:
+    script = PLANNED_STATEMENT.sub(add_cache_warmup, read_case(path, is_distributed=False))
+    assert_equal_output(
+        run_script(script, postgres.get_environment()),
+        run_script(script, shared_cluster.get_environment()),
+    )

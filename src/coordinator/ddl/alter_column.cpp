@@ -66,9 +66,18 @@ void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, 
   std::string& text = column.default_expression;
   if (text.empty() || column.is_generated) return;
   // A literal has had the column's type.
-  if (parse_stored_expression(table, text).kind == ast::ExpressionKind::kString &&
-      type.id != column.type.id)
-    text = fmt::format("CAST({} AS {})", text, format_stored_type(column.type.id));
+  if (const ast::Expression literal = parse_stored_expression(table, text);
+      literal.kind == ast::ExpressionKind::kString) {
+    // The modifier of an interval selects the literal's unit.
+    if (column.type.id == TypeId::kInterval ||
+        column.type.id == get_array_type(TypeId::kInterval)) {
+      text = fmt::format(
+          "'{}'", format_value(parse_text_value(literal.text, column.type, {}), column.type.id));
+    }
+    if (type.id != column.type.id) {
+      text = fmt::format("CAST({} AS {})", text, format_stored_type(column.type.id));
+    }
+  }
   StatementState state(context);
   state.stored_table = &table;
   try {

@@ -24,7 +24,7 @@ enum class Token : uint8_t {
   kName,
   // A keyword after which a string is an ordinary operand, and not a pattern or a typed literal.
   kOperandPrefix,
-  // After these two, a word is never a keyword that starts a clause.
+  // After these two, a word is never a keyword that starts a clause with replaced literals.
   kNamePrefix,
   kDistinct,
   kIn,
@@ -174,7 +174,8 @@ class LiteralLexer {
     // Such as E'...' and U&'...'.
     if (peek_byte() == '\'' || peek_byte() == '&') return false;
     Token token = classify_word(text_.substr(start, offset_ - start));
-    if (previous_ == Token::kNamePrefix || previous_ == Token::kDistinct) {
+    if (previous_ == Token::kNamePrefix ||
+        (previous_ == Token::kDistinct && token != Token::kOutputClause)) {
       if (token >= Token::kOutputClause) token = Token::kName;
     }
     previous_ = token;
@@ -239,6 +240,7 @@ class LiteralLexer {
 
   bool replace_literal(size_t start, uint32_t type_oid, std::string value) {
     shape_.type_oids.push_back(type_oid);
+    shape_.positions.push_back(static_cast<int>(start) + 1);
     shape_.literals.push_back(std::move(value));
     const fmt::format_int number(shape_.literals.size());
     shape_.text += text_.substr(copied_offset_, start - copied_offset_);
@@ -266,6 +268,7 @@ bool extract_literals(std::string_view text, StatementShape& shape) {
   shape.text.reserve(text.size() + 2 * kTypicalLiteralCount);
   shape.type_oids.reserve(kTypicalLiteralCount);
   shape.literals.reserve(kTypicalLiteralCount);
+  shape.positions.reserve(kTypicalLiteralCount);
   return LiteralLexer(text, shape).scan_text();
 }
 

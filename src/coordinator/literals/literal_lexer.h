@@ -14,6 +14,8 @@ struct StatementShape {
   std::vector<uint32_t> type_oids;
   // For each parameter: the text of its value.
   std::vector<std::string> literals;
+  // For each parameter: the position of its literal, as in ast::Expression.
+  std::vector<int> positions;
 };
 
 // Replaces the numbers and strings in the WHERE, ON, SET, VALUES and OFFSET clauses of one SELECT,

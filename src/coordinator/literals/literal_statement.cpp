@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "runtime/computation.h"
+#include "sql/binder/binder.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/utf8.h"
@@ -65,6 +66,33 @@ bool is_equivalent(const CompiledStatement& generic, const CompiledStatement& sp
          generic.plan->scans.size() == specific.plan->scans.size() &&
          !absl::c_linear_search(generic.parameter_types, DataType(TypeId::kInterval)) &&
          (generic.plan->scans.empty() || absl::c_none_of(generic.plan->relations, needs_constants));
+}
+
+// Whether each literal of `shape` was bound as a value of exactly its parameter's type.
+bool has_literal_types(const CompiledStatement& generic, const StatementShape& shape,
+                       const LiteralTypes& literal_types) {
+  for (size_t index = 0; index < shape.positions.size(); ++index) {
+    const auto entry = literal_types.find(shape.positions[index]);
+    const bool is_number = shape.type_oids[index] != 0;
+    if (entry == literal_types.end()
+            ? !is_number
+            : entry->second.size() != 1 || entry->second[0] != generic.parameter_types[index].id) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Task<LiteralTypes> find_literal_types(SessionContext& session, const CompiledStatement& compiled) {
+  BindingContext context = session.create_binding_context(compiled.relations);
+  // The cache belongs to the loop's thread.
+  context.stored_expression_cache = nullptr;
+  LiteralTypes types;
+  co_await run_computation(session.loop.event_loop, [&] {
+    types = bind_statement(*compiled.syntax, context, {}, /*allows_undeclared_parameters=*/false)
+                .literal_types;
+  });
+  co_return types;
 }
 
 // Whether `error` is about the text, as opposed to the session or the cluster.
@@ -134,7 +162,9 @@ Task<> LiteralStatement::offer_template(const CompiledStatement& compiled) {
     }
     const PreparedStatementPtr generic = co_await compiler_.compile_statement(
         source, source->statements.data(), std::move(types), ParameterPolicy::kDeclaredOnly);
-    if (is_equivalent(*generic->compiled, compiled)) {
+    if (is_equivalent(*generic->compiled, compiled) &&
+        has_literal_types(*generic->compiled, shape_,
+                          co_await find_literal_types(session_, compiled))) {
       entry = *generic->compiled;
       entry.foldable_expressions = list_foldable_expressions(*entry.plan);
     }

@@ -32,7 +32,10 @@ BoundStatement finish_statement(StatementState& state, BoundStatement statement)
   statement.ctes = std::move(state.ctes);
   statement.variable_count = state.variable_count;
   statement.work_table_count = state.work_table_count;
-  statement.depends_on_session = !state.builder.get_datetime_literals().empty();
+  statement.literal_types = std::move(state.builder.get_literal_types());
+  for (const auto& [position, types] : statement.literal_types) {
+    statement.depends_on_session |= std::ranges::any_of(types, has_session_dependent_input);
+  }
   return statement;
 }
 

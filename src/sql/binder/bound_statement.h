@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "sql/binder/literal_types.h"
 #include "sql/plan/plan.h"
 
 // Statements with resolved names and types. They say what to compute, not where or how.
@@ -179,6 +180,7 @@ struct BoundStatement {
   std::vector<BoundSubquery> subqueries;
   std::vector<ResultColumn> result_columns;
   std::vector<DataType> parameter_types;
+  LiteralTypes literal_types;
   // A literal was interpreted with the session's time zone or transaction time.
   bool depends_on_session = false;
 };

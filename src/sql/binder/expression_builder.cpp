@@ -58,9 +58,10 @@ ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
 }
 
 ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, DataType target) {
-  const auto entry = untyped_leaves_.extract(leaf);
-  const int position = entry.empty() ? 0 : entry.mapped();
+  const auto entry = untyped_leaves_.find(leaf);
+  const int position = entry == untyped_leaves_.end() ? 0 : entry->second;
   if (leaf->kind == ExpressionKind::kParameter) {
+    untyped_leaves_.erase(leaf);
     DataType& type = parameter_types_[leaf->index];
     if (type.id != TypeId::kUnknown && type.id != target.id) {
       SqlError error(SqlState::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
@@ -81,10 +82,8 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   });
   if (is_enum_type(scalar_type) || is_oid_alias_type(scalar_type))
     catalog_literals_[position] = type.id;
-  if (get_type_info(scalar_type).category == TypeCategory::kDatetime) {
-    // The text is stored, so it must not depend on DateStyle.
-    datetime_literals_[position] = format_value(value, type.id, {function_context_.time_zone});
-  }
+  auto& types = literal_types_[position];
+  if (std::ranges::count(types, type.id) == 0) types.push_back(type.id);
   return make_constant(std::move(value), apply_type_collation(type));
 }
 

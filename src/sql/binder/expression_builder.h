@@ -13,6 +13,7 @@
 #include "catalog/relation_descriptor.h"
 #include "common/sql_error.h"
 #include "sql/binder/binding_context.h"
+#include "sql/binder/literal_types.h"
 #include "sql/functions/resolution.h"
 #include "sql/plan/expression.h"
 
@@ -80,8 +81,7 @@ class ExpressionBuilder {
   // Ends the statement. Throws if a parameter has no type or a constant could not be computed.
   std::vector<DataType> finish_statement();
 
-  // The date and time literals so far, by position, as text that means the same in any session.
-  absl::btree_map<int, std::string>& get_datetime_literals() { return datetime_literals_; }
+  LiteralTypes& get_literal_types() { return literal_types_; }
   // The types of the literals so far that are enums, arrays of them or regclass, by position.
   absl::btree_map<int, TypeId>& get_catalog_literals() { return catalog_literals_; }
 
@@ -96,9 +96,9 @@ class ExpressionBuilder {
   std::span<const SessionFunctionDefinition> session_functions_;
   std::vector<DataType> parameter_types_;
   bool allows_undeclared_parameters_;
-  // The positions of the literals and parameter references that have not been coerced.
+  // The positions of the string literals, and of the parameter references that have no type yet.
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
-  absl::btree_map<int, std::string> datetime_literals_;
+  LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
   int conditional_depth_ = 0;
   size_t repeated_node_count_ = 0;

@@ -106,6 +106,7 @@ class SelectBinder {
         throw SqlError(SqlState::kInvalidColumnReference, "{} position {} is not in select list",
                        clause, key.integer);
       }
+      state_.builder.get_literal_types().try_emplace(key.position);
       return key.integer - 1;
     }
     if (!is_unqualified_name(key)) return std::nullopt;

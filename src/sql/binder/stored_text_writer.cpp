@@ -48,7 +48,8 @@ std::string write_alias_array(const std::string& text, TypeId element_type) {
 }  // namespace
 
 StoredTextWriter::StoredTextWriter(StatementState& state)
-    : datetime_literals_(std::exchange(state.builder.get_datetime_literals(), {})),
+    : format_context_(state.context.format_context),
+      literal_types_(std::exchange(state.builder.get_literal_types(), {})),
       catalog_literals_(std::exchange(state.builder.get_catalog_literals(), {})),
       named_enums_(std::exchange(state.named_enums, {})) {}
 
@@ -83,9 +84,11 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
               : is_sequence || type == TypeId::kRegclass) {
     return format_placeholder({is_sequence ? Kind::kSequence : Kind::kRegclass, 0, literal.text});
   }
-  const auto datetime = datetime_literals_.find(literal.position);
-  if (is_cast || datetime == datetime_literals_.end()) return {};
-  return format_expression({.kind = Syntax::kString, .text = datetime->second});
+  const auto& types = literal_types_[literal.position];
+  if (is_cast || std::ranges::none_of(types, has_session_dependent_input)) return {};
+  return format_expression(
+      {.kind = Syntax::kString,
+       .text = make_session_independent_literal(literal.text, types, format_context_)});
 }
 
 std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {

@@ -27,7 +27,8 @@ class StoredTextWriter {
   std::string write_enum(TypeId type);
   std::string write_enum_literal(const std::string& text, TypeId type);
 
-  absl::btree_map<int, std::string> datetime_literals_;
+  FormatContext format_context_;
+  LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
   std::map<QualifiedName, TypeId> named_enums_;
   // The first arguments of the sequence functions so far.

@@ -169,7 +169,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
             kMaxViewDepth, kMaxExpressionDepth));
   }
   // The positions and literals of the view's text are not those of the statement.
-  auto outer_literals = std::exchange(state.builder.get_datetime_literals(), {});
+  auto outer_literals = std::exchange(state.builder.get_literal_types(), {});
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   state.expanding_views.push_back(&view);
@@ -183,7 +183,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.expanding_views.pop_back();
   state.view_nesting_depth -= nesting_depth;
   state.subquery_indexes = std::move(outer_subqueries);
-  state.builder.get_datetime_literals() = std::move(outer_literals);
+  state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
