@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 
 from reproductions.harness.placements import move_to_spare_worker, read_placements
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import try_statement
 from reproductions.harness.table_file_format import FORMAT_VERSION_OFFSET_FROM_END, flip_bits
 from sql_client import wait_until
@@ -27,7 +27,6 @@ def run_with_retries(connection, statement):
     raise RuntimeError(f"{statement} got 40001 30 times")
 
 
-@known_bug
 def test_corrupt_footer_truncates_scan(start_cluster):
     """UPG-3, REP-8, P4: with a corrupt footer in one replica's table file, scans and moves keep all
     rows.
@@ -103,7 +102,6 @@ def corrupt_temporary_file(pid):
     flip_bits(location[0], location[1] + len("pay "), 8)
 
 
-@known_bug
 def test_corrupt_spill_file_gives_wrong_rows(start_cluster):
     """UPG-3, REP-8, SQL-1: a corrupt temporary file of a cursor or a sort gives an error, and no
     changed row.

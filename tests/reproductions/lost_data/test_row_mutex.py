@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import fetch_value
 
 CLIENT_COUNT = 16
@@ -28,7 +28,6 @@ def make_deposits(cluster):
                 writer.execute("UPDATE wallets SET balance = %s WHERE id = 1", [balance + 1])
 
 
-@intermittent_bug
 def test_hot_row_update_is_no_mutex_by_default(start_cluster):
     """ISO-1: with default settings, an increment's row lock excludes other transactions."""
     cluster = start_cluster()
