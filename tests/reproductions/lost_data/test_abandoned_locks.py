@@ -14,7 +14,7 @@ from reproductions.harness.placements import (
     read_placements,
     read_replica_roles,
 )
-from reproductions.harness.promises import check_promise, known_bug, require_timing
+from reproductions.harness.promises import check_promise, require_timing
 from reproductions.harness.statements import (
     fetch_value,
     get_sqlstate,
@@ -35,7 +35,6 @@ def drop_connection_packets(session):
     )
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_resolved_transaction_keeps_locks(start_partitioned_cluster):
     """TX-4, P3: the verdict `aborted` frees the locks of a half-open session on all shards, also
@@ -101,7 +100,6 @@ def choose_shards(connection):
     return home_shard_id, other_shard_id, shards[home_shard_id][1]
 
 
-@known_bug
 def test_unknown_outcome_keeps_locks_forever(start_cluster):
     """P3, TX-14: a commit that gets 08007 during its home shard's outage has a verdict and no locks
     once that shard is back.

@@ -8,7 +8,7 @@ import signal
 import time
 
 from reproductions.harness.placements import find_key
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import fetch_value, receive_sqlstate, send_statement
 from reproductions.lost_data.expiry_workload import (
     DECISION_BATCH_SIZE,
@@ -66,7 +66,6 @@ def commit_until_refusal(writers):
                 return
 
 
-@intermittent_bug
 def test_coordinator_crash_at_expiry_commits_part(start_cluster, disk_faults):
     """P1, TX-14: recovery commits all or none of a transaction's shards while younger decisions
     expire.

@@ -4,7 +4,7 @@ import collections
 import itertools
 import time
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import fetch_value, receive_sqlstate, send_statement
 from reproductions.lost_data.expiry_workload import (
     DECISION_BATCH_SIZE,
@@ -57,7 +57,6 @@ def run_round(writers, monitors, account_ids, transfer_ids):
     return [receive_sqlstate(writer) for writer in writers]
 
 
-@intermittent_bug
 def test_decision_expiry_commits_part_of_transaction(start_cluster):
     """P1: a two-shard commit is atomic while txid_status polls it and younger decisions expire."""
     cluster = start_cluster(

@@ -7,11 +7,10 @@ import asyncpg
 
 from faults.relay import Relay
 from pgbouncer import run_pgbouncer
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.wire_client import WireConnection
 
 
-@known_bug
 def test_discard_all_keeps_reserved_id(database):
     """P3, TX-4: behind PgBouncer, the next client's write does not use a reserved id."""
     connection = database.open_wire_connection()
@@ -66,7 +65,6 @@ async def pay_once(cluster, relay):
     return payment_count
 
 
-@known_bug
 def test_reprepared_write_loses_reserved_id(database):
     """P3, TX-1, TX-5: a write that the driver prepares again after DDL commits under its reserved
     id or not at all.
