@@ -111,7 +111,7 @@ def test_lost_advisory_lock_allows_nextval(start_partitioned_cluster):
     # The coordinator's reserved range grows with the rate of the calls.
     first.run_query("SELECT count(nextval('tickets')) FROM generate_series(1, 50000)")
     first.run_query("SELECT pg_advisory_lock(1), nextval('tickets')")
-    primary = second.get_placement(0)[0]
+    primary = read_replica_roles(second.connection, 0)[0]
     successful_start_times, end_time = [], time.monotonic() + TIMEOUT_SECONDS
 
     def call_nextval():

@@ -1,0 +1,1 @@
+"""No client or single fault crashes a node or stops a shard."""

@@ -1,0 +1,46 @@
+"""Clusters of `tessera cluster start` with a paused or removed coordinator."""
+
+import time
+
+import pytest
+
+from reproductions.harness.promises import check_promise, known_bug
+from sql_client import start_thread, wait_until
+
+CONNECTION_COUNT = 20
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_paused_coordinator_blocks_shared_port(start_cluster):
+    """CLI-4: the port of `cluster env` serves every connection while one coordinator is paused."""
+    cluster = start_cluster(shards=4, workers=3, threads=1, memory_mib=256)
+    shared_port = cluster.get_shared_environment()["PGPORT"]
+    options = {"port": shared_port, "connect_timeout": 5, "sslmode": "prefer"}
+    cluster.pause_nodes("coordinator-1")
+    time.sleep(10)
+    attempts = [
+        start_thread(lambda: cluster.open_connection(**options).execute("SELECT 1"))
+        for _ in range(CONNECTION_COUNT)
+    ]
+    errors = [repr(attempt.exception()) for attempt in attempts if attempt.exception()]
+    check_promise(
+        not errors,
+        f"expected {CONNECTION_COUNT} connections; "
+        f"got {CONNECTION_COUNT - len(errors)}, and the errors {set(errors)}",
+    )
+
+
+@known_bug
+def test_cluster_start_crashes_without_coordinator(start_cluster):
+    """CLI-2, CLI-3: `cluster start` does not crash after the last coordinator has been removed."""
+    cluster = start_cluster(workers=3, threads=1, coordinators=1)
+    cluster.kill_nodes("coordinator-1")
+    assert wait_until(
+        lambda: cluster.run_admin("remove", "coordinator-1", check=False).returncode == 0,
+        timeout_seconds=30,
+        interval_seconds=0.5,
+    )
+    cluster.settings["coordinators"] = None
+    status = cluster.start_nodes(check=False).returncode
+    check_promise(status >= 0, f"`cluster start` ended with signal {-status}")

@@ -1,0 +1,128 @@
+"""One ordinary session cannot take a node far past its --memory-mib."""
+
+import time
+
+import psycopg
+import pytest
+
+from reproductions.harness.monitors import MemoryMonitor
+from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.statements import run_statement
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_comments_exhaust_coordinator_memory(start_cluster):
+    """MEM-1: 30 comments of 10 MB stay within the budget."""
+    cluster = start_cluster(memory_mib=512)
+    memory = MemoryMonitor(cluster, kill_limit_mib=2000)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client")
+    comment = "a" * 10_000_000
+    for index in range(30):
+        run_statement(
+            session,
+            f"CREATE TEMPORARY SEQUENCE q{index}; COMMENT ON SEQUENCE q{index} IS '{comment}'",
+        )
+    other_sessions = [cluster.open_connection() for _ in range(2)]
+    for other_session in other_sessions:
+        start_time = time.monotonic()
+        result = run_statement(other_session, "SELECT count(*) FROM pg_class")
+        seconds = time.monotonic() - start_time
+    name, peak_mib = memory.get_peak_node()
+    check_promise(
+        peak_mib <= 640,
+        "expected every node near its budget of 512 MiB; "
+        f"got {name} at {peak_mib} MiB, pg_class gave {result} in {seconds:.1f} s",
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_copy_padding_exhausts_coordinator_memory(start_cluster):
+    """MEM-1, MEM-2: a COPY of short lines into char(1000000) stays within the budget."""
+    cluster = start_cluster(memory_mib=512)
+    memory = MemoryMonitor(cluster, kill_limit_mib=1500)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client", options="-c statement_timeout=15s")
+    session.execute("CREATE TEMPORARY TABLE t (c char(1000000))")
+    result = "ok"
+    try:
+        with session.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write("a\n" * 20_000)
+    except psycopg.Error as error:
+        result = error.sqlstate or "connection lost"
+    name, peak_mib = memory.get_peak_node()
+    check_promise(
+        peak_mib <= 640,
+        f"expected every node near its budget of 512 MiB; got {result}, {name} at {peak_mib} MiB",
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_key_ranges_exhaust_worker_memory(start_cluster):
+    """MEM-1: 4,000 key ranges with a prefix of 1 MB stay within the budget."""
+    cluster = start_cluster(memory_mib=512)
+    memory = MemoryMonitor(cluster, kill_limit_mib=2000)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client")
+    session.execute("CREATE TEMPORARY TABLE t (a text, b int, PRIMARY KEY (a, b))")
+    prefix_size = 1_000_000
+    values = ", ".join(map(str, range(4000)))
+    result = run_statement(
+        session, f"SELECT * FROM t WHERE a = repeat('a', {prefix_size}) AND b IN ({values})"
+    )
+    name, peak_mib = memory.get_peak_node()
+    check_promise(
+        peak_mib <= 640 and result in ([], "53200", "54000"),
+        "expected no rows, 53200 or 54000, and every node near its budget of 512 MiB; got"
+        f" {result}, {name} at {peak_mib} MiB, killed at the limit:"
+        f" {sorted(memory.killed_nodes)}",
+    )
+
+
+ROW_COUNT = 1_000_000
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_statement_text_exhausts_coordinator_memory(start_cluster):
+    """MEM-1, LIM-3: an INSERT of 22 MB succeeds or gets a limit error within the budget."""
+    cluster = start_cluster(memory_mib=512)
+    memory = MemoryMonitor(cluster, kill_limit_mib=3000)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client")
+    session.execute(
+        "CREATE TEMPORARY TABLE t (id bigint PRIMARY KEY, a int, b int, c int, status text)"
+    )
+    rows = ",".join(f"({index},1,2,3,'paid')" for index in range(ROW_COUNT))
+    result = run_statement(session, "INSERT INTO t VALUES " + rows)
+    name, peak_mib = memory.get_peak_node()
+    check_promise(
+        peak_mib <= 640 and result in {"ok", "53200", "54000", "54001"},
+        "expected success or a limit error, and every node near its budget of 512 MiB; "
+        f"got {result}, {name} at {peak_mib} MiB",
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_unread_notices_exhaust_coordinator_memory(start_cluster):
+    """MEM-1: warnings that the client does not read stay within the budget."""
+    cluster = start_cluster(memory_mib=256)
+    memory = MemoryMonitor(cluster, kill_limit_mib=600)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client", options="-c client_min_messages=notice")
+    session.pgconn.send_query(
+        b"SELECT count(pg_advisory_unlock(g)) FROM generate_series(1, 100000000) g"
+    )
+    session.pgconn.flush()
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline and not memory.killed_nodes:
+        time.sleep(0.2)
+    name, peak_mib = memory.get_peak_node()
+    check_promise(
+        peak_mib <= 320,
+        f"expected every node near its budget of 256 MiB; got {name} at {peak_mib} MiB",
+    )

@@ -1,0 +1,139 @@
+"""Moves end, and leave their shard available."""
+
+import threading
+import time
+
+import pytest
+
+from reproductions.harness.placements import read_placements
+from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.statements import load_random_rows, try_statement
+from sql_client import wait_until
+
+RECOVERY_TIMEOUT_SECONDS = 40
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_dead_move_target_disables_single_replica(start_cluster):
+    """MOVE-4: with one replica, a move whose target dies rolls back, and the shard accepts writes.
+    """
+    cluster = start_cluster(shards=1, replicas=1, memory_mib=256)
+    connection, writer, mover = (cluster.open_connection() for _ in range(3))
+    connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
+    connection.execute("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+    replicas = read_placements(connection)[0][1]
+    target = next(name for name in cluster.list_nodes("worker") if name not in replicas)
+    writer.execute("BEGIN")
+    writer.execute("UPDATE accounts SET balance = 0 WHERE id = 1")
+    threading.Thread(
+        target=try_statement, daemon=True, args=[mover, f"SELECT tessera_move_shard(0, '{target}')"]
+    ).start()
+    assert wait_until(
+        lambda: connection.execute("SELECT phase FROM tessera_moves").fetchall()
+        == [("transferring",)],
+        15,
+    ), "the move has not reached the phase transferring"
+    cluster.kill_nodes(target)
+    try_statement(writer, "ROLLBACK")
+    time.sleep(12)
+    outcomes = []
+
+    def update_row():
+        outcomes.append(try_statement(connection, "UPDATE accounts SET balance = 5 WHERE id = 2"))
+        return outcomes[-1] is None
+
+    has_recovered = wait_until(update_row, RECOVERY_TIMEOUT_SECONDS - 12, 1)
+    moves = cluster.run_admin("moves", check=False).stdout
+    check_promise(
+        has_recovered,
+        f"expected a write within {RECOVERY_TIMEOUT_SECONDS} s of the target's death; got "
+        f"{outcomes[-1] or 'success'}, and the move is {'' if 'rolling' in moves else 'not '}"
+        "rolling back",
+    )
+
+
+CLIENT_COUNT = 8
+ROWS_PER_SECOND = 8000
+ROWS_PER_STATEMENT = 500
+COPY_MIB_PER_SECOND = 10
+MOVE_TIMEOUT_SECONDS = 60
+
+
+def run_client(connection, client_index, is_stopping, commit_times):
+    first_id = client_index * ROWS_PER_STATEMENT
+    statement = (
+        f"UPDATE orders SET version = {{}} WHERE id >= {first_id} "
+        f"AND id < {first_id + ROWS_PER_STATEMENT}"
+    )
+    interval_seconds = CLIENT_COUNT * ROWS_PER_STATEMENT / ROWS_PER_SECOND
+    start_time = time.monotonic()
+    while not is_stopping.wait(max(0, start_time + interval_seconds - time.monotonic())):
+        start_time = time.monotonic()
+        if try_statement(connection, statement.format(len(commit_times))) is None:
+            commit_times.append(time.monotonic())
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_move_never_converges_under_batches(start_cluster):
+    """F2: a move ends while the shard takes 8,000 writes/s in statements of 500 rows."""
+    cluster = start_cluster(shards=1, memory_mib=256)
+    workers = cluster.list_nodes("worker")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, payload bytea)")
+    connection.execute("CREATE TABLE orders (id int PRIMARY KEY, payload bytea, version int)")
+    load_random_rows(connection, "documents", 6000)
+    load_random_rows(connection, "orders", CLIENT_COUNT * ROWS_PER_STATEMENT, payload_size=600)
+    target = next(name for name in workers if name not in read_placements(connection)[0][1])
+    cluster.kill_nodes(target)
+    cluster.start_node(target, copy_mib_per_second=COPY_MIB_PER_SECOND)
+    time.sleep(1)
+    assert cluster.wait_for_catch_up(), "the replicas have not caught up"
+
+    is_stopping, commit_times = threading.Event(), []
+    for client_index in range(CLIENT_COUNT):
+        threading.Thread(
+            target=run_client,
+            daemon=True,
+            args=[cluster.open_connection(), client_index, is_stopping, commit_times],
+        ).start()
+    time.sleep(2)
+    connection.execute(f"SET statement_timeout = '{MOVE_TIMEOUT_SECONDS}s'")
+    start_time, start_count = time.monotonic(), len(commit_times)
+    sqlstate = try_statement(connection, f"SELECT tessera_move_shard(0, '{target}')")
+    duration_seconds = time.monotonic() - start_time
+    write_rate = (len(commit_times) - start_count) * ROWS_PER_STATEMENT / duration_seconds
+    is_stopping.set()
+    check_promise(
+        sqlstate is None,
+        f"expected the move to end within {MOVE_TIMEOUT_SECONDS} s; got"
+        f" {sqlstate or 'success'} after {duration_seconds:.0f} s and"
+        f" {cluster.read_metric(target, 'shard_copies_total'):.0f} copies, at"
+        f" {write_rate:.0f} writes/s",
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_move_reduces_zone_spread(start_cluster):
+    """REP-15: a move keeps the replicas in three zones, or is refused."""
+    cluster = start_cluster(shards=1, memory_mib=256)
+    connection = cluster.open_connection()
+    primary, replicas = read_placements(connection)[0]
+    followers = [name for name in replicas if name != primary]
+    target = next(name for name in cluster.list_nodes("worker") if name not in replicas)
+    zones = {primary: "a", followers[0]: "b", followers[1]: "c", target: "b"}
+    cluster.kill_nodes(*zones)
+    for name, zone in zones.items():
+        cluster.start_node(name, zone=zone)
+    time.sleep(1)
+    assert cluster.wait_for_catch_up(), "the replicas have not caught up"
+    connection.execute(f"SELECT tessera_move_shard(0, '{primary}')")
+    sqlstate = try_statement(connection, f"SELECT tessera_move_shard(0, '{target}')")
+    replica_zones = sorted(zones[name] for name in read_placements(connection)[0][1])
+    check_promise(
+        len(set(replica_zones)) == 3,
+        f"expected replicas in 3 zones; got {replica_zones} after a move with the result "
+        f"{sqlstate or 'success'}",
+    )

@@ -1,0 +1,70 @@
+"""A shard with a healthy majority serves during a partition."""
+
+import time
+
+import pytest
+
+from reproductions.harness.placements import find_keys, read_replica_roles
+from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from sql_client import retry_query, start_thread
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+@pytest.mark.namespaces
+def test_lost_controllers_stall_cutover(start_partitioned_cluster):
+    """REP-6, P4: a shard accepts writes if the controllers are cut off during its cutover."""
+    timeout_seconds = 15
+    cluster = start_partitioned_cluster(workers=3, shards=4)
+    session, mover = cluster.open_session(), cluster.open_session()
+    session.run_query(
+        "CREATE TABLE accounts (id bigint PRIMARY KEY, balance int);"
+        "SELECT create_distributed_table('accounts', 'id')"
+    )
+    [key] = find_keys(session.connection, "accounts", 1, 1)
+    session.run_query(f"INSERT INTO accounts VALUES ({key}, 0)")
+    target = read_replica_roles(session.connection, 1)[1][0]
+    assert cluster.wait_for_catch_up(20), "the replicas did not catch up"
+    time.sleep(4)
+
+    cluster.block_links(cluster.list_nodes("controller"), [target])
+    start_thread(mover.try_query, f"SELECT tessera_move_shard(1, '{target}')")
+    time.sleep(0.4)
+    cluster.block_links(
+        cluster.list_nodes("controller"),
+        cluster.list_nodes("worker") + cluster.list_nodes("coordinator"),
+    )
+    update = f"UPDATE accounts SET balance = 1 WHERE id = {key}"
+    result = retry_query(session, update, timeout_seconds)
+    cluster.heal_network()
+    print(f"after the partition has healed: {retry_query(session, update, 30)}")
+    check_promise(
+        result.sqlstate is None,
+        f"expected a successful UPDATE within {timeout_seconds} s; got {result}",
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+@pytest.mark.namespaces
+def test_one_coordinator_loses_worker(start_partitioned_cluster):
+    """REP-4: a coordinator that alone cannot reach a primary writes to its shard within 20 s."""
+    timeout_seconds = 20
+    cluster = start_partitioned_cluster(workers=4, shards=8)
+    session = cluster.open_session()
+    session.run_query(
+        "CREATE TABLE accounts (id bigint PRIMARY KEY, balance int);"
+        "SELECT create_distributed_table('accounts', 'id')"
+    )
+    [key] = find_keys(session.connection, "accounts", 1, 1)
+    session.run_query(f"INSERT INTO accounts VALUES ({key}, 0)")
+    cluster.open_session(1).run_query("SELECT count(*) FROM accounts")
+    primary, _ = read_replica_roles(session.connection, 1)
+    cluster.block_links(["coordinator-1"], [primary])
+    result = retry_query(
+        session, f"UPDATE accounts SET balance = 1 WHERE id = {key}", timeout_seconds
+    )
+    check_promise(
+        result.sqlstate is None,
+        f"expected a successful UPDATE within {timeout_seconds} s; got {result}",
+    )
