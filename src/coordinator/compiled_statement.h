@@ -47,6 +47,8 @@ struct CompiledStatement {
   // As in PlannedStatement and plan_statement.
   uint64_t max_row_count = UINT64_MAX;
   bool locks_on_demand = false;
+  // Those from which `parameter_types` were inferred.
+  std::vector<DataType> declared_types{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

@@ -4,6 +4,7 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/catalog/cache_prefetch.h"
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/locks/lock_announcements.h"
@@ -79,6 +80,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     serve_lock_announcements(loop);
     if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
+    if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));
     register_analyze_handler(loop);
     register_activity_handler(loop);
     register_progress_handler(loop);

@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "coordinator/access_control/query_authorization.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/statistics/planning_statistics.h"
 #include "sql/executor/explain.h"
@@ -61,7 +60,7 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
                    "EXPLAIN of a utility statement is not supported");
   }
   co_await compiler.refresh_statement(*target.statement);
-  co_await authorize_statement(session, target.statement->compiled);
+  co_await lock_query_tables(session, compiler, *target.statement, /*locks_all=*/false);
   PlanStatistics statistics;
   const TimePoint start_time = session.get_time();
   if (flags["analyze"] == true) {

@@ -188,27 +188,39 @@ void invalidate_plan(SessionContext& session, PreparedStatement& statement) {
     session.loop.descriptor_cache.invalidate_descriptor(relation);
   }
   statement.catalog_generation = 0;
+  session.access_share_locks.record_wait();
 }
 
-void check_plan_attempt_count(int stale_plan_count) {
-  if (stale_plan_count < kMaxPlanAttemptCount) return;
-  throw SqlError(SqlState::kSerializationFailure,
-                 "could not lock a table due to concurrent changes of its definition");
+// Returns false if `statement` needs lock_statement.
+bool try_lock_statement(const SessionContext& session, const StatementCompiler& compiler,
+                        const PreparedStatement& statement, TargetLocks& locks) {
+  const CompiledStatement& compiled = *statement.compiled;
+  return compiler.is_current(statement) && is_statement_authorized(session, compiled) &&
+         locks.try_lock_relations(compiled.locked_relations, compiled.relation_uses);
+}
+
+// Returns when the plan of `statement` is current and authorized under its table locks.
+Task<> lock_statement(SessionContext& session, StatementCompiler& compiler,
+                      PreparedStatement& statement, TargetLocks& locks) {
+  while (true) {
+    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
+    if (!compiler.is_current(statement)) co_await compiler.refresh_statement(statement);
+    const std::shared_ptr<const CompiledStatement> compiled = statement.compiled;
+    if (!co_await session.catalog.lock_resolved_relations(compiled->locked_relations, stamp))
+      continue;
+    if (!is_statement_authorized(session, *compiled))
+      co_await authorize_statement(session, compiled);
+    if (co_await locks.lock_relations(compiled->locked_relations, compiled->relation_uses, stamp))
+      co_return;
+  }
 }
 
 }  // namespace
 
-Task<> lock_cursor_tables(SessionContext& session, StatementCompiler& compiler,
-                          PreparedStatement& query) {
-  TargetLocks target_locks(session);
-  for (int stale_plan_count = 0;;) {
-    if (!compiler.is_current(query)) co_await compiler.refresh_statement(query);
-    co_await authorize_statement(session, query.compiled);
-    co_await session.access_share_locks.lock_tables(query.compiled->locked_relations);
-    if (co_await target_locks.lock_cursor_targets(*query.compiled)) co_return;
-    check_plan_attempt_count(++stale_plan_count);
-    invalidate_plan(session, query);
-  }
+Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
+                         PreparedStatement& query, bool locks_all) {
+  TargetLocks target_locks(session, locks_all);
+  co_await lock_statement(session, compiler, query, target_locks);
 }
 
 std::string_view format_command(CommandKind command) {
@@ -238,19 +250,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     return session.client.is_output_full() && transaction.get_committed_id() == 0;
   };
   TargetLocks target_locks(session);
-  const size_t earlier_lock_count = session.access_share_locks.get_lock_count();
   for (int stale_plan_count = 0;;) {
-    if (starts_plan && !compiler.is_current(statement))
-      co_await compiler.refresh_statement(statement);
-    if (starts_plan && !is_statement_authorized(session, *statement.compiled))
-      co_await authorize_statement(session, statement.compiled);
+    if (starts_plan && !try_lock_statement(session, compiler, statement, target_locks))
+      co_await lock_statement(session, compiler, statement, target_locks);
     const StatementPlan* plan = statement.compiled->plan.get();
-    if (starts_plan && plan != nullptr &&
-        !session.access_share_locks.try_lock_tables(statement.compiled->locked_relations)) {
-      co_await session.access_share_locks.lock_tables(statement.compiled->locked_relations);
-      // The lock's holder can have changed the tables.
-      continue;
-    }
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
@@ -260,12 +263,6 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
                                  plan->speculation.role != SpeculationRole::kOrderDependent;
     if (!is_locked_write && speculation.has_candidates())
       co_await speculation.require_exclusive_locks();
-    if (starts_plan && !portal.view && can_read_before_locking(*plan) &&
-        !co_await target_locks.lock_targets(*statement.compiled)) {
-      check_plan_attempt_count(++stale_plan_count);
-      invalidate_plan(session, statement);
-      continue;
-    }
     const bool allows_speculation = is_locked_write && speculation.allows_speculation(*plan);
     const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
@@ -320,6 +317,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       if (!has_more) {
         if (!is_select) progress.row_count = portal.execution->get_affected_row_count();
         portal.execution.reset();
+        if (starts_plan && progress.row_count == 0 && !is_last_statement &&
+            can_read_before_locking(*plan))
+          co_await target_locks.retain_targets(statement.compiled->relation_uses);
+        if (!is_select && progress.row_count > 0) target_locks.record_write();
         writer.finish_result();
       } else if (!portal.view && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan)) {
         portal.view = transaction.get_statement_view();
@@ -348,7 +349,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       throw SqlError(std::move(*failure));
     }
     if (failure->sqlstate == SqlState::kStalePlan)
-      session.access_share_locks.release_fast_path_locks(earlier_lock_count);
+      session.access_share_locks.release_fast_path_locks(target_locks.get_earlier_lock_count());
   }
 }
 

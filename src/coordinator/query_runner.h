@@ -26,8 +26,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
 // Returns "SELECT", "INSERT", "UPDATE", "DELETE" or "COPY".
 std::string_view format_command(CommandKind command);
 
-// Takes the table locks of `query`, which locks rows, before the snapshot of its cursor.
-Task<> lock_cursor_tables(SessionContext& session, StatementCompiler& compiler,
-                          PreparedStatement& query);
+// Takes the table locks of `query`, and makes its plan current and authorized, without running it.
+// `locks_all` is as in TargetLocks.
+Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
+                         PreparedStatement& query, bool locks_all);
 
 }  // namespace tessera

@@ -96,12 +96,12 @@ void record_transaction(LoopContext& loop, int64_t start_time, int64_t end_time)
 SessionActivity::SessionActivity(SessionContext& session)
     : session_(session),
       position_(session.loop.sessions.insert(session.loop.sessions.end(), this)) {
-  get_session_gauge().Increment();
+  if (session.process_id != 0) get_session_gauge().Increment();
 }
 
 SessionActivity::~SessionActivity() {
   session_.loop.sessions.erase(position_);
-  get_session_gauge().Decrement();
+  if (session_.process_id != 0) get_session_gauge().Decrement();
 }
 
 int64_t SessionActivity::read_clock() const {

@@ -96,6 +96,7 @@ Task<Value> create_distributed_table(Call call) {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
   }
   const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  const SessionCatalog::CommandScope scope(call.session.catalog);
   co_await require_table_ownership(call.session, name);
   co_await distribute_table(call.session, name, std::string(call.get_text(1)), colocated_table,
                             call.function.name.ends_with("_concurrently"));
@@ -105,6 +106,7 @@ Task<Value> create_distributed_table(Call call) {
 Task<Value> call_undistribute_table(Call call) {
   reject_statement_with_tables(call.session, "undistribute_table");
   const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  const SessionCatalog::CommandScope scope(call.session.catalog);
   co_await require_table_ownership(call.session, name);
   co_await undistribute_table(call.session, name);
   co_return make_void();
@@ -113,6 +115,7 @@ Task<Value> call_undistribute_table(Call call) {
 Task<Value> create_reference_table(Call call) {
   reject_statement_with_tables(call.session, "create_reference_table");
   const ast::TableName name = co_await parse_authorized_name(call.session, call.get_text(0));
+  const SessionCatalog::CommandScope scope(call.session.catalog);
   co_await require_table_ownership(call.session, name);
   co_await mark_reference_table(call.session, name);
   co_return make_void();

@@ -4,6 +4,7 @@
 
 #include "common/prefetch.h"
 #include "coordinator/access_control/session_identity.h"
+#include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
 #include "coordinator/pipelines/statement_group.h"
@@ -117,6 +118,8 @@ class SqlSession final : public Session {
     // The allocation of an id cannot wait.
     co_await id_blocks_.wait_for_first_block(context_.loop.event_loop, context_.loop.cluster_view);
     co_await context_.catalog.select_database(std::move(name));
+    // A wait for the database's lock has started a transaction.
+    if (context_.transaction.has_started()) co_await block_.commit_transaction();
     co_await log_in_session(context_, std::move(startup_));
   }
   Task<> execute_query(std::string_view text) override;
@@ -259,9 +262,10 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   if (name.empty()) compiler_.remove_statement(name);
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
-  if (statement) {
-    admit_statement(statement->compiled->syntax);
-  } else {
+  const SessionTransaction::StatementScope scope(context_.transaction);
+  AccessShareLocks& locks = context_.access_share_locks;
+  if (statement) admit_statement(statement->compiled->syntax);
+  if (!statement || !locks.try_lock_tables(statement->compiled->locked_relations)) {
     try {
       const std::shared_ptr<const ParsedText> source = co_await compiler_.parse_text(text);
       if (source->statements.size() > 1) {
@@ -271,7 +275,6 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
       const ast::Statement* syntax =
           source->statements.empty() ? nullptr : source->statements.data();
       admit_statement(syntax);
-      const SessionTransaction::StatementScope scope(context_.transaction);
       statement = co_await compiler_.compile_statement(source, syntax,
                                                        resolve_parameter_types(parameter_type_oids),
                                                        ParameterPolicy::kInferUndeclared, &key);
@@ -280,6 +283,9 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
       throw;
     }
   }
+  locks.defer_statement_locks();
+  statement->parse_transaction_number = locks.get_transaction_number();
+  statement->has_unverified_types = can_have_missed_invalidation(context_.loop);
   compiler_.add_statement(name, std::move(statement));
 }
 

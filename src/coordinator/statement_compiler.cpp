@@ -82,24 +82,35 @@ std::vector<ResultColumn> make_text_columns(std::initializer_list<std::string_vi
   return columns;
 }
 
+bool is_same_result(const CompiledStatement& described, const CompiledStatement& current) {
+  const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.name == right.name && left.type.typmod == right.type.typmod &&
+           get_type_oid(left.type.id) == get_type_oid(right.type.id);
+  };
+  return described.returns_rows == current.returns_rows &&
+         std::ranges::equal(described.result_columns, current.result_columns, is_same_column);
+}
+
+SqlError make_changed_result_error() {
+  SqlError error(SqlState::kFeatureNotSupported, "cached plan must not change result type");
+  error.routine = kStaleStatementRoutine;
+  return error;
+}
+
 }  // namespace
 
 SqlError make_undefined_statement_error(std::string_view name) {
   return {SqlState::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name};
 }
 
+bool is_compilation_error(const SqlError& error) {
+  const std::string code = format_sqlstate(error.sqlstate);
+  return code.starts_with("42") || code.starts_with("0A") || code.starts_with("22") ||
+         code.starts_with("54");
+}
+
 void check_result_unchanged(const CompiledStatement& described, const CompiledStatement& current) {
-  const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
-    return left.name == right.name && left.type.typmod == right.type.typmod &&
-           get_type_oid(left.type.id) == get_type_oid(right.type.id);
-  };
-  if (described.returns_rows == current.returns_rows &&
-      std::ranges::equal(described.result_columns, current.result_columns, is_same_column)) {
-    return;
-  }
-  SqlError error(SqlState::kFeatureNotSupported, "cached plan must not change result type");
-  error.routine = kStaleStatementRoutine;
-  throw error;
+  if (!is_same_result(described, current)) throw make_changed_result_error();
 }
 
 Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text) {
@@ -140,6 +151,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   const uint64_t generation = session_.catalog.get_generation();
   auto compiled = std::make_shared<CompiledStatement>(std::move(source), syntax);
   compiled->locks_on_demand = locks_on_demand;
+  compiled->declared_types = declared_types;
   if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
     throw SqlError(rejected->error);
   }
@@ -155,7 +167,6 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
     compiled->plan = std::move(planned.plan);
-    compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
@@ -194,38 +205,83 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
                                                      CompiledStatement& compiled) {
   SessionCatalog& catalog = session_.catalog;
   std::vector<DescriptorPtr>& tables = compiled.relations;
-  tables = co_await catalog.find_tables(query.referenced_tables);
-  for (bool is_from_cache = !tables.empty();; is_from_cache = false) {
+  for (auto source = SessionCatalog::Source::kCache;;) {
+    const SessionCatalog::Stamp stamp = catalog.get_stamp();
+    tables = co_await catalog.find_tables(query.referenced_tables, source);
+    PlannedStatement planned;
     std::unique_ptr<SqlError> failure;
     try {
-      BindingContext context = session_.create_binding_context(tables, &compiled.relation_uses);
-      // The cache belongs to the loop's thread.
-      if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
-      PlanningStatistics statistics(session_.loop);
-      context.statistics = &statistics;
-      PlannedStatement planned;
-      const auto make_plan = [&] {
-        compiled.relation_uses.clear();
-        planned = plan_statement(query, context, declared_types, policy, compiled.locks_on_demand);
-      };
-      co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
-      if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics())
-        co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
-      // Planning it again would interpret its date and time literals anew.
-      if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
-      compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();
-      co_return planned;
+      planned = co_await plan_resolved_query(query, declared_types, policy, compiled);
+      compiled.locked_relations = list_locked_relations(tables, *planned.plan);
     } catch (SqlError& error) {
       failure = std::make_unique<SqlError>(std::move(error));
+      compiled.locked_relations = tables;
+      std::erase_if(compiled.locked_relations, std::not_fn(is_shared_relation));
     }
+    const bool is_current =
+        co_await catalog.lock_resolved_relations(compiled.locked_relations, stamp);
+    if (is_current && !failure) co_return planned;
+    // An error may be due to a stale descriptor, which no shard has had a chance to detect.
+    if (failure) source = SessionCatalog::Source::kCatalog;
+    if (!tables.empty()) {
+      const std::vector<DescriptorPtr> locked_tables =
+          co_await catalog.find_tables(query.referenced_tables, source);
+      if (!std::ranges::equal(tables, locked_tables, is_same_version)) continue;
+    }
+    if (!failure) co_return planned;
     co_await reject_enum_call(catalog, *failure);
-    if (!is_from_cache) throw SqlError(std::move(*failure));
-    // The error may be due to a stale descriptor, which no shard has had a chance to detect.
-    const std::vector<DescriptorPtr> cached = std::move(tables);
-    tables =
-        co_await catalog.find_tables(query.referenced_tables, SessionCatalog::Source::kCatalog);
-    if (std::ranges::equal(cached, tables, is_same_version)) throw SqlError(std::move(*failure));
+    throw SqlError(std::move(*failure));
   }
+}
+
+Task<PlannedStatement> StatementCompiler::plan_resolved_query(
+    const ast::Statement& query, std::span<const DataType> declared_types, ParameterPolicy policy,
+    CompiledStatement& compiled) {
+  BindingContext context =
+      session_.create_binding_context(compiled.relations, &compiled.relation_uses);
+  // The cache belongs to the loop's thread.
+  if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
+  PlanningStatistics statistics(session_.loop);
+  context.statistics = &statistics;
+  PlannedStatement planned;
+  const auto make_plan = [&] {
+    compiled.relation_uses.clear();
+    planned = plan_statement(query, context, declared_types, policy, compiled.locks_on_demand);
+  };
+  co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
+  if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics())
+    co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
+  // Planning it again would interpret its date and time literals anew.
+  if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
+  compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();
+  co_return planned;
+}
+
+Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement,
+                                              std::span<const DescriptorPtr> tables) {
+  const std::shared_ptr<const CompiledStatement> parsed = statement.compiled;
+  const bool is_same_transaction =
+      statement.parse_transaction_number == session_.access_share_locks.get_transaction_number();
+  const bool has_revocation =
+      !std::ranges::equal(tables, parsed->relations, {}, &RelationDescriptor::lock_revocation_count,
+                          &RelationDescriptor::lock_revocation_count);
+  if (session_.catalog.has_changes() ||
+      (!is_same_transaction && !(statement.has_unverified_types && has_revocation))) {
+    co_return;
+  }
+  const PreparedStatementPtr current = co_await compile_statement(
+      parsed->source, parsed->syntax, parsed->declared_types, ParameterPolicy::kInferUndeclared);
+  const auto get_oid = [](DataType type) { return get_type_oid(type.id); };
+  if (is_same_result(*parsed, *current->compiled) &&
+      std::ranges::equal(parsed->parameter_types, current->compiled->parameter_types, {}, get_oid,
+                         get_oid)) {
+    co_return;
+  }
+  if (!is_same_transaction) throw make_changed_result_error();
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not serialize access: a concurrent change of a table has changed the "
+                 "statement's parameter or result types")
+      .with_hint("Prepare the statement again, and retry the transaction.");
 }
 
 void StatementCompiler::describe_result(CompiledStatement& compiled) const {
@@ -267,8 +323,10 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
     for (const StatisticsUse& use : old->statistics_uses) statistics.find_statistics(use.table);
     co_await statistics.refresh_statistics();
   }
-  if (!std::ranges::equal(tables, old->relations, is_same_version) ||
-      has_outdated_statistics(*old) || parameter_types != old->parameter_types) {
+  const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
+  if (has_changed_table) co_await verify_parsed_types(statement, tables);
+  if (has_changed_table || has_outdated_statistics(*old) ||
+      parameter_types != old->parameter_types) {
     const PreparedStatementPtr replanned =
         co_await (statement.literal_text.empty()
                       ? compile_statement(old->source, old->syntax, parameter_types,

@@ -27,10 +27,16 @@ struct PreparedStatement {
   std::string_view literal_text{};
   // The result of StatementCompiler::compile_on_demand_variant.
   std::shared_ptr<PreparedStatement> on_demand_variant{};
+  // For a Parse message: AccessShareLocks::get_transaction_number, and the result of
+  // can_have_missed_invalidation.
+  uint64_t parse_transaction_number = 0;
+  bool has_unverified_types = false;
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
 SqlError make_undefined_statement_error(std::string_view name);
+// Whether `error` is about the text, as opposed to the session or the cluster.
+bool is_compilation_error(const SqlError& error);
 
 // Throws 0A000 unless a client that was told about `described` can read the result of `current`.
 void check_result_unchanged(const CompiledStatement& described, const CompiledStatement& current);
@@ -53,8 +59,8 @@ class StatementCompiler {
                        std::shared_ptr<const CompiledStatement> compiled);
   // Compiles `text`, which is one statement without parameters.
   Task<PreparedStatementPtr> compile_text(std::string_view text);
-  // Compiles `syntax`, which is in `source` or null. With a `cache_key`, the result is offered to
-  // the plan cache.
+  // Compiles `syntax`, which is in `source` or null, under ACCESS SHARE on its relations. With a
+  // `cache_key`, the result is offered to the plan cache.
   Task<PreparedStatementPtr> compile_statement(std::shared_ptr<const ParsedText> source,
                                                const ast::Statement* syntax,
                                                std::vector<DataType> declared_types,
@@ -88,6 +94,14 @@ class StatementCompiler {
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,
                                     ParameterPolicy policy, CompiledStatement& compiled);
+  // Plans `query` over `compiled.relations`.
+  Task<PlannedStatement> plan_resolved_query(const ast::Statement& query,
+                                             std::span<const DataType> declared_types,
+                                             ParameterPolicy policy, CompiledStatement& compiled);
+  // Throws if Parse has described `statement` from definitions that its lock did not protect, and
+  // `tables` give other types.
+  Task<> verify_parsed_types(const PreparedStatement& statement,
+                             std::span<const DescriptorPtr> tables);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
     key.scope_id = session_.catalog.get_scope_id();
     return key;

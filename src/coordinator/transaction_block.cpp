@@ -26,6 +26,7 @@ void TransactionBlock::admit_statement(const ast::Statement* syntax) {
   }
   if (session_.advisory_locks.has_lost_lock()) throw AdvisoryLocks::make_lost_lock_error();
   is_open_ = true;
+  session_.loop.descriptor_cache.record_use();
   session_.transaction.update_timestamps();
 }
 
@@ -152,7 +153,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   // Their holders are group members, which end with an abort.
   const bool has_separate_locks = session_.access_share_locks.has_transferred_lock() ||
                                   session_.advisory_locks.has_portal_locks();
-  session_.access_share_locks.end_transaction(/*is_outcome_known=*/!error);
+  session_.access_share_locks.end_transaction(/*is_outcome_known=*/!error,
+                                              session_.catalog.list_changed_keys());
   session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(!error);
   session_.system_catalog.end_transaction();

@@ -62,6 +62,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
   }
+  const SessionCatalog::CommandScope scope(session_.catalog);
   co_await lock_owned_tables(session_, *compiled.syntax);
   co_await authorize_command(session_, *compiled.syntax);
   co_await lock_altered_tables(session_, *compiled.syntax);
@@ -75,6 +76,8 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   if (const auto* lock = compiled.find_node<ast::LockTableStatement>()) {
     block_.reject_outside_block("LOCK TABLE");
     co_await lock_tables(session_, *lock);
+    // A name can have led to another table after a wait. An error releases the locks.
+    co_await authorize_command(session_, *compiled.syntax);
     co_return "LOCK TABLE";
   }
   if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
@@ -142,7 +145,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
     PreparedStatement& query = *cursor->source->statement;
-    co_await lock_cursor_tables(session_, compiler_, query);
+    co_await lock_query_tables(session_, compiler_, query, /*locks_all=*/true);
     // FETCH locks the rows, and skips those that the transaction has changed by then.
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     session_.transaction.begin_statement(/*is_last_statement=*/false);

@@ -3,7 +3,8 @@
 #include "coordinator/session_context.h"
 
 // Checks the current role's rights to the existing objects that a command names. The functions
-// throw 42501. They lock the objects that will change, so the command finds the same ones.
+// throw 42501. They lock the objects that will change, and SessionCatalog::CommandScope makes
+// the command find the same ones.
 namespace tessera {
 
 // CREATE on a schema is checked by SessionCatalog::prepare_entry. TRUNCATE, CREATE TABLE AS,

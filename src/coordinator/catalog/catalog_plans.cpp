@@ -64,6 +64,11 @@ CatalogPlans::CatalogPlans() {
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1 "
       "WHERE stored.descriptor < $1");
   select_map_version = plan_text(query + " WHERE database_oid = -4 AND schema = '' AND name = ''");
+  record_lost_invalidation = plan_text(
+      "INSERT INTO tessera_catalog VALUES (-5, '', '', $1) "
+      "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1");
+  select_lost_invalidation =
+      plan_text(query + " WHERE database_oid = -5 AND schema = '' AND name = ''");
 
   RelationDescriptor sequences{.id = kSequenceStateRelationId,
                                .name = "tessera_sequences",

@@ -17,7 +17,6 @@ struct CatalogPlans {
 
   std::shared_ptr<const StatementPlan> select_row;
   std::shared_ptr<const StatementPlan> lock_row;
-  // Throws 55P03 instead of waiting.
   std::shared_ptr<const StatementPlan> share_row;
   std::shared_ptr<const StatementPlan> insert_row;
   std::shared_ptr<const StatementPlan> update_row;
@@ -38,6 +37,9 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> select_announcements;
   std::shared_ptr<const StatementPlan> raise_map_version;
   std::shared_ptr<const StatementPlan> select_map_version;
+  // The row of catalog/lost_invalidations.h, which has an id ($1) as a decimal number.
+  std::shared_ptr<const StatementPlan> record_lost_invalidation;
+  std::shared_ptr<const StatementPlan> select_lost_invalidation;
 
   // A second built-in table has the state of each sequence that has been used, by its id ($1): the
   // number of setval calls, a base value, and how many values from there on have been reserved.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/locks/access_share_locks.h"
 #include "sql/plan/stored_text.h"
 #include "types/defined_types.h"
@@ -145,6 +146,7 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   DescriptorCache& cache = loop_.descriptor_cache;
   const TimePoint now = loop_.event_loop.get_time();
   if (source == Source::kCache) {
+    min_read_time = std::max(min_read_time, table_locks_.get_min_read_time());
     const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
@@ -209,10 +211,10 @@ Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key) {
 
 Task<bool> CatalogStore::retain_entry(CatalogKey key) {
   if (!co_await find_entry(key, Source::kCatalog)) co_return false;
-  if (co_await transaction_.run_plan(loop_.catalog_plans.share_row, make_key_parameters(key)))
-    co_return true;
   // The entry can be newer than the transaction's snapshot.
-  co_return co_await find_entry(std::move(key), Source::kCatalog) != nullptr;
+  const std::optional<Row> row = co_await transaction_.run_plan(
+      loop_.catalog_plans.share_row, make_key_parameters(key), IsolationLevel::kReadCommitted);
+  co_return row.has_value();
 }
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oid) {
@@ -373,16 +375,10 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
   const bool adds_name = new_entry != nullptr && !keeps_name;
   has_unchecked_changes_ |= adds_name || entry.kind != RelationKind::kTable;
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
-    name_changes_.new_names.push_back(entry.get_qualified_name());
-  if (old_entry == nullptr || (keeps_name && old_entry->view_query == entry.view_query &&
-                               old_entry->view_sources == entry.view_sources &&
-                               old_entry->references == entry.references)) {
-    return;
-  }
-  for (const ViewSource& source : old_entry->view_sources) {
-    name_changes_.old_view_sources.push_back(
-        {entry.database_oid, source.relation.schema, source.relation.name});
-  }
+    new_names_.push_back(entry.get_qualified_name());
+  has_revoked_locks_ |= old_entry != nullptr &&
+                        old_entry->lock_revocation_count != entry.lock_revocation_count &&
+                        entry.kind == RelationKind::kTable;
 }
 
 void CatalogStore::record_temporary_name(const RelationDescriptor& entry) {
@@ -444,19 +440,29 @@ Task<> CatalogStore::initialize_catalog() {
   loop_.catalog_state.is_initialized = true;
 }
 
-Task<> CatalogStore::publish_changes() {
-  created_ids_.clear();
-  locked_ids_.clear();
+std::vector<CatalogKey> CatalogStore::list_changed_keys() const {
   std::vector<CatalogKey> keys;
-  for (const auto& [key, descriptor] : std::exchange(changes_, {})) {
-    loop_.descriptor_cache.invalidate_key(key);
-    // No other loop looks up this session's temporary relations.
-    if ((key.schema.empty() ? key.name : key.schema) != temporary_schema_.name) keys.push_back(key);
+  for (const auto& [key, descriptor] : changes_) {
+    if (temporary_schema_.name.empty() ||
+        (key.schema.empty() ? key.name : key.schema) != temporary_schema_.name)
+      keys.push_back(key);
   }
-  const bool waits_for_expiry = std::exchange(has_unchecked_changes_, false);
+  return keys;
+}
+
+Task<> CatalogStore::publish_changes() {
+  std::vector<CatalogKey> keys = list_changed_keys();
+  for (const auto& [key, descriptor] : changes_) loop_.descriptor_cache.invalidate_key(key);
+  const bool waits_for_expiry = has_unchecked_changes_;
+  const bool waits_for_poll = has_revoked_locks_;
+  discard_changes();
   if (keys.empty()) co_return;
-  co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys),
-                                  waits_for_expiry);
+  if (co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys),
+                                      waits_for_expiry)) {
+    co_return;
+  }
+  report_lost_invalidation(loop_);
+  if (waits_for_poll) co_await loop_.event_loop.sleep_for(kUncheckedEntryLifetime);
 }
 
 }  // namespace tessera

@@ -36,18 +36,12 @@ class CatalogStore {
   enum class Source : uint8_t { kCache, kCatalog };
   // Null for a deleted entry.
   using Changes = std::map<CatalogKey, DescriptorPtr>;
-  // The input of reject_stale_names.
-  struct NameChanges {
-    std::vector<QualifiedName> new_names;
-    // The relations that replaced, renamed and dropped views used.
-    std::vector<CatalogKey> old_view_sources;
-  };
 
   CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
       : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
 
-  // Both return null if there is no such entry. One that was cached before `min_read_time` is read
-  // again.
+  // Both return null if there is no such entry. One that was cached before `min_read_time`, or
+  // before the end of the transaction's last wait for a table lock, is read again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
                                  TimePoint min_read_time = TimePoint::min());
   // Locks the entry until the transaction ends, and returns its newest version. Also takes ACCESS
@@ -95,28 +89,36 @@ class CatalogStore {
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
-  // Returns those since the last call.
-  NameChanges take_name_changes() { return std::exchange(name_changes_, {}); }
+  // Returns the names that relations and types have received since the last call.
+  std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
   void restore_changes(const Changes& changes) {
     changes_ = changes;
-    name_changes_ = {};
+    new_names_.clear();
     ++change_count_;
   }
   // Both end the transaction's changes. Call publish_changes if it may have committed.
   void discard_changes() {
     change_count_ += changes_.size();
     changes_.clear();
-    name_changes_ = {};
+    new_names_.clear();
+    has_revoked_locks_ = false;
     has_unchecked_changes_ = false;
     created_ids_.clear();
     locked_ids_.clear();
   }
   Task<> publish_changes();
+  // Returns the keys of the changed entries that other sessions can have cached.
+  [[nodiscard]] std::vector<CatalogKey> list_changed_keys() const;
 
  protected:
   [[nodiscard]] LoopContext& get_loop() const { return loop_; }
+  [[nodiscard]] AccessShareLocks& get_table_locks() const { return table_locks_; }
+  // Whether take_new_names would return the name of `entry`.
+  [[nodiscard]] bool has_new_name(const RelationDescriptor& entry) const {
+    return std::ranges::count(new_names_, entry.get_qualified_name()) > 0;
+  }
   // Increases whenever the session's own changes do, or are undone.
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
 
@@ -137,9 +139,10 @@ class CatalogStore {
   SessionTransaction& transaction_;
   AccessShareLocks& table_locks_;
   Changes changes_;
-  NameChanges name_changes_;
+  std::vector<QualifiedName> new_names_;
   // A loop that misses one of the changes would not learn of it from a shard.
   bool has_unchecked_changes_ = false;
+  bool has_revoked_locks_ = false;
   uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;

@@ -6,6 +6,11 @@ namespace {
 // A full cache is emptied, which bounds the entries for names that do not exist.
 constexpr size_t kMaxEntryCount = size_t{1} << 17;
 
+// Privileges, options and the validity of constraints change without a table's version.
+bool is_same_definition(const DescriptorPtr& left, const DescriptorPtr& right) {
+  return left == right || (left && right && *left == *right);
+}
+
 }  // namespace
 
 bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
@@ -18,13 +23,16 @@ bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
 
 const DescriptorCache::Entry* DescriptorCache::find_entry(const CatalogKey& key) const {
   const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  return entry == entries_.end() || entry->second.reset_count != get_reset_count() ? nullptr
+                                                                                   : &entry->second;
 }
 
 void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t generation) {
-  const bool is_recent = generation == generation_;
+  entry.reset_count = get_reset_count();
+  const bool is_recent = generation == generation_ + entry.reset_count;
   if (const auto cached = entries_.find(key); cached != entries_.end()) {
-    if (is_same_version(cached->second.descriptor, entry.descriptor)) {
+    if (cached->second.reset_count == entry.reset_count &&
+        is_same_definition(cached->second.descriptor, entry.descriptor)) {
       cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
       return;
     }
@@ -83,7 +91,16 @@ void DescriptorCache::import_entry(const CatalogKey& key) {
   Entry entry = *shared_entry;
   // Loops must not contend for a reference count.
   if (entry.descriptor) entry.descriptor = std::make_shared<RelationDescriptor>(*entry.descriptor);
-  store_entry(key, std::move(entry), generation_);
+  store_entry(key, std::move(entry), get_generation());
+}
+
+void DescriptorCache::record_lost_invalidation(uint64_t id, TimePoint read_time) {
+  const std::scoped_lock lock(shared_->mutex);
+  if (std::exchange(shared_->lost_invalidation_id, id) != id) {
+    shared_->cache.invalidate_all_keys();
+    ++shared_->reset_count;
+  }
+  shared_->verification_time = read_time;
 }
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -48,10 +49,12 @@ class DescriptorCache {
     TimePoint read_time{};
     // When the first read of this version ended.
     TimePoint load_time{};
+    // SharedDescriptorCache::reset_count when the entry was stored.
+    uint64_t reset_count = 0;
   };
 
   // Changes whenever an entry is removed or replaced. Never 0.
-  [[nodiscard]] uint64_t get_generation() const { return generation_; }
+  [[nodiscard]] uint64_t get_generation() const { return generation_ + get_reset_count(); }
 
   // Returns null if `key` is not cached. The result is valid until the next change.
   [[nodiscard]] const Entry* find_entry(const CatalogKey& key) const;
@@ -64,15 +67,24 @@ class DescriptorCache {
   // Invalidates the key of `descriptor` unless its entry has been replaced already.
   void invalidate_descriptor(const DescriptorPtr& descriptor);
 
-  // Invalidations then apply to `cache` too. The next three methods require it.
+  // Invalidations then apply to `cache` too. The following methods require it.
   void set_shared_cache(SharedDescriptorCache& cache) { shared_ = &cache; }
   [[nodiscard]] uint64_t get_shared_generation() const;
   // Like store_entry, for the shared cache.
   void export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation);
   // Stores a copy of the shared cache's entry, if there is one.
   void import_entry(const CatalogKey& key);
+  // Records the id of the last lost invalidation, from a read that started at `read_time`. A
+  // new id invalidates all entries of all loops of the coordinator.
+  void record_lost_invalidation(uint64_t id, TimePoint read_time);
+  // Returns the last `read_time` of that method.
+  [[nodiscard]] TimePoint get_verification_time() const;
+  // A statement has started. take_use returns whether one has on any loop since its last call.
+  void record_use();
+  bool take_use();
 
  private:
+  [[nodiscard]] uint64_t get_reset_count() const;
   void erase_entry(const CatalogKey& key);
 
   SharedDescriptorCache* shared_ = nullptr;
@@ -85,6 +97,26 @@ class DescriptorCache {
 struct SharedDescriptorCache {
   std::mutex mutex;
   DescriptorCache cache;
+  uint64_t lost_invalidation_id = 0;
+  // These are read without `mutex`.
+  std::atomic<uint64_t> reset_count = 0;
+  std::atomic<TimePoint> verification_time = TimePoint::min();
+  std::atomic<bool> is_used = false;
 };
+
+inline void DescriptorCache::record_use() {
+  // An unconditional store would make the loops contend for the cache line.
+  if (!shared_->is_used) shared_->is_used = true;
+}
+
+inline bool DescriptorCache::take_use() { return shared_->is_used.exchange(false); }
+
+inline uint64_t DescriptorCache::get_reset_count() const {
+  return shared_ == nullptr ? 0 : shared_->reset_count.load();
+}
+
+inline TimePoint DescriptorCache::get_verification_time() const {
+  return shared_->verification_time;
+}
 
 }  // namespace tessera

@@ -22,11 +22,14 @@ void update_outage_start_time(LoopContext& loop) {
 }
 
 Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
-                         const proto::InvalidateTablesRequest& request, bool waits_for_expiry) {
+                         const proto::InvalidateTablesRequest& request, bool waits_for_expiry,
+                         size_t& unacknowledged_count) {
+  ++unacknowledged_count;
   if (!recipient.is_alive && !waits_for_expiry) co_return recipient.peer->send_message(request);
   const TimePoint expiry_time = loop.get_time() + kUncheckedEntryLifetime;
   const auto result = co_await recipient.peer->call_method<proto::InvalidateTablesResponse>(
       request, kUncheckedEntryLifetime);
+  if (result.status == RpcStatus::kOk) --unacknowledged_count;
   if (result.status != RpcStatus::kOk && waits_for_expiry && loop.get_time() < expiry_time)
     co_await loop.sleep_for(expiry_time - loop.get_time());
 }
@@ -71,26 +74,38 @@ void register_catalog_handlers(LoopContext& loop) {
       });
   rpc_node.register_handler<proto::InvalidateTablesRequest>(
       [&](const proto::InvalidateTablesRequest& request, RpcCaller caller) {
-        for (const auto& key : request.keys()) {
-          cache.invalidate_key({key.database_oid(), key.schema(), key.name()});
-        }
+        apply_invalidation(request, cache);
         rpc_node.send_response(caller, proto::InvalidateTablesResponse());
       });
 }
 
-Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<CatalogKey> keys, bool waits_for_expiry) {
+proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> keys) {
   proto::InvalidateTablesRequest request;
-  for (CatalogKey& key : keys) {
+  for (const CatalogKey& key : keys) {
     auto& encoded_key = *request.add_keys();
     encoded_key.set_database_oid(key.database_oid);
-    encoded_key.set_schema(std::move(key.schema));
-    encoded_key.set_name(std::move(key.name));
+    encoded_key.set_schema(key.schema);
+    encoded_key.set_name(key.name);
   }
+  return request;
+}
+
+void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache) {
+  for (const auto& key : request.keys())
+    cache.invalidate_key({key.database_oid(), key.schema(), key.name()});
+}
+
+Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                  std::vector<CatalogKey> keys, bool waits_for_expiry) {
+  const proto::InvalidateTablesRequest request = encode_invalidation(keys);
+  size_t unacknowledged_count = 0;
   TaskGroup calls(rpc_node.get_loop());
-  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view))
-    calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry));
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view)) {
+    calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry,
+                                       unacknowledged_count));
+  }
   co_await calls.wait_for_tasks();
+  co_return unacknowledged_count == 0;
 }
 
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,

@@ -7,8 +7,12 @@
 
 // After DDL, every coordinator is told to drop the changed descriptors. The rows of a table never
 // depend on this, because shards reject stale plans. It keeps current the answers that involve no
-// shard: Describe, inferred parameter types and EXPLAIN.
+// shard: Describe, inferred parameter types and EXPLAIN. See also lost_invalidations.h.
 namespace tessera {
+
+namespace proto {
+class InvalidateTablesRequest;
+}
 
 // How long a loop trusts a cached entry that no shard checks, such as a view or the absence of a
 // name. DDL on such entries is acknowledged this much later if a coordinator does not answer.
@@ -25,10 +29,13 @@ void register_catalog_handlers(LoopContext& loop);
 Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
                          absl::FunctionRef<Task<>(RpcPeer&)> call);
 
+proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> keys);
+void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache);
+
 // With `waits_for_expiry`, returns when every loop of every coordinator has dropped the entries or
-// they have expired. Never throws.
-Task<> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              std::vector<CatalogKey> keys, bool waits_for_expiry = true);
+// they have expired. Returns false if a loop has not acknowledged that. Never throws.
+Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                  std::vector<CatalogKey> keys, bool waits_for_expiry = true);
 
 // Returns the number of sessions in a database, on the loops that answer. With `terminates`, they
 // also start to close.

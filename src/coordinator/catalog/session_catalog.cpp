@@ -1,5 +1,7 @@
 #include "coordinator/catalog/session_catalog.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
 #include "coordinator/access_control/session_access.h"
@@ -65,11 +67,25 @@ SessionCatalog::~SessionCatalog() {
 Task<> SessionCatalog::select_database(std::string name) {
   // The first database needs no shard, so that sessions can start while the catalog's is down.
   if (name == database_name_) co_return;
-  CatalogKey key{.name = name};
-  const DescriptorPtr database = co_await find_entry(std::move(key), Source::kCache);
-  if (!database)
-    throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name);
-  select_database(database->oid, std::move(name));
+  const CatalogKey key{.name = name};
+  // DROP DATABASE holds ACCESS EXCLUSIVE from before it counts the sessions.
+  const absl::Cleanup release_lock = [this] { get_table_locks().release_locks(); };
+  while (true) {
+    const Stamp stamp = get_stamp();
+    const DescriptorPtr database = co_await find_entry(key, Source::kCache);
+    if (!database)
+      throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name);
+    if (co_await lock_resolved_relations({&database, 1}, stamp))
+      co_return select_database(database->oid, name);
+  }
+}
+
+Task<bool> SessionCatalog::lock_resolved_relations(std::span<const DescriptorPtr> relations,
+                                                   Stamp stamp) {
+  AccessShareLocks& locks = get_table_locks();
+  const size_t lock_count = locks.get_lock_count();
+  if (!locks.try_lock_tables(relations)) co_await locks.lock_tables(relations);
+  co_return locks.get_lock_count() == lock_count || get_stamp() == stamp;
 }
 
 void SessionCatalog::select_database(uint32_t oid, std::string name) {
@@ -251,6 +267,19 @@ TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) 
 
 Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, bool is_type,
                                                  Source source) {
+  if (command_scope_ != nullptr) {
+    const auto locked = command_scope_->locked_names_.find({is_type, {name.schema, name.name}});
+    if (locked != command_scope_->locked_names_.end()) {
+      // The command itself can have given the name to another entry.
+      DescriptorPtr entry = co_await search_schemas(name, is_type, Source::kCatalog);
+      if (entry && (has_new_name(*entry) || entry->persistence == RelationPersistence::kTemporary))
+        co_return entry;
+      if (!locked->second) co_return nullptr;
+      if (!entry || entry->oid != locked->second->oid)
+        entry = co_await find_entry(get_catalog_key(*locked->second), Source::kCatalog);
+      co_return entry && entry->oid == locked->second->oid ? entry : nullptr;
+    }
+  }
   if (source == Source::kCache) {
     if (DescriptorPtr entry = co_await search_schemas(name, is_type, source)) co_return entry;
   }
@@ -304,6 +333,15 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   co_return descriptors;
 }
 
+Task<DescriptorPtr> SessionCatalog::open_table(const ast::TableName& name) {
+  while (true) {
+    const Stamp stamp = get_stamp();
+    DescriptorPtr table = co_await find_table(name, Source::kCatalog);
+    if (!table) co_return nullptr;
+    if (co_await lock_resolved_relations({&table, 1}, stamp)) co_return table;
+  }
+}
+
 Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> names) {
   for (const ast::TableName& name : names) {
     if (!name.is_type) continue;
@@ -325,11 +363,32 @@ Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& name) {
     throw SqlError(SqlState::kInsufficientPrivilege,
                    R"(permission denied: "{}" is a system catalog)", name.name);
   }
+  co_return co_await lock_name(name, /*is_type=*/false);
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_type(const ast::TableName& name) {
+  return lock_name(name, /*is_type=*/true);
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_name(const ast::TableName& name, bool is_type) {
+  DescriptorPtr locked;
   // The name can mean another entry once the lock's holder has committed.
-  while (const DescriptorPtr found = co_await find_relation(name, Source::kCatalog)) {
-    if (DescriptorPtr locked = co_await lock_entry(get_catalog_key(*found))) co_return locked;
+  while (true) {
+    const DescriptorPtr found = co_await resolve_name(name, is_type, Source::kCatalog);
+    if (!found) locked = nullptr;
+    if (!found || (locked && locked->oid == found->oid)) break;
+    locked = co_await lock_entry(get_catalog_key(*found));
   }
-  co_return nullptr;
+  if (command_scope_ != nullptr)
+    command_scope_->locked_names_[{is_type, {name.schema, name.name}}] = locked;
+  co_return locked;
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_namespace(CatalogKey key) {
+  if (command_scope_ != nullptr && command_scope_->absent_keys_.contains(key)) co_return nullptr;
+  DescriptorPtr entry = co_await lock_entry(key);
+  if (!entry && command_scope_ != nullptr) command_scope_->absent_keys_.insert(std::move(key));
+  co_return entry;
 }
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/catalog/catalog_store.h"
+#include "coordinator/locks/access_share_locks.h"
 
 namespace tessera {
 
@@ -13,6 +14,29 @@ class SessionAccess;
 // Resolves the names of one session in its database and through its search_path.
 class SessionCatalog : public CatalogStore {
  public:
+  using Stamp = std::array<uint64_t, 3>;
+
+  // Spans one command. A name that the command has locked, or has tried to lock, keeps its meaning,
+  // so the command changes exactly the objects for which it was authorized.
+  class [[nodiscard]] CommandScope {
+   public:
+    explicit CommandScope(SessionCatalog& catalog)
+        : catalog_(catalog), outer_scope_(std::exchange(catalog.command_scope_, this)) {}
+    CommandScope(const CommandScope&) = delete;
+    CommandScope& operator=(const CommandScope&) = delete;
+    ~CommandScope() { catalog_.command_scope_ = outer_scope_; }
+
+   private:
+    friend class SessionCatalog;
+
+    SessionCatalog& catalog_;
+    CommandScope* outer_scope_;
+    // By whether it is a type's, and the name as written. Null if there was no such entry.
+    std::map<std::pair<bool, QualifiedName>, DescriptorPtr> locked_names_;
+    // The schemas and databases that did not exist.
+    std::set<CatalogKey> absent_keys_;
+  };
+
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
                  SessionTransaction& transaction, SessionAccess& access,
                  AccessShareLocks& table_locks)
@@ -37,17 +61,22 @@ class SessionCatalog : public CatalogStore {
   // Identifies the session's NameScope within its event loop.
   [[nodiscard]] uint64_t get_scope_id() const;
   // While the result does not change, this session's names resolve to the same tables. Returns 0 if
-  // the transaction has changed the catalog.
+  // the transaction has changed the catalog, or cannot trust the caches after a lock wait.
   [[nodiscard]] uint64_t get_generation() const {
-    if (has_changes()) return 0;
+    if (has_changes() || get_table_locks().has_waited()) return 0;
     const std::pair inputs(get_loop().descriptor_cache.get_generation(), get_scope_id());
     if (std::exchange(generation_inputs_, inputs) != inputs) ++generation_;
     return generation_;
   }
-  // The same, but also valid within a transaction that changes the catalog.
-  [[nodiscard]] std::array<uint64_t, 3> get_stamp() const {
-    return {get_loop().descriptor_cache.get_generation(), get_scope_id(), get_change_count()};
+  // The same, but valid in those transactions too.
+  [[nodiscard]] Stamp get_stamp() const {
+    return {get_loop().descriptor_cache.get_generation(), get_scope_id(),
+            get_change_count() + get_table_locks().get_wait_count()};
   }
+  // Takes ACCESS SHARE on `relations`, which were resolved after get_stamp returned `stamp`.
+  // Returns false if they can have changed before they were locked. The caller must then resolve
+  // them again.
+  Task<bool> lock_resolved_relations(std::span<const DescriptorPtr> relations, Stamp stamp);
   // Counts the lookups whose result no shard would find to be stale: those of entries other than
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
   [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }
@@ -83,6 +112,9 @@ class SessionCatalog : public CatalogStore {
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
 
+  // Like find_table, but also takes ACCESS SHARE, and returns the definition under that lock.
+  Task<DescriptorPtr> open_table(const ast::TableName& name);
+
   // Locks the enums among `names` for a DDL statement, which binds its type names with them.
   Task<> lock_definition_types(std::span<const ast::TableName> names);
   [[nodiscard]] std::span<const DescriptorPtr> get_definition_types() const {
@@ -94,6 +126,10 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> lock_relation(const ast::TableName& name);
   // The same, but throws 42809 unless the result is null or a table.
   Task<DescriptorPtr> lock_table(const ast::TableName& name);
+  // Like find_type, but with lock_entry.
+  Task<DescriptorPtr> lock_type(const ast::TableName& name);
+  // Calls lock_entry for a schema or a database that a command names.
+  Task<DescriptorPtr> lock_namespace(CatalogKey key);
   // Throws 3F000 if `name` has a schema that does not exist.
   Task<> check_schema(const ast::TableName& name);
 
@@ -104,7 +140,9 @@ class SessionCatalog : public CatalogStore {
   // name to mean `entry`.
   [[nodiscard]] TimePoint get_min_absence_time(const RelationDescriptor& entry) const;
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
+  Task<DescriptorPtr> lock_name(const ast::TableName& name, bool is_type);
 
+  CommandScope* command_scope_ = nullptr;
   const SessionSettings& settings_;
   SessionAccess& access_;
   std::string database_name_;

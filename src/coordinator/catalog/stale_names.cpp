@@ -29,17 +29,8 @@ Task<std::vector<DescriptorPtr>> find_shadowed_entries(SessionContext& session,
 
 Task<> reject_stale_names(SessionContext& session) {
   SessionCatalog& catalog = session.catalog;
-  CatalogStore::NameChanges changes = catalog.take_name_changes();
-  std::vector<ast::TableName> sources;
-  for (const CatalogKey& key : changes.old_view_sources) {
-    if (key.database_oid == catalog.get_database_oid())
-      sources.push_back(make_table_name({key.schema, key.name}));
-  }
-  std::vector<DescriptorPtr> entries =
-      co_await catalog.find_tables(sources, SessionCatalog::Source::kCatalog);
-  const std::vector<DescriptorPtr> shadowed_entries =
-      co_await find_shadowed_entries(session, std::move(changes.new_names));
-  std::ranges::copy(shadowed_entries, std::back_inserter(entries));
+  const std::vector<DescriptorPtr> entries =
+      co_await find_shadowed_entries(session, catalog.take_new_names());
   for (const DescriptorPtr& entry : entries) {
     if (entry->kind != RelationKind::kTable ||
         entry->persistence == RelationPersistence::kTemporary)

@@ -5,8 +5,7 @@
 namespace tessera {
 
 // Completes a DDL statement. Shards check only the versions of tables, so it gives a new version to
-// each table that a name no longer leads to: the tables of a changed view, and those that a new
-// relation in a "$user" schema shadows.
+// each table that a new relation in a "$user" schema shadows.
 Task<> reject_stale_names(SessionContext& session);
 
 }  // namespace tessera

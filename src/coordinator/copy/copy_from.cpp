@@ -10,6 +10,7 @@
 #include "coordinator/copy/copy_parser.h"
 #include "coordinator/copy/record_block.h"
 #include "coordinator/copy/staged_copy.h"
+#include "coordinator/locks/target_locks.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/planner/planner.h"
 
@@ -130,18 +131,19 @@ class ClientRowSource final : public RowSource {
 Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatement& statement) {
   // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
   DescriptorPtr tables[1];
-  while (true) {
-    tables[0] =
-        co_await session.catalog.find_table(statement.table, SessionCatalog::Source::kCatalog);
-    if (!tables[0] || session.access_share_locks.try_lock_tables(tables)) break;
-    co_await session.access_share_locks.lock_tables(tables);
+  PlannedCopy copy;
+  TargetLocks target_locks(session, /*locks_all=*/true);
+  for (bool is_locked = false; !is_locked;) {
+    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
+    tables[0] = co_await session.catalog.open_table(statement.table);
+    std::vector<RelationUse> uses;
+    copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
+    co_await authorize_relation_uses(session, uses);
+    if (tables[0]->persistence != RelationPersistence::kTemporary ||
+        tables[0]->kind != RelationKind::kTable)
+      session.transaction.check_writable("COPY FROM");
+    is_locked = co_await target_locks.lock_relations(tables, uses, stamp);
   }
-  std::vector<RelationUse> uses;
-  const PlannedCopy copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
-  co_await authorize_relation_uses(session, uses);
-  if (tables[0]->persistence != RelationPersistence::kTemporary ||
-      tables[0]->kind != RelationKind::kTable)
-    session.transaction.check_writable("COPY FROM");
   std::vector<std::string> column_names;
   column_names.reserve(copy.column_indexes.size());
   for (const uint32_t index : copy.column_indexes) {

@@ -9,6 +9,7 @@
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
@@ -127,13 +128,23 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters) {
   const ast::Statement& query = *statement.query;
-  std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
-      query.referenced_tables, SessionCatalog::Source::kCatalog);
-  std::vector<RelationUse> uses;
-  const PlannedStatement source =
-      plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
-                     ParameterPolicy::kDeclaredOnly);
-  if (statement.has_data) co_await authorize_relation_uses(session, uses);
+  std::vector<DescriptorPtr> tables;
+  PlannedStatement source;
+  TargetLocks target_locks(session);
+  for (bool is_locked = false; !is_locked;) {
+    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
+    tables = co_await session.catalog.find_tables(query.referenced_tables,
+                                                  SessionCatalog::Source::kCatalog);
+    std::vector<DescriptorPtr> shared_relations = tables;
+    std::erase_if(shared_relations, std::not_fn(is_shared_relation));
+    if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
+    std::vector<RelationUse> uses;
+    source = plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
+                            ParameterPolicy::kDeclaredOnly);
+    if (!statement.has_data) break;
+    co_await authorize_relation_uses(session, uses);
+    is_locked = co_await target_locks.lock_relations(source.plan->relations, uses, stamp);
+  }
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
   if (!table) co_return std::nullopt;
   std::vector<std::string> column_names;
@@ -149,8 +160,6 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     session.statement_uses_tables = true;
     const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
     const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
-    const std::vector<DescriptorPtr> sources = list_locked_relations(tables, *source.plan);
-    co_await session.access_share_locks.lock_tables(sources);
     row_count = co_await load_new_table(session, *table, plan, parameters);
   }
   const DescriptorPtr stored =

@@ -33,6 +33,15 @@ void validate_database_option(const ast::Option& option) {
                  absl::AsciiStrToUpper(option.name), option.value.value_or("DEFAULT"));
 }
 
+// DROP DATABASE does not count the sessions of an unreachable coordinator.
+Task<> check_database_exists(SessionCatalog& catalog) {
+  const CatalogKey key{.name = catalog.get_database_name()};
+  const DescriptorPtr database = co_await catalog.find_entry(key, SessionCatalog::Source::kCatalog);
+  if (catalog.get_database_oid() != kInitialDatabaseOid &&
+      (!database || database->oid != catalog.get_database_oid()))
+    throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", key.name);
+}
+
 }  // namespace
 
 void validate_schema_name(std::string_view name) {
@@ -52,6 +61,7 @@ Task<> create_schema(SessionContext& session, const ast::CreateSchemaStatement& 
                             .database_oid = session.catalog.get_database_oid(),
                             .owner_oid = owner_oid};
   validate_schema_name(schema.name);
+  co_await check_database_exists(session.catalog);
   if (is_system_schema(schema.name)) throw make_duplicate_entry_error(schema);
   if (co_await is_creation_skipped(session, schema, statement.if_not_exists)) co_return;
   co_await session.catalog.insert_entry(std::move(schema));
@@ -85,6 +95,9 @@ Task<> check_database_is_unused(SessionContext& session, const RelationDescripto
                    R"(dropping or renaming "{}", the cluster's first database, is not supported)",
                    database.name);
   }
+  // Later logins wait for this lock: see SessionCatalog::select_database.
+  co_await session.access_share_locks.announce_lock(database.oid);
+  co_await session.access_share_locks.exclude_other_sessions(database, LockWaitPolicy::kWait);
   for (int attempt = 1;; ++attempt) {
     const uint64_t session_count = co_await count_database_sessions(
         session.loop.rpc_node, session.loop.cluster_view, database.oid, terminates_sessions);

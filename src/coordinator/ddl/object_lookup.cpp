@@ -28,14 +28,11 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
     }
     key.database_oid = catalog.get_database_oid();
   } else if (object.kind == ast::ObjectKind::kType) {
-    const DescriptorPtr type =
-        co_await catalog.find_type(object.name, SessionCatalog::Source::kCatalog);
-    if (!type) co_return nullptr;
-    key = get_catalog_key(*type);
+    co_return co_await catalog.lock_type(object.name);
   } else if (object.kind != ast::ObjectKind::kDatabase) {
     co_return co_await catalog.lock_relation(object.name);
   }
-  co_return co_await catalog.lock_entry(std::move(key));
+  co_return co_await catalog.lock_namespace(std::move(key));
 }
 
 std::string_view get_kind_name(RelationKind kind) {

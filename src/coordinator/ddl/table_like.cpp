@@ -105,8 +105,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
   std::vector<LikeSource> sources;
   size_t added_count = 0;
   for (const ast::LikeClause& clause : statement.like_clauses) {
-    const LikeSource source{clause, co_await session.catalog.find_table(
-                                        clause.table, SessionCatalog::Source::kCatalog)};
+    const LikeSource source{clause, co_await session.catalog.open_table(clause.table)};
     if (!source.table) {
       co_await session.catalog.check_schema(clause.table);
       throw make_undefined_table_error(clause.table);
@@ -115,6 +114,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
         entry && entry->sequence)
       throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
                      entry->name);
+    co_await session.access.require_privilege(source.table, kSelectPrivilege);
     co_await lock_enums(session, *source.table);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;

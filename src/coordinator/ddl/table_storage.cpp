@@ -30,14 +30,6 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
   co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
 }
 
-Task<> run_lock_request(SessionContext& session, ShardRequest request) {
-  session.transaction.begin_statement();
-  const std::unique_ptr<ShardStream> stream =
-      session.transaction.get_distributed_transaction().start_request(std::move(request));
-  std::string batch;
-  co_await stream->read_batch(batch);
-}
-
 // Returns `table` without the properties that make no difference to the rows that a plan reads,
 // locks and writes.
 RelationDescriptor strip_annotations(RelationDescriptor table) {
@@ -164,8 +156,17 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table) 
   return change_version(session, table, table.version, table.version);
 }
 
+Task<> run_lock_request(SessionContext& session, ShardRequest request) {
+  session.transaction.begin_statement();
+  const std::unique_ptr<ShardStream> stream =
+      session.transaction.get_distributed_transaction().start_request(std::move(request));
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
 // A mode that blocks no statement needs only the first shard, which every other mode includes.
-Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy) {
+ShardRequest make_lock_request(const SessionContext& session, const RelationDescriptor& table,
+                               LockPolicy policy) {
   ShardRequest request{
       .relation = table.get_relation_version(), .takes_locks = true, .relation_lock = policy};
   for (const ShardId shard_id :
@@ -173,6 +174,11 @@ Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, 
     request.shards.push_back({.shard_id = shard_id});
     if (policy.mode < LockMode::kShare) break;
   }
+  return request;
+}
+
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy) {
+  ShardRequest request = make_lock_request(session, table, policy);
   if (request.shards.size() > 1 && policy.mode < LockMode::kAccessExclusive &&
       policy.wait_policy == LockWaitPolicy::kWait) {
     // The first shard's queue orders the requests for the whole table. A transaction that this one

@@ -35,6 +35,10 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
 // Takes the same lock, for a caller that reads no rows.
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table);
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy);
+// The two parts of that function, for a lock that needs only one request.
+ShardRequest make_lock_request(const SessionContext& session, const RelationDescriptor& table,
+                               LockPolicy policy);
+Task<> run_lock_request(SessionContext& session, ShardRequest request);
 
 // Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
 // The stored rows stay as they are. A change of only options, index names and the validity of

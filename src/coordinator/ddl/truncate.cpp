@@ -24,7 +24,8 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
       (co_await session.access.load_rights()).require_ownership(*table);
     // A new id has no state yet, and a rollback returns to the old one.
     const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
-    for (const DescriptorPtr& sequence : sequences) {
+    for (const DescriptorPtr& locked_sequence : sequences) {
+      const DescriptorPtr sequence = co_await exclude_table_readers(session, locked_sequence);
       co_await retire_sequence_state(session, *sequence);
       RelationDescriptor restarted = *sequence;
       assign_relation_id(session, restarted);

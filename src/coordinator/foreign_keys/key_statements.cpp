@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "coordinator/foreign_keys/key_definition.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/statement_compiler.h"
 #include "sql/executor/execution_context.h"
 #include "sql/functions/quoting.h"
@@ -16,8 +17,8 @@ namespace {
 
 constexpr size_t kMaxChunkValueCount = 65536;
 constexpr size_t kMaxChunkByteCount = size_t{4} << 20;
-// Each further attempt needs another concurrent change of a table's definition.
-constexpr int kMaxAttemptCount = 8;
+// Each further attempt needs a lock wait or another concurrent change of a table's definition.
+constexpr int kMaxAttemptCount = 12;
 
 std::string quote_table(const RelationDescriptor& table) {
   return absl::StrCat(quote_identifier(table.schema), ".", quote_identifier(table.name));
@@ -100,13 +101,16 @@ Task<std::vector<Row>> KeyStatements::lock_referenced_rows(std::span<const Row> 
 
 Task<std::shared_ptr<const StatementPlan>> KeyStatements::plan_lock_attempt() {
   co_await load_tables(/*bypasses_cache=*/false);
+  // Only run_statement waits for table locks.
+  if (session_.access_share_locks.is_announced_by_other(referenced_table_->oid)) co_return nullptr;
   const std::string text = format_statement(Kind::kLockReferenced, Form::kSingle) + " SKIP LOCKED";
   std::shared_ptr<const StatementPlan> plan;
   try {
     const auto compiled = (co_await compile_text(session_, text, value_types_))->compiled;
     if (!are_loaded_versions(compiled->relations)) co_return nullptr;
     plan = compiled->plan;
-  } catch (const SqlError&) {
+  } catch (const SqlError& error) {
+    if (!is_compilation_error(error)) throw;
     // run_statement handles or reports the error.
     co_return nullptr;
   }
@@ -140,6 +144,8 @@ Task<bool> KeyStatements::has_written_row(const Row& value) {
   const std::vector<size_t> all =
       co_await run_for_values(Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted);
   if (all.empty()) co_return false;
+  // The rows that a rewrite has loaded do not tell which transaction wrote them.
+  if (session_.catalog.has_created_relation(table_->id)) co_return true;
   const std::vector<size_t> unwritten =
       co_await run_for_values(Kind::kLockUnwritten, {&value, 1}, IsolationLevel::kReadCommitted);
   co_return unwritten.size() < all.size();
@@ -203,7 +209,10 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
   if (form != Form::kSingle) {
     for (DataType& type : parameter_types) type = get_array_type(type.id);
   }
+  TargetLocks target_locks(session_);
+  bool has_failed_to_compile = false;
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
+    const SessionCatalog::Stamp stamp = session_.catalog.get_stamp();
     co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
     const std::string text = format_statement(kind, form);
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
@@ -213,7 +222,8 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
       const auto compiled = (co_await compile_text(session_, text, parameter_types))->compiled;
       plan = compiled->plan;
       if (!are_loaded_versions(compiled->relations)) continue;
-      co_await session_.access_share_locks.lock_tables(plan->relations);
+      if (!co_await target_locks.lock_relations(plan->relations, compiled->relation_uses, stamp))
+        continue;
       const StatementView first_view{transaction.get_statement_view().snapshot, /*command_id=*/1};
       const auto execution =
           session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level);
@@ -222,7 +232,8 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     } catch (SqlError& error) {
       error.position = 0;
       // The names in `text` can come from an outdated descriptor.
-      if (!plan && attempt_count == 1) continue;
+      if (!plan && !std::exchange(has_failed_to_compile, true) && is_compilation_error(error))
+        continue;
       if (error.sqlstate != SqlState::kStalePlan) throw;
     }
     for (const DescriptorPtr& relation : plan->relations) {

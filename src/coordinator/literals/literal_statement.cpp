@@ -95,13 +95,6 @@ Task<LiteralTypes> find_literal_types(SessionContext& session, const CompiledSta
   co_return types;
 }
 
-// Whether `error` is about the text, as opposed to the session or the cluster.
-bool is_compilation_error(const SqlError& error) {
-  const std::string code = format_sqlstate(error.sqlstate);
-  return code.starts_with("42") || code.starts_with("0A") || code.starts_with("22") ||
-         code.starts_with("54");
-}
-
 }  // namespace
 
 PlanCache::Key LiteralStatement::get_key() const {

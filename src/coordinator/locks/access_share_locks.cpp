@@ -57,11 +57,51 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
   // Only a started transaction can be canceled. nextval calls this within a running statement.
   if (!transaction_.has_started()) transaction_.begin_statement();
   transaction_.throw_if_canceled();
+  const bool can_wait = is_announced_by_other(table.oid);
   Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
                                                wait_policy == LockWaitPolicy::kWait);
   if (!holder) co_return false;
   add_lock(table, std::make_shared<Holder>(std::move(holder)));
+  if (can_wait || is_announced_by_other(table.oid)) record_wait();
   co_return true;
+}
+
+bool AccessShareLocks::is_announced_by_other(uint32_t table_oid) const {
+  if (!can_be_announced(loop_, table_oid)) return false;
+  const auto announced = loop_.lock_announcements.find(table_oid);
+  return !loop_.has_fetched_lock_announcements ||
+         loop_.lock_announcements.contains(kAllTablesOid) ||
+         announced->second.size() > announced->second.count(announcing_id_);
+}
+
+void AccessShareLocks::record_wait() {
+  // A read that has started at the same clock value can precede the wait's end.
+  min_read_time_ = loop_.event_loop.get_time() + 1ns;
+  ++wait_count_;
+}
+
+bool AccessShareLocks::has_shard_lock(uint32_t table_oid, LockMode mode) {
+  const TableLock* lock = find_lock(table_oid);
+  return lock != nullptr && (lock->shard_modes & get_mode_bit(mode)) != 0;
+}
+
+void AccessShareLocks::record_shard_lock(uint32_t table_oid, LockMode mode) {
+  TableLock* lock = find_lock(table_oid);
+  if (lock != nullptr && !transaction_.has_savepoint()) lock->shard_modes |= get_mode_bit(mode);
+}
+
+size_t AccessShareLocks::count_earlier_locks() const {
+  size_t count = locks_.size();
+  while (count > 0 && (locks_[count - 1].statement_number == 0 ||
+                       locks_[count - 1].statement_number == transaction_.get_statement_number())) {
+    --count;
+  }
+  return count;
+}
+
+void AccessShareLocks::defer_statement_locks() {
+  for (size_t index = count_earlier_locks(); index < locks_.size(); ++index)
+    locks_[index].statement_number = 0;
 }
 
 Task<AnnouncementResult> AccessShareLocks::announce_locks(std::vector<uint32_t> table_oids,
@@ -101,12 +141,21 @@ void AccessShareLocks::release_fast_path_locks(size_t kept_count) {
   release_locks(count);
 }
 
-void AccessShareLocks::end_transaction(bool is_outcome_known) {
+void AccessShareLocks::end_transaction(bool is_outcome_known,
+                                       std::span<const CatalogKey> changed_keys) {
   release_locks();
   overtakes_ = false;
-  for (const LockAnnouncement& announcement : std::exchange(announcements_, {})) {
-    if (is_outcome_known) withdraw_announcement(loop_, announcement);
-  }
+  min_read_time_ = TimePoint::min();
+  ++transaction_number_;
+  if (announcements_.empty()) return;
+  // Each withdrawal carries all of `changed_keys`, so a transaction sends only one.
+  std::map<TransactionId, std::vector<uint32_t>> table_oids;
+  for (const LockAnnouncement& announcement : std::exchange(announcements_, {}))
+    std::ranges::copy(announcement.table_oids,
+                      std::back_inserter(table_oids[announcement.transaction_id]));
+  if (!is_outcome_known) return;
+  for (auto& [id, oids] : table_oids)
+    withdraw_announcement(loop_, {std::move(oids), id}, changed_keys);
 }
 
 Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
@@ -117,6 +166,7 @@ Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& ta
                                       wait_policy == LockWaitPolicy::kWait)) {
     throw make_table_lock_error(table);
   }
+  if (is_announced_by_other(table.oid)) record_wait();
   AnnouncementResult& result = announcement_results_.at(table.oid);
   if (result == AnnouncementResult::kHasCommittingReader) {
     // A reader that is still committing now has lost its lock.
@@ -154,7 +204,10 @@ bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
   if (lock == nullptr) {
     if (can_be_announced(loop_, table.oid)) return false;
     add_lock(table, nullptr);
-  } else if (lock->has_token && lock->revocation_count < table.lock_revocation_count) {
+    return true;
+  }
+  if (lock->statement_number == 0) lock->statement_number = transaction_.get_statement_number();
+  if (lock->has_token && lock->revocation_count < table.lock_revocation_count) {
     // The statement that took the lock can have started with a stale plan.
     if (lock->statement_number != transaction_.get_statement_number()) {
       throw SqlError(SqlState::kSerializationFailure,

@@ -21,6 +21,10 @@ namespace tessera {
 // Invariant: from a loop's acknowledgment until the announcing transaction ends, each of the loop's
 // sessions that uses the table holds its advisory lock, or fails before it returns rows or commits.
 // DDL revokes the locks of a loop that does not acknowledge: see transaction/lock_revocation.h.
+//
+// A commit releases its locks before the caches know of its DDL. A loop ends an announcement only
+// together with the invalidation, so a lock on the fast path finds the cache current. After any
+// other lock, the session ignores older cache entries: see record_wait.
 class AccessShareLocks {
  public:
   AccessShareLocks(LoopContext& loop, SessionTransaction& transaction,
@@ -47,6 +51,21 @@ class AccessShareLocks {
   // the table's next lock_revocation_count, after `revocation_count`.
   Task<uint32_t> revoke_locks(uint32_t table_oid, uint32_t revocation_count);
 
+  // Whether another transaction can hold or request a lock on the table that blocks statements.
+  [[nodiscard]] bool is_announced_by_other(uint32_t table_oid) const;
+  // The transaction may have waited for a commit whose invalidation has yet to arrive.
+  void record_wait();
+  [[nodiscard]] bool has_waited() const { return min_read_time_ != TimePoint::min(); }
+  // Returns the earliest start of a catalog read that follows the transaction's last wait.
+  [[nodiscard]] TimePoint get_min_read_time() const { return min_read_time_; }
+  // Both count from the start of the session.
+  [[nodiscard]] uint64_t get_wait_count() const { return wait_count_; }
+  [[nodiscard]] uint64_t get_transaction_number() const { return transaction_number_; }
+
+  // Whether a shard is known to hold `mode` on the table until the transaction ends.
+  bool has_shard_lock(uint32_t table_oid, LockMode mode);
+  void record_shard_lock(uint32_t table_oid, LockMode mode);
+
   // The transaction's later requests overtake those for ACCESS EXCLUSIVE. A client that has
   // imported a snapshot would otherwise deadlock with DDL that waits for its exporting transaction.
   void allow_overtaking() { overtakes_ = true; }
@@ -55,6 +74,10 @@ class AccessShareLocks {
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
 
   [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
+  // Returns the number of locks that precede those of the current client statement.
+  [[nodiscard]] size_t count_earlier_locks() const;
+  // Ends a Parse message. Its locks then belong to the first statement that uses them.
+  void defer_statement_locks();
   [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
   [[nodiscard]] bool has_transferred_lock() const {
     return std::ranges::any_of(locks_,
@@ -69,7 +92,8 @@ class AccessShareLocks {
   // lock would fail each further attempt. A lock on a shard is kept, and so are all before it.
   void release_fast_path_locks(size_t kept_count);
   // Releases all locks. If the transaction can still commit, its announcements expire by polling.
-  void end_transaction(bool is_outcome_known);
+  // `changed_keys` are the catalog entries that it has committed.
+  void end_transaction(bool is_outcome_known, std::span<const CatalogKey> changed_keys = {});
 
  private:
   // The member of the session's lock group that holds an advisory lock.
@@ -78,12 +102,13 @@ class AccessShareLocks {
   struct TableLock {
     uint32_t table_oid = 0;
     uint32_t revocation_count = 0;
-    // The client statement that took the lock.
+    // The client statement that took the lock, or 0 after defer_statement_locks.
     uint64_t statement_number = 0;
     // Null on the fast path. The Holder is null during a transfer.
     std::shared_ptr<Holder> holder;
     // The lock has started on the fast path, and DDL can revoke it.
     bool has_token = false;
+    LockModes shard_modes = 0;
   };
 
   bool try_lock_table(const RelationDescriptor& table);
@@ -105,6 +130,9 @@ class AccessShareLocks {
   std::map<uint32_t, AnnouncementResult> announcement_results_;
   TransactionId announcing_id_ = 0;
   bool overtakes_ = false;
+  TimePoint min_read_time_ = TimePoint::min();
+  uint64_t wait_count_ = 0;
+  uint64_t transaction_number_ = 1;
 };
 
 // Whether `relation` is a table, view or sequence that other sessions can use. It can be null.

@@ -2,6 +2,7 @@
 
 #include <system_error>
 
+#include "coordinator/catalog/invalidation.h"
 #include "coordinator/coordinator_loops.h"
 #include "coordinator/ddl/background_transaction.h"
 #include "coordinator/locks/lock_announcements.pb.h"
@@ -18,6 +19,8 @@ constexpr Duration kRetransmissionInterval = 20ms;
 // An announcement that outlasts its transaction only costs each user of the table a round trip.
 constexpr Duration kFirstPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 1s;
+// A poll can see a commit before its withdrawal has arrived.
+constexpr Duration kWithdrawalTimeout = 500ms;
 
 template <typename Request>
 Request encode_announcement(const LockAnnouncement& announcement) {
@@ -47,26 +50,28 @@ void erase_announcement(LoopContext& loop, const LockAnnouncement& announcement)
   }
 }
 
-Task<bool> has_transaction_ended(LoopContext& loop, TransactionId id) {
-  if (!loop.cluster_view.has_map()) co_return false;
+Task<TransactionStatus> poll_transaction_status(LoopContext& loop, TransactionId id) {
+  if (!loop.cluster_view.has_map()) co_return TransactionStatus::kInProgress;
   const auto transaction = loop.transaction_driver->create_transaction();
   try {
-    co_return co_await transaction->resolve_transaction(id, /*force_abort=*/false) !=
-        TransactionStatus::kInProgress;
+    co_return co_await transaction->resolve_transaction(id, /*force_abort=*/false);
   } catch (const SqlError&) {
-    co_return false;
+    co_return TransactionStatus::kInProgress;
   }
 }
 
 // The home shard knows the status even if the announcing coordinator has failed.
 Task<> expire_announcement(LoopContext& loop, LockAnnouncement announcement) {
-  for (Duration interval = kFirstPollInterval;;
+  TransactionStatus status = TransactionStatus::kInProgress;
+  for (Duration interval = kFirstPollInterval; status == TransactionStatus::kInProgress;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await loop.event_loop.sleep_for(interval);
-    if (!is_announced(loop, announcement) ||
-        co_await has_transaction_ended(loop, announcement.transaction_id)) {
-      break;
-    }
+    if (!is_announced(loop, announcement)) break;
+    status = co_await poll_transaction_status(loop, announcement.transaction_id);
+  }
+  if (status != TransactionStatus::kAborted && is_announced(loop, announcement)) {
+    co_await loop.event_loop.sleep_for(kWithdrawalTimeout);
+    if (is_announced(loop, announcement)) loop.descriptor_cache.invalidate_all_keys();
   }
   erase_announcement(loop, announcement);
 }
@@ -101,8 +106,11 @@ Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCalle
   proto::AnnounceLockResponse response;
   TaskGroup transfers(loop.event_loop);
   for (SessionActivity* activity : loop.sessions) {
-    if (TargetLocks* target_locks = activity->get_session().target_locks)
-      target_locks->start_transfers(announcement, kAnnouncementTimeout, transfers);
+    if (TargetLocks* target_locks = activity->get_session().target_locks) {
+      response.set_target_modes(
+          response.target_modes() |
+          target_locks->start_transfers(announcement, kAnnouncementTimeout, transfers));
+    }
     AccessShareLocks& locks = activity->get_session().access_share_locks;
     for (size_t index = 0; index < locks.get_lock_count(); ++index) {
       if (!std::ranges::binary_search(table_oids, locks.get_table_oid(index))) continue;
@@ -132,12 +140,14 @@ struct Broadcast {
   uint64_t min_map_version = 0;
   std::vector<CoordinatorLoop> acknowledged_loops{};
   bool has_committing_reader = false;
+  LockModes target_modes = 0;
 
   Task<> send_announcement(CoordinatorLoop recipient) {
     const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
     const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
         request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
     has_committing_reader |= result.response.has_committing_reader();
+    target_modes |= result.response.target_modes();
     if (result.status == RpcStatus::kOk ||
         (result.status == RpcStatus::kNotDelivered && has_exited(recipient, *result.error))) {
       acknowledged_loops.push_back(recipient);
@@ -157,6 +167,15 @@ struct Broadcast {
     }
     co_await calls.wait_for_tasks();
     co_return acknowledged_loops.size() == expected_count&& has_current_map;
+  }
+
+  // Returns false if a loop is left at `deadline`, or after one round if that takes longer.
+  Task<bool> run_rounds(SessionTransaction& transaction, TimePoint deadline) {
+    while (!co_await run_round()) {
+      if (loop.event_loop.get_time() >= deadline) co_return false;
+      co_await transaction.sleep_for(kRetransmissionInterval);
+    }
+    co_return true;
   }
 };
 
@@ -185,6 +204,7 @@ void serve_lock_announcements(LoopContext& loop) {
       });
   loop.rpc_node.register_handler<proto::WithdrawLockRequest>(
       [&loop](const proto::WithdrawLockRequest& request, RpcCaller /*caller*/) {
+        apply_invalidation(request.invalidation(), loop.descriptor_cache);
         erase_announcement(loop, decode_announcement(request));
       });
 }
@@ -206,12 +226,9 @@ Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTrans
   AnnouncementStore store(loop.catalog_plans, transaction);
   const uint64_t min_map_version = co_await store.insert_announcement(announcement);
   Broadcast broadcast{loop, announcement, min_map_version};
-  while (!co_await broadcast.run_round()) {
-    if (loop.event_loop.get_time() >= deadline) {
-      loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
-      co_return AnnouncementResult::kIncomplete;
-    }
-    co_await transaction.sleep_for(kRetransmissionInterval);
+  if (!co_await broadcast.run_rounds(transaction, deadline)) {
+    loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
+    co_return AnnouncementResult::kIncomplete;
   }
   co_return broadcast.has_committing_reader ? AnnouncementResult::kHasCommittingReader
                                             : AnnouncementResult::kComplete;
@@ -223,9 +240,21 @@ Task<bool> confirm_announcement(LoopContext& loop, LockAnnouncement announcement
   co_return is_acknowledged && !broadcast.has_committing_reader;
 }
 
-void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement) {
+Task<std::optional<LockModes>> fetch_target_modes(LoopContext& loop,
+                                                  SessionTransaction& transaction,
+                                                  LockAnnouncement announcement, Duration timeout) {
+  Broadcast broadcast{loop, std::move(announcement)};
+  if (!co_await broadcast.run_rounds(transaction, loop.event_loop.get_time() + timeout))
+    co_return std::nullopt;
+  co_return broadcast.target_modes;
+}
+
+void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement,
+                           std::span<const CatalogKey> changed_keys) {
+  auto request = encode_announcement<proto::WithdrawLockRequest>(announcement);
+  *request.mutable_invalidation() = encode_invalidation(changed_keys);
+  apply_invalidation(request.invalidation(), loop.descriptor_cache);
   erase_announcement(loop, announcement);
-  const auto request = encode_announcement<proto::WithdrawLockRequest>(announcement);
   for (const CoordinatorLoop& recipient : list_coordinator_loops(loop.rpc_node, loop.cluster_view))
     recipient.peer->send_message(request);
 }

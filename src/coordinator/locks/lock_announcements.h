@@ -17,8 +17,15 @@ Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTrans
                                                  LockAnnouncement announcement, Duration timeout);
 // Repeats an acknowledged announcement once. Returns true if the result is kComplete.
 Task<bool> confirm_announcement(LoopContext& loop, LockAnnouncement announcement);
-// Call it after the transaction has ended. Each loop would otherwise find that out by polling.
-void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement);
+// Repeats an acknowledged announcement, and returns the modes of the targets that the loops have
+// transferred again. Returns nothing if a loop has not responded after `timeout`.
+Task<std::optional<LockModes>> fetch_target_modes(LoopContext& loop,
+                                                  SessionTransaction& transaction,
+                                                  LockAnnouncement announcement, Duration timeout);
+// Call it after the transaction has ended, with the catalog entries that it has committed. Each
+// loop would otherwise find that out by polling, and empty its cache after a commit.
+void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement,
+                           std::span<const CatalogKey> changed_keys);
 
 // False if `loop` knows that no running transaction has announced a lock on the table.
 inline bool can_be_announced(const LoopContext& loop, uint32_t table_oid) {

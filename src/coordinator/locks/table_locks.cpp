@@ -1,24 +1,47 @@
 #include "coordinator/locks/table_locks.h"
 
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/locks/lock_announcements.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/system_catalogs/system_table.h"
 
 namespace tessera {
 namespace {
 
+using Source = SessionCatalog::Source;
+
 // Each further attempt needs another concurrent change of the table's definition.
 constexpr int kMaxAttemptCount = 8;
 // Long enough for the controller to mark a coordinator that has just exited as dead.
 constexpr Duration kCoordinatorTimeout = 5s;
 
+SqlError make_unreachable_coordinator_error(const RelationDescriptor& table) {
+  return SqlError(SqlState::kSerializationFailure,
+                  R"(could not lock table "{}": a coordinator is unreachable)", table.name)
+      .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");
+}
+
 // A transaction that has read `table` on an unreachable coordinator could still commit.
 Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& table) {
   if (co_await session.access_share_locks.announce_lock(table.oid, kCoordinatorTimeout) ==
       AnnouncementResult::kIncomplete) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   R"(could not lock table "{}": a coordinator is unreachable)", table.name)
-        .with_hint("Retry the transaction. Remove a coordinator that is permanently down.");
+    throw make_unreachable_coordinator_error(table);
+  }
+}
+
+// A statement that still runs after the wait has lost its advisory lock, and gets another one.
+Task<> wait_for_running_statements(SessionContext& session, const RelationDescriptor& table,
+                                   LockPolicy policy) {
+  co_await announce_table_lock(session, table);
+  const TransactionId id =
+      co_await session.transaction.get_distributed_transaction().acquire_transaction_id();
+  const LockAnnouncement announcement{{table.oid}, id};
+  while (true) {
+    co_await wait_for_target_statements(session, table, policy);
+    const std::optional<LockModes> modes = co_await fetch_target_modes(
+        session.loop, session.transaction, announcement, kCoordinatorTimeout);
+    if (!modes) throw make_unreachable_coordinator_error(table);
+    if ((*modes & get_conflicting_modes(policy.mode)) == 0) co_return;
   }
 }
 
@@ -42,11 +65,30 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   } else {
     co_await session.access_share_locks.lock_table(table, policy.wait_policy);
   }
-  if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive) {
-    co_await announce_table_lock(session, table);
-    co_await wait_for_target_statements(session, table, policy);
+  if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive)
+    co_await wait_for_running_statements(session, table, policy);
+  const bool is_locked = co_await try_lock_on_shards(session, table, policy);
+  if (session.access_share_locks.is_announced_by_other(table.oid))
+    session.access_share_locks.record_wait();
+  co_return is_locked;
+}
+
+// Returns false if a concurrent change has replaced the descriptor.
+Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy policy) {
+  SessionCatalog& catalog = session.catalog;
+  co_await session.access_share_locks.lock_table(*view, policy.wait_policy);
+  if (!is_same_version(view, co_await catalog.find_entry(get_catalog_key(*view), Source::kCatalog)))
+    co_return false;
+  for (const ViewSource& view_source : view->view_sources) {
+    const ast::TableName name = make_table_name(view_source.relation);
+    const DescriptorPtr source = co_await catalog.find_relation(name, Source::kCatalog);
+    if (source && source->kind == RelationKind::kView) {
+      if (!co_await try_lock_view(session, source, policy)) co_return false;
+    } else if (source && source->kind == RelationKind::kTable) {
+      if (!co_await try_lock_table(session, *source, policy)) co_return false;
+    }
   }
-  co_return co_await try_lock_on_shards(session, table, policy);
+  co_return true;
 }
 
 Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolicy policy) {
@@ -54,27 +96,23 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
     throw SqlError(SqlState::kFeatureNotSupported,
                    "LOCK TABLE of a system catalog is not supported");
   }
-  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    const DescriptorPtr relation =
-        co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog);
+  // The name can mean another relation after a wait, so it is resolved again under the lock.
+  DescriptorPtr locked_relation;
+  for (int attempt_count = 0; attempt_count <= kMaxAttemptCount; ++attempt_count) {
+    const DescriptorPtr relation = co_await session.catalog.find_relation(name, Source::kCatalog);
     if (!relation) {
       co_await session.catalog.check_schema(name);
       throw make_undefined_table_error(name);
     }
-    if (relation->kind == RelationKind::kView) {
-      co_await session.access_share_locks.lock_table(*relation, policy.wait_policy);
-      const std::vector<DescriptorPtr> sources =
-          co_await session.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
-      for (const DescriptorPtr& source : sources) {
-        const ast::TableName source_name = make_table_name({source->schema, source->name});
-        if (source->kind == RelationKind::kTable) co_await lock_table(session, source_name, policy);
-      }
-      co_return;
-    }
-    if (relation->kind != RelationKind::kTable) {
+    if (is_same_version(relation, locked_relation)) co_return;
+    const bool is_view = relation->kind == RelationKind::kView;
+    if (!is_view && relation->kind != RelationKind::kTable) {
       throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", name.name);
     }
-    if (co_await try_lock_table(session, *relation, policy)) co_return;
+    if (co_await (is_view ? try_lock_view(session, relation, policy)
+                          : try_lock_table(session, *relation, policy))) {
+      locked_relation = relation;
+    }
   }
   throw SqlError(SqlState::kSerializationFailure,
                  R"(could not lock table "{}" due to concurrent changes of its definition)",

@@ -1,12 +1,15 @@
 #include "coordinator/locks/target_locks.h"
 
-#include "coordinator/locks/lock_announcements.h"
+#include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/session_context.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
 namespace {
+
+// Each further attempt needs another concurrent change of a table's definition.
+constexpr int kMaxStalePlanCount = 8;
 
 using Holders = std::vector<std::unique_ptr<DistributedTransaction>>;
 
@@ -43,54 +46,123 @@ LockMode get_target_mode(const RelationUse& use, std::span<const RelationUse> us
   return has_written_view ? LockMode::kRowExclusive : LockMode::kRowShare;
 }
 
+bool is_target(const RelationUse& use) {
+  return use.privileges != kSelectPrivilege && use.relation->kind == RelationKind::kTable &&
+         use.relation->persistence != RelationPersistence::kTemporary;
+}
+
 }  // namespace
 
-TargetLocks::~TargetLocks() {
-  if (session_.target_locks == this) session_.target_locks = nullptr;
+TargetLocks::TargetLocks(SessionContext& session, bool locks_all)
+    : session_(session),
+      outer_locks_(std::exchange(session.target_locks, this)),
+      locks_all_(locks_all),
+      earlier_lock_count_(outer_locks_ == nullptr ? session.access_share_locks.count_earlier_locks()
+                                                  : session.access_share_locks.get_lock_count()) {}
+
+TargetLocks::~TargetLocks() { session_.target_locks = outer_locks_; }
+
+bool TargetLocks::try_lock_relations(std::span<const DescriptorPtr> relations,
+                                     std::span<const RelationUse> uses) {
+  return session_.access_share_locks.try_lock_tables(relations) && record_targets(uses) == nullptr;
 }
 
-Task<bool> TargetLocks::lock_targets(const CompiledStatement& compiled) {
-  return add_targets(compiled, /*locks_all=*/false);
+Task<bool> TargetLocks::lock_relations(std::span<const DescriptorPtr> relations,
+                                       std::span<const RelationUse> uses,
+                                       SessionCatalog::Stamp stamp) {
+  if (!co_await session_.catalog.lock_resolved_relations(relations, stamp)) co_return false;
+  const size_t target_count = targets_.size();
+  const RelationUse* use = record_targets(uses);
+  if (use == nullptr)
+    co_return targets_.size() == target_count || session_.catalog.get_stamp() == stamp;
+  const RelationDescriptor& table = *use->relation;
+  AccessShareLocks& access_share_locks = session_.access_share_locks;
+  const bool is_announced = access_share_locks.is_announced_by_other(table.oid);
+  if (session_.transaction.is_repeatable_read()) {
+    // As in PostgreSQL, the transaction's snapshot precedes the wait.
+    session_.transaction.begin_statement();
+    co_await session_.transaction.get_distributed_transaction().acquire_snapshot({}, {});
+  }
+  const LockMode mode = get_target_mode(*use, uses);
+  const bool is_locked = co_await lock_first_shard(table, mode);
+  if (is_locked) targets_.push_back({table.oid, mode, /*is_locked=*/true});
+  if (!is_locked || is_announced || access_share_locks.is_announced_by_other(table.oid))
+    access_share_locks.record_wait();
+  co_return false;
 }
 
-Task<bool> TargetLocks::lock_cursor_targets(const CompiledStatement& compiled) {
-  return add_targets(compiled, /*locks_all=*/true);
-}
-
-Task<bool> TargetLocks::add_targets(const CompiledStatement& compiled, bool locks_all) {
-  // As in PostgreSQL, the snapshot of a stricter level precedes the statement's locks.
-  if (session_.transaction.is_repeatable_read()) co_return true;
-  session_.target_locks = this;
-  for (const RelationUse& use : compiled.relation_uses) {
-    const RelationDescriptor& table = *use.relation;
-    if (use.privileges == kSelectPrivilege || table.kind != RelationKind::kTable ||
-        table.persistence == RelationPersistence::kTemporary) {
-      continue;
-    }
-    const LockMode mode = get_target_mode(use, compiled.relation_uses);
+const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses) {
+  for (const RelationUse& use : uses) {
+    if (!is_target(use)) continue;
+    const uint32_t table_oid = use.relation->oid;
+    const LockMode mode = get_target_mode(use, uses);
     if (std::ranges::any_of(targets_, [&](const Target& target) {
-          return target.table_oid == table.oid && target.mode == mode;
+          return target.table_oid == table_oid && target.mode == mode;
         })) {
       continue;
     }
-    const bool needs_lock = locks_all || can_be_announced(session_.loop, table.oid);
-    if (needs_lock && !co_await try_lock_on_shards(session_, table, {mode})) co_return false;
-    targets_.push_back({table.oid, mode, needs_lock});
+    if (locks_all_ || session_.access_share_locks.is_announced_by_other(table_oid)) return &use;
+    targets_.push_back({table_oid, mode});
   }
-  co_return true;
+  return nullptr;
 }
 
-void TargetLocks::start_transfers(const LockAnnouncement& announcement, Duration lock_timeout,
-                                  TaskGroup& transfers) {
+Task<bool> TargetLocks::lock_first_shard(const RelationDescriptor& table, LockMode mode) {
+  DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.begin_attempt();
+  ShardRequest request = make_lock_request(session_, table, {mode});
+  // This makes the request a deadlock's preferred victim, once.
+  request.is_concurrent = true;
+  std::unique_ptr<SqlError> failure;
+  try {
+    co_await run_lock_request(session_, std::move(request));
+    co_return true;
+  } catch (SqlError& error) {
+    if (error.sqlstate != SqlState::kDeadlockDetected &&
+        (error.sqlstate != SqlState::kStalePlan || ++stale_plan_count_ == kMaxStalePlanCount)) {
+      throw;
+    }
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
+    throw SqlError(std::move(*failure));
+  // In PostgreSQL a waiter has no ACCESS SHARE, so the holder can go on to take ACCESS EXCLUSIVE.
+  if (failure->sqlstate == SqlState::kDeadlockDetected)
+    session_.access_share_locks.release_locks(earlier_lock_count_);
+  co_return false;
+}
+
+Task<> TargetLocks::retain_targets(std::span<const RelationUse> uses) {
+  for (const RelationUse& use : uses) {
+    if (!is_target(use)) continue;
+    const LockMode mode = get_target_mode(use, uses);
+    if (session_.access_share_locks.has_shard_lock(use.relation->oid, mode)) continue;
+    if (co_await try_lock_on_shards(session_, *use.relation, {mode}))
+      session_.access_share_locks.record_shard_lock(use.relation->oid, mode);
+  }
+}
+
+void TargetLocks::record_write() {
+  if (targets_.size() == 1)
+    session_.access_share_locks.record_shard_lock(targets_[0].table_oid, targets_[0].mode);
+}
+
+LockModes TargetLocks::start_transfers(const LockAnnouncement& announcement, Duration lock_timeout,
+                                       TaskGroup& transfers) {
+  LockModes modes = outer_locks_ == nullptr
+                        ? 0
+                        : outer_locks_->start_transfers(announcement, lock_timeout, transfers);
   for (const Target& target : targets_) {
     if (target.is_locked || std::ranges::count(announcement.table_oids, target.table_oid) == 0)
       continue;
+    modes |= get_mode_bit(target.mode);
     if (!holders_) holders_ = std::make_shared<Holders>();
     transfers.start_task(transfer_target(
         create_holder(session_, lock_timeout),
         {make_statement_key(target.table_oid, target.mode, announcement.transaction_id), true},
         holders_));
   }
+  return modes;
 }
 
 bool can_read_before_locking(const StatementPlan& plan) {

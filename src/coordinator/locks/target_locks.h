@@ -1,38 +1,55 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <vector>
 
-#include "coordinator/compiled_statement.h"
-#include "coordinator/locks/announcement_store.h"
+#include "coordinator/catalog/session_catalog.h"
+#include "sql/binder/relation_uses.h"
 
 namespace tessera {
 
 struct SessionContext;
 class TaskGroup;
 
-// Orders one READ COMMITTED statement's snapshot with LOCK TABLE in SHARE, SHARE ROW EXCLUSIVE or
-// EXCLUSIVE mode (journal/table-locks.md). A target is a table whose rows it writes or locks.
+// Takes the table locks of one statement before it evaluates anything: ACCESS SHARE on its
+// relations, and the lock on each target, which is a table whose rows it writes or locks.
 //
-// A statement can take its snapshot before a shard has locked a target. If a lock on that target is
-// announced, the statement locks it first. Otherwise it is only recorded here, and a transaction
-// that announces a lock later waits for the end of the statement.
+// A shard locks a target only with the statement's request, after its snapshot and its calls of
+// nextval. If a lock on that target is announced, the statement therefore locks it first. Otherwise
+// it is only recorded here, and a transaction that announces a lock later waits for the end of the
+// statement (journal/table-locks.md).
 class TargetLocks {
  public:
-  explicit TargetLocks(SessionContext& session) : session_(session) {}
+  // With `locks_all`, a shard locks each target even without an announcement. That is for a plan
+  // that cannot be made again, and for a snapshot that outlives this object.
+  explicit TargetLocks(SessionContext& session, bool locks_all = false);
   TargetLocks(const TargetLocks&) = delete;
   TargetLocks& operator=(const TargetLocks&) = delete;
   ~TargetLocks();
 
-  // Precedes the snapshot of `compiled`. Returns false if its plan is stale.
-  Task<bool> lock_targets(const CompiledStatement& compiled);
-  // The same for a snapshot that outlives this object. It locks the targets unconditionally.
-  Task<bool> lock_cursor_targets(const CompiledStatement& compiled);
+  // Locks `relations` and the targets among `uses`, which were resolved after `stamp`. Returns
+  // false if the caller must resolve and plan the statement again, and then repeat the call.
+  Task<bool> lock_relations(std::span<const DescriptorPtr> relations,
+                            std::span<const RelationUse> uses, SessionCatalog::Stamp stamp);
+  // The same for a plan that is current, without a request. Returns false if it needs
+  // lock_relations.
+  bool try_lock_relations(std::span<const DescriptorPtr> relations,
+                          std::span<const RelationUse> uses);
+  // For a statement that has found no row, and so may have sent no locking request. Has a shard
+  // lock its targets until the transaction ends.
+  Task<> retain_targets(std::span<const RelationUse> uses);
+  // For a statement that has written a row.
+  void record_write();
+  // The number of the session's ACCESS SHARE locks that earlier or enclosing statements need.
+  [[nodiscard]] size_t get_earlier_lock_count() const { return earlier_lock_count_; }
 
-  // Starts a task in `transfers` for each recorded target of `announcement`, which takes the
-  // advisory lock that wait_for_target_statements requests. The tasks can outlive this object.
-  void start_transfers(const LockAnnouncement& announcement, Duration lock_timeout,
-                       TaskGroup& transfers);
+  // Starts a task in `transfers` for each recorded target of `announcement`, those of enclosing
+  // statements too, and returns their modes. Each takes the advisory lock that
+  // wait_for_target_statements requests. The tasks can outlive this object.
+  LockModes start_transfers(const LockAnnouncement& announcement, Duration lock_timeout,
+                            TaskGroup& transfers);
   [[nodiscard]] bool has_transferred_lock() const { return holders_ != nullptr; }
 
  private:
@@ -44,10 +61,18 @@ class TargetLocks {
     bool is_locked = false;
   };
 
-  Task<bool> add_targets(const CompiledStatement& compiled, bool locks_all);
+  // Records the targets up to the first that a shard must lock, and returns its use, or null.
+  const RelationUse* record_targets(std::span<const RelationUse> uses);
+  // Returns false if the request has been undone because of a stale plan or a deadlock.
+  Task<bool> lock_first_shard(const RelationDescriptor& table, LockMode mode);
 
   SessionContext& session_;
-  std::vector<Target> targets_;
+  // Those of the statement that runs this one, or null.
+  TargetLocks* const outer_locks_;
+  const bool locks_all_;
+  const size_t earlier_lock_count_;
+  int stale_plan_count_ = 0;
+  absl::InlinedVector<Target, 2> targets_;
   // The members of the session's lock group that hold the advisory locks.
   std::shared_ptr<std::vector<std::unique_ptr<DistributedTransaction>>> holders_;
 };
@@ -56,7 +81,7 @@ class TargetLocks {
 bool can_read_before_locking(const StatementPlan& plan);
 
 // Follows a complete announcement of `table`. Waits for the statements that have recorded it as a
-// target, in a mode that conflicts with `policy`.
+// target, in a mode that conflicts with `policy`, unless a failover has lost their advisory locks.
 Task<> wait_for_target_statements(SessionContext& session, const RelationDescriptor& table,
                                   LockPolicy policy);
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/access_control/query_authorization.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/pipelines/group_member.h"
 #include "runtime/task_group.h"
 
@@ -164,7 +165,7 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
                               : !session.settings.get_transaction_modes().is_read_only;
   if (!kind || !is_allowed || !compiler.is_current(*portal.statement) ||
       !is_statement_authorized(session, compiled) ||
-      !session.access_share_locks.try_lock_tables(compiled.locked_relations)) {
+      !TargetLocks(session).try_lock_relations(compiled.locked_relations, compiled.relation_uses)) {
     return std::nullopt;
   }
   return kind;
@@ -172,6 +173,11 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
 
 Task<GroupExecutions> start_statement_group(SessionContext& session, GroupKind kind,
                                             std::span<const std::shared_ptr<Portal>> portals) {
+  TargetLocks target_locks(session);
+  for (const std::shared_ptr<Portal>& portal : portals) {
+    const CompiledStatement& compiled = *portal->statement->compiled;
+    if (!target_locks.try_lock_relations({}, compiled.relation_uses)) co_return GroupExecutions();
+  }
   GroupRun run(session, kind);
   co_return co_await run.run_members(portals);
 }

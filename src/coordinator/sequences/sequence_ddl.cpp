@@ -4,6 +4,7 @@
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/locks/definition_locks.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/sequences/sequence_options.h"
 
@@ -175,7 +176,7 @@ Task<> change_column_sequence(SessionContext& session, const RelationDescriptor&
   const std::vector<DescriptorPtr> sequences =
       co_await lock_owned_sequences(session, table, column_name);
   for (const DescriptorPtr& sequence : sequences)
-    co_await change_sequence(session, sequence, options);
+    co_await change_sequence(session, co_await exclude_table_readers(session, sequence), options);
 }
 
 }  // namespace tessera

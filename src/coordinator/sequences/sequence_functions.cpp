@@ -53,6 +53,16 @@ Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& n
   co_return Sequence{relation, &*definition};
 }
 
+// Also takes ACCESS SHARE, and returns the definition under that lock.
+Task<Sequence> open_sequence(SessionContext& session, const ast::TableName& name) {
+  while (true) {
+    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
+    Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+    if (co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
+      co_return sequence;
+  }
+}
+
 // `numbers` are the plan's parameters after the sequence's id.
 Task<Row> run_state_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
                          RelationId id, std::vector<int64_t> numbers) {
@@ -215,18 +225,16 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, b
   const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
-  const TimePoint oldest_verification_time = session.get_time() - kVerificationInterval;
+  const TimePoint oldest_verification_time = std::max(
+      session.get_time() - kVerificationInterval, session.access_share_locks.get_min_read_time());
   if (checks_schema && !name.schema.empty())
     co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
   while (true) {
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
     check_writable(session, *sequence.relation, "nextval()");
-    co_await authorize_nextval(session, sequence.relation);
-    if (!session.access_share_locks.try_lock_tables({&sequence.relation, 1})) {
-      co_await session.access_share_locks.lock_table(*sequence.relation);
-      // The lock's holder can have changed or replaced the sequence.
+    if (!co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
       co_return co_await advance_sequence(session, text, checks_schema);
-    }
+    co_await authorize_nextval(session, sequence.relation);
     const RelationId id = sequence.relation->id;
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
     const bool is_verified = range->verified_generation >= generation &&
@@ -317,7 +325,7 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
 
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
                           bool is_called) {
-  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  const Sequence sequence = co_await open_sequence(session, name);
   co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
   check_writable(session, *sequence.relation, "setval()");
   const SequenceDefinition& definition = *sequence.definition;

@@ -7,8 +7,6 @@ import psycopg
 from reproductions.harness.promises import (
     BrokenPromiseError,
     check_equal,
-    intermittent_bug,
-    known_bug,
 )
 from sql_client import start_thread
 
@@ -24,7 +22,6 @@ def copy_rows(session, first_id, pause_seconds):
     return "COPY 2"
 
 
-@known_bug
 def test_copy_fails_beside_index_build(database):
     """IDX-2, DDL-3, ISO-1: a COPY succeeds beside CREATE INDEX CONCURRENTLY, and after CREATE
     INDEX.
@@ -51,7 +48,6 @@ def test_copy_fails_beside_index_build(database):
 ROW_COUNT = 300_000
 
 
-@intermittent_bug
 def test_copy_fails_beside_view_replacement(database):
     """ISO-1, DDL-3: a running COPY succeeds if a view of its table is replaced."""
     migration, loader = database.open_session(0), database.open_session(1)

@@ -2,10 +2,9 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
-@known_bug
 def test_create_table_as_fails_after_waiting_for_ddl(database):
     """LOCK-7, ISO-1: CREATE TABLE AS succeeds after it has waited for ADD COLUMN."""
     migration, report = database.open_session(0), database.open_session(1)
@@ -20,7 +19,6 @@ def test_create_table_as_fails_after_waiting_for_ddl(database):
 DELETION = "WITH moved AS (DELETE FROM events RETURNING *)"
 
 
-@known_bug
 def test_create_table_as_misses_rows_of_lock_holder(database):
     """LOCK-7: CREATE TABLE AS sees the rows of the transaction whose lock it has waited for."""
     holder, waiter = database.open_session(0), database.open_session(1)
@@ -44,7 +42,6 @@ def test_create_table_as_misses_rows_of_lock_holder(database):
     check_equal(counts, [[(40,)], [(0,)]])
 
 
-@known_bug
 def test_create_table_as_uses_replaced_view(database):
     """P2, LOCK-7, DDL-5: CREATE TABLE AS uses the new definition of a view that it has waited for.
     """
@@ -70,7 +67,6 @@ def test_create_table_as_uses_replaced_view(database):
     )
 
 
-@known_bug
 def test_create_table_like_ignores_table_lock(database):
     """LOCK-12, DDL-3: CREATE TABLE (LIKE ...) waits for ADD COLUMN on its source."""
     migration, creator = database.open_session(0), database.open_session(1)

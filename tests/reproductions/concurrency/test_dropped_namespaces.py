@@ -4,7 +4,7 @@ import time
 
 import psycopg
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 
 ROUND_COUNT = 10
 TABLE_COUNT = 300
@@ -17,7 +17,6 @@ def try_open_session(cluster):
         return None
 
 
-@intermittent_bug
 def test_session_commits_into_dropped_database(start_cluster):
     """DDL-2, P1: if a session connects during DROP DATABASE, its later commits stay visible or
     fail.
@@ -59,7 +58,6 @@ def test_session_commits_into_dropped_database(start_cluster):
     )
 
 
-@known_bug
 def test_table_commits_in_dropped_schema(database):
     """DDL-2, BAK-6: a table that commits beside DROP SCHEMA is in pg_class, also if the schema is
     newer than its creator's snapshot.

@@ -2,13 +2,12 @@
 
 import time
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 DURATION_SECONDS = 40
 WRITER_COUNT = 4
 
 
-@intermittent_bug
 def test_insert_after_identity_restart_uses_old_range(database):
     """TX-15, LOCK-7: an INSERT that has waited for RESTART WITH n gets an id of at least n."""
     migration = database.open_session()

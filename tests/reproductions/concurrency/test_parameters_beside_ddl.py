@@ -5,7 +5,7 @@ import time
 
 import psycopg
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from sql_client import start_thread
 
 MIGRATION_SECONDS = 1
@@ -43,7 +43,6 @@ CASES = [
 ]
 
 
-@known_bug
 def test_insert_during_type_change_stores_wrong_value(database):
     """PRO-1, DDL-3, SQL-1: an INSERT that waits for ALTER COLUMN TYPE stores the value that was
     sent.
@@ -69,7 +68,6 @@ QUERIES = [
 ]
 
 
-@known_bug
 def test_unprepared_query_fails_during_add_column(database):
     """PRO-1, DDL-3: a new SELECT * or RETURNING * that waits for ADD COLUMN returns that column."""
     conninfo = database.get_conninfo()
@@ -88,7 +86,6 @@ def test_unprepared_query_fails_during_add_column(database):
 PARAMETERS = ("2027-01-08 12:30:00", "1234567.89")
 
 
-@known_bug
 def test_parameter_keeps_old_type_after_lock_wait(database):
     """LOCK-7, DDL-7, PRO-1: untyped parameters get the types that another coordinator's ALTER TABLE
     commits meanwhile.
@@ -115,7 +112,6 @@ def select_order(session):
         return f"ERROR {error.sqlstate}"
 
 
-@known_bug
 def test_unnamed_statement_fails_after_add_column(database):
     """LOCK-7, PRO-1: an unnamed statement that waits for another coordinator's ADD COLUMN succeeds.
     """

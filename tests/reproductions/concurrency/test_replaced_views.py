@@ -2,7 +2,7 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug
+from reproductions.harness.promises import check_equal, check_promise
 
 
 WRITER_COUNT = 8
@@ -16,7 +16,6 @@ def create_orders_table(session, name):
     )
 
 
-@intermittent_bug
 def test_insert_through_replaced_view_is_lost(database):
     """DDL-5, LOCK-7, P1: a waiting INSERT writes to the view's new table."""
     duration_seconds = 40
@@ -62,7 +61,6 @@ READER_COUNT = 8
 BALANCE = 1000
 
 
-@intermittent_bug
 def test_select_after_view_lock_sees_partial_migration(database):
     """P2, LOCK-7, DDL-5: a waiting SELECT reads the migration's rows through the new view."""
     duration_seconds = 30

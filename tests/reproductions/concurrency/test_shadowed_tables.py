@@ -2,13 +2,12 @@
 
 import time
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 DURATION_SECONDS = 20
 WRITER_COUNT = 8
 
 
-@intermittent_bug
 def test_insert_after_lock_wait_writes_to_shadowed_table(database):
     """LOCK-7, DDL-5: a waiting INSERT writes to the table that the lock's holder has created
     earlier in search_path.

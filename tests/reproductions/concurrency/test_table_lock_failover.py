@@ -6,7 +6,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_keys
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, start_thread, wait_until
 
 SHARD_COUNT = 64
@@ -17,7 +17,6 @@ CONDITION = "length(md5(repeat('x', weight))) + weight + number < 100"
 PROBE_SECONDS = 0.5
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_failover_lets_write_miss_share_holder(start_partitioned_cluster):

@@ -2,7 +2,7 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 INSERTS = [
     "INSERT INTO tickets (id, listing_id) SELECT n, n FROM generate_series(1, 50) n",
@@ -10,7 +10,6 @@ INSERTS = [
 ]
 
 
-@known_bug
 def test_foreign_key_check_misses_rows_of_lock_holder(database):
     """LOCK-7, CON-3: a foreign key check waits for an EXCLUSIVE lock, and sees its holder's rows.
     """
@@ -37,7 +36,6 @@ def test_foreign_key_check_misses_rows_of_lock_holder(database):
 INSERT = "INSERT INTO orders DEFAULT VALUES"
 
 
-@known_bug
 def test_insert_calls_nextval_before_table_lock(database):
     """LOCK-7, LOCK-2, TX-15: an INSERT calls nextval after its wait for LOCK TABLE."""
     holder, writer = database.open_session(0), database.open_session(1)
@@ -50,7 +48,6 @@ def test_insert_calls_nextval_before_table_lock(database):
     check_equal(writer.fetch_value("SELECT array_agg(id ORDER BY id) FROM orders"), [1, 2, 3, 4, 5])
 
 
-@known_bug
 def test_restart_identity_repeats_value_in_open_transaction(database):
     """DDL-3, TX-10, TX-15: TRUNCATE ... RESTART IDENTITY waits for a transaction that has called
     nextval.
@@ -66,7 +63,6 @@ def test_restart_identity_repeats_value_in_open_transaction(database):
     check_equal(values, [1, 2])
 
 
-@known_bug
 def test_write_by_global_key_takes_no_table_lock(database):
     """LOCK-2: an UPDATE by a global unique key that matches no row holds ROW EXCLUSIVE."""
     writer, locker = database.open_session(0), database.open_session(1)

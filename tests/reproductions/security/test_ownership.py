@@ -38,7 +38,6 @@ def alter_during_revocation(cluster, action):
     return results[0]
 
 
-@known_bug
 def test_ddl_skips_ownership_check(start_cluster):
     """SEC-4: ALTER TABLE does not reach another role's table if its name resolves differently after
     a lock wait.

@@ -12,8 +12,11 @@ constexpr Duration kMaxUnstableDuration = 20ms;
 Task<> Execution::open_relation() {
   const RelationId relation_id = context_.request.relation_id();
   // A stale plan has a stale token too, and its statement can still run again.
-  context_.get_targets().front().primary->check_lock_tokens(context_.request.lock_tokens(),
-                                                            SqlState::kStalePlan);
+  const auto check_lock_tokens = [this] {
+    context_.get_targets().front().primary->check_lock_tokens(context_.request.lock_tokens(),
+                                                              SqlState::kStalePlan);
+  };
+  check_lock_tokens();
   while (context_.request.has_locking() && context_.environment.store.is_overloaded() &&
          !context_.is_canceled()) {
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
@@ -41,6 +44,11 @@ Task<> Execution::open_relation() {
           context_.request.open_relation().new_version();
       target.transaction->writes.record_write(0);
     }
+  }
+  if (context_.request.has_locking() && !context_.request.lock_tokens().empty()) {
+    // The holder of the relation's lock can have revoked a token.
+    context_.check_target(context_.get_targets().front());
+    check_lock_tokens();
   }
   if (!context_.request.has_locking() && context_.get_targets().size() > 1 &&
       context_.get_snapshot() != 0)

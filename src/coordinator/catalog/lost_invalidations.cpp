@@ -1,0 +1,57 @@
+#include "coordinator/catalog/lost_invalidations.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/catalog/invalidation.h"
+#include "coordinator/ddl/background_transaction.h"
+#include "pgwire/null_client.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kPollInterval = kUncheckedEntryLifetime / 3;
+
+Task<> store_new_id(SessionContext& session) {
+  Row parameters{
+      Value::from_string(std::to_string(session.loop.id_allocator.allocate_unique_id()))};
+  co_await session.transaction.run_plan_separately(
+      session.loop.catalog_plans.record_lost_invalidation, std::move(parameters));
+}
+
+Task<uint64_t> fetch_id(LoopContext& loop) {
+  NullClient client;
+  SessionContext session(loop, {}, client);
+  const std::optional<Row> row = co_await session.transaction.run_plan_separately(
+      loop.catalog_plans.select_lost_invalidation, {});
+  co_return row ? std::stoull(std::string(row->front().get_string())) : 0;
+}
+
+}  // namespace
+
+void report_lost_invalidation(LoopContext& loop) {
+  loop.event_loop.spawn_task(
+      run_in_background(loop, /*database_oid=*/0, "record a lost invalidation", store_new_id));
+}
+
+Task<> poll_lost_invalidations(LoopContext& loop) {
+  while (true) {
+    const TimePoint sleep_time = loop.event_loop.get_time();
+    co_await loop.event_loop.sleep_for(kPollInterval);
+    const TimePoint read_time = loop.event_loop.get_time();
+    const bool was_paused = read_time - sleep_time > kUncheckedEntryLifetime;
+    if (!loop.cluster_view.has_map() || (!loop.descriptor_cache.take_use() && !was_paused))
+      continue;
+    try {
+      loop.descriptor_cache.record_lost_invalidation(co_await fetch_id(loop), read_time);
+    } catch (const SqlError& error) {
+      spdlog::debug("could not poll for lost invalidations: {}", error.message);
+    }
+  }
+}
+
+bool can_have_missed_invalidation(const LoopContext& loop) {
+  return loop.descriptor_cache.get_verification_time() <
+         loop.event_loop.get_time() - 2 * kPollInterval;
+}
+
+}  // namespace tessera

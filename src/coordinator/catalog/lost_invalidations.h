@@ -1,0 +1,18 @@
+#pragma once
+
+#include "coordinator/loop_context.h"
+
+// The sender of an invalidation that some loop has not acknowledged stores a new id in the catalog.
+// A coordinator polls that id while it runs statements and after a pause, and empties its caches
+// when the id has changed.
+namespace tessera {
+
+// Stores a new id in the background.
+void report_lost_invalidation(LoopContext& loop);
+// Run it on one loop of the coordinator. It never returns.
+Task<> poll_lost_invalidations(LoopContext& loop);
+// True if the last poll is so old that DDL which revoked this coordinator's locks can have been
+// acknowledged since.
+bool can_have_missed_invalidation(const LoopContext& loop);
+
+}  // namespace tessera
