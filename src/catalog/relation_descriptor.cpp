@@ -13,6 +13,26 @@ namespace {
 constexpr uint32_t kFormatVersion = 3;
 // See RelationDescriptor::has_unbound_names.
 constexpr uint32_t kUnboundFormatVersion = 2;
+// Increase it in each release that changes the result of an immutable function, operator or cast.
+// See IndexDescriptor::has_outdated_entries.
+constexpr uint32_t kFunctionRevision = 1;
+
+// False if the stored `text` only compares columns and constants.
+bool can_call_function(std::string_view text) {
+  constexpr std::string_view kComparisonWords[] = {
+      "=",   "<>", "<",  "<=",   ">",    ">=",    "AND",  "OR",
+      "NOT", "IS", "IN", "NULL", "TRUE", "FALSE", "CAST", "AS"};
+  for (size_t start = 0; (start = text.find_first_not_of(" (),0123456789", start)) < text.size();) {
+    if (text[start] == '\'' || text[start] == '{') {
+      start = std::min(text.find(text[start] == '{' ? '}' : '\'', start + 1), text.size()) + 1;
+      continue;
+    }
+    const std::string_view word = text.substr(start, text.find_first_of(" (),", start) - start);
+    if (std::ranges::count(kComparisonWords, word) == 0) return true;
+    start += word.size();
+  }
+  return false;
+}
 
 SqlError make_corruption_error(std::string_view cause) {
   return {SqlState::kDataCorrupted, "could not decode relation descriptor: {}", cause};
@@ -76,6 +96,7 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
   stored.set_has_equal_nulls(index.has_equal_nulls);
   stored.set_is_hash(index.is_hash);
   stored.set_has_global_option(index.has_global_option);
+  if (!index.has_outdated_entries) stored.set_function_revision(kFunctionRevision);
   stored.set_state(static_cast<uint32_t>(index.state));
   stored.set_timing(static_cast<uint32_t>(index.timing));
   for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
@@ -94,6 +115,10 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .has_global_option = stored.has_global_option(),
                         .state = static_cast<IndexState>(stored.state()),
                         .timing = static_cast<ConstraintTiming>(stored.timing())};
+  index.has_outdated_entries =
+      stored.function_revision() != kFunctionRevision &&
+      (can_call_function(index.predicate) ||
+       std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression));
   for (const uint32_t column : stored.included_columns()) {
     index.included_columns.push_back(check_column_index(column, table));
   }

@@ -110,6 +110,9 @@ struct IndexDescriptor {
   // INCLUDE. The entries do not store these columns.
   std::vector<uint32_t> included_columns;
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+  // An earlier release has computed its entries, with functions whose results can have changed.
+  // Until it is rebuilt, no query reads it, and writers maintain it only if it is unique.
+  bool has_outdated_entries = false;
 
   bool operator==(const IndexDescriptor&) const = default;
 

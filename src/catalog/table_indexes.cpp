@@ -32,7 +32,10 @@ IndexDescriptor make_primary_key_index(const RelationDescriptor& table) {
 
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id) {
   table.primary_key_index_id = allocate_id();
-  for (IndexDescriptor& index : table.indexes) index.id = allocate_id();
+  for (IndexDescriptor& index : table.indexes) {
+    index.id = allocate_id();
+    index.has_outdated_entries = false;
+  }
 }
 
 RelationVersion get_index_storage(const IndexDescriptor& index) {

@@ -1,6 +1,7 @@
 // The rows at a fixed snapshot are final once a replica has applied the transactions below it, so
 // healthy replicas become equal within their replication lag. A comparison therefore needs no log
-// entry: it repeats until they are equal, and reports those that still differ after a timeout.
+// entry: it repeats until they are equal, and reports those that still differ some time after all
+// have applied the log entries from before its start.
 
 #include "coordinator/replica_check.h"
 
@@ -23,6 +24,10 @@ struct ReplicaResult {
 
 bool has_failed(const ReplicaResult& result) { return result.checksum.error != nullptr; }
 
+uint64_t get_applied_index(const ReplicaResult& result) {
+  return result.checksum.response.applied_index();
+}
+
 bool are_replicas_equal(const std::vector<ReplicaResult>& results) {
   return std::ranges::all_of(results, [&](const ReplicaResult& result) {
     return !has_failed(result) &&
@@ -44,9 +49,7 @@ SqlError make_comparison_error(ShardId shard_id, const std::vector<ReplicaResult
   }
   return SqlError(SqlState::kDataCorrupted, "the replicas of shard {} differ", shard_id)
       .with_detail(absl::StrJoin(descriptions, " "))
-      .with_hint(
-          "A replica that is catching up also differs. If the difference remains, replace "
-          "the replica that the others contradict.");
+      .with_hint("Replace the replica that the others contradict.");
 }
 
 class ReplicaComparison {
@@ -78,7 +81,9 @@ class ReplicaComparison {
   }
 
   Task<> compare_shard(ShardId shard_id) {
-    const TimePoint deadline = session_.get_time() + kMaxReplicationLag;
+    TimePoint deadline = session_.get_time() + kMaxReplicationLag;
+    std::optional<uint64_t> required_index;
+    uint64_t min_applied_index = 0;
     while (true) {
       const bool is_last_attempt = session_.get_time() >= deadline;
       const std::vector<ReplicaResult> results = co_await fetch_checksums(shard_id);
@@ -86,7 +91,18 @@ class ReplicaComparison {
         row_count_ += static_cast<int64_t>(results[0].checksum.response.row_count());
         co_return;
       }
-      if (is_last_attempt) throw make_comparison_error(shard_id, results);
+      const auto [slowest, fastest] = std::ranges::minmax_element(results, {}, get_applied_index);
+      if (!required_index) required_index = get_applied_index(*fastest);
+      const bool was_lagging = min_applied_index < *required_index;
+      if (was_lagging && get_applied_index(*slowest) > min_applied_index) {
+        min_applied_index = get_applied_index(*slowest);
+        deadline = session_.get_time() + kMaxReplicationLag;
+      } else if (is_last_attempt) {
+        if (!was_lagging || has_failed(*slowest)) throw make_comparison_error(shard_id, results);
+        throw SqlError(SqlState::kSerializationFailure,
+                       "the replica of shard {} on {} has not caught up with its primary", shard_id,
+                       slowest->worker_name);
+      }
       co_await session_.transaction.sleep_for(kRetryDelay);
     }
   }

@@ -42,6 +42,8 @@ class Replica {
   virtual Duration get_write_delay() = 0;
   // The same for a transaction that will wait. Those resume one at a time, so commits never pause.
   virtual Duration reserve_write_slot() = 0;
+  // The last entry that the state machine has applied, or that its restored state includes.
+  [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes

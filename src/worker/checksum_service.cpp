@@ -19,11 +19,12 @@ Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, ShardSet& shards,
     for (const RelationId relation_id : request.relation_ids())
       co_await primary->get_spill_merger().merge_range(relation_id, {});
   }
+  proto::ReplicaChecksum result;
+  result.set_applied_index(shards.get_applied_index(request.shard_id()));
   MvccStore& store = shards.get_environment().store;
   co_await store.limit_buffered_writes(request.shard_id(), /*min_share=*/0);
   const auto shard_snapshot = store.create_shard_snapshot(request.shard_id());
   TimeSlice time_slice(loop);
-  proto::ReplicaChecksum result;
   uint64_t checksum = 0;
   for (const RelationId relation_id : request.relation_ids()) {
     for (std::optional<std::string> start = ""; start;) {

@@ -1,11 +1,13 @@
 """Dumps and restores between a cluster and PostgreSQL."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from client_database import ClientDatabase, assert_equal_output
+from psql_script import run_script
 from shop_schema import CLIENTS_DIRECTORY, load_shop_schema
 
 CONTENT_QUERIES = """
@@ -94,3 +96,32 @@ def test_restores_own_dump_with_distribution(database: ClientDatabase, tmp_path:
     database.run_program(*restore, "--clean", "--if-exists", "--single-transaction", path)
     assert database.fetch_rows(distribution_query) == commands
     assert dump_schema(database) == expected_schema
+
+
+EXTENSION_EXPRESSIONS = [
+    "a = b", "a <> b", "a >= 'B'", "'ANN' = a", "a = b::text", "a LIKE 'an%'", "a !~ '^a'",
+    "a IN ('ANN', 'x')", "a NOT IN (b, 'x')", "a = ANY ('{ANN}')", "a <> ALL (ARRAY[b])",
+    "a IN (SELECT b FROM names)", "a NOT IN (SELECT b FROM names)",
+    "a >= ALL (SELECT b FROM names UNION SELECT 'ABE')", "a BETWEEN 'am' AND 'AO'",
+    "a IS DISTINCT FROM b", "CASE a WHEN 'ann' THEN 1 END", "'x'::citext = 'X'",
+    "replace(a, 'a', '-')", "(SELECT min(x) FROM (VALUES (a), ('aa')) v (x))",
+    "(digest(a::text, 'md5'), a = b)::text", "uuid_generate_v5(uuid_ns_dns(), a::text)",
+]
+
+
+def test_extension_objects_keep_their_meaning_in_postgres(database, postgres_database):
+    script = """CREATE EXTENSION citext; CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp";
+        CREATE TABLE names (a citext, b citext, id uuid DEFAULT uuid_nil(), is_same int
+            GENERATED ALWAYS AS (CASE a = b WHEN true THEN length(digest('x', 'md5')) END) STORED);
+        INSERT INTO names VALUES ('Ann', 'aNN');"""
+    queries = "TABLE names;"
+    for index, expression in enumerate(EXTENSION_EXPRESSIONS):
+        script += f"CREATE VIEW v{index} AS SELECT {expression} FROM names;"
+        queries += f"TABLE v{index};"
+    assert not [line for line in run_script(script, database.environment) if "ERROR" in line]
+    expected_output = run_script(queries, database.environment)
+    dump = subprocess.check_output(["pg_dump"], env=database.environment, text=True)
+    database.recreate_database()
+    for target in (postgres_database, database):
+        assert not [line for line in run_script(dump, target.environment) if "ERROR" in line]
+        assert run_script(queries, target.environment) == expected_output

@@ -162,6 +162,12 @@ def test_backup_directory_is_private(shared_cluster, tmp_path):
     assert tmp_path.stat().st_mode & 0o777 == 0o700
 
 
+def test_backup_needs_no_temporary_directory(shared_cluster, tmp_path):
+    environment = {**shared_cluster.get_environment(), "TMPDIR": str(tmp_path / "missing")}
+    run_tessera("backup", tmp_path, env=environment)
+    assert (tmp_path / "manifest.json").exists()
+
+
 def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):
     environment = shared_cluster.get_environment()
     result = run_tessera("backup", backup_directory, env=environment, check=False)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import run_tessera
+from local_cluster import run_tessera, wait_until
 from psql_script import run_script
 
 DIRECTORY = Path(__file__).parent / "released_data"
@@ -68,3 +68,29 @@ def test_released_backup_restores(cluster, expected_outputs, path, tmp_path):
     run_script((DIRECTORY / "last_writes.sql").read_text(), environment)
     assert_roles(cluster, expected_outputs)
     assert run_script(CHECKS, environment) == expected_outputs[CHECKS]
+
+
+def test_outdated_objects_are_usable_and_restorable(create_cluster, tmp_path):
+    """Those of outdated_objects.sql."""
+    source = start_archived_cluster(create_cluster, DIRECTORY / "0.2.tar.xz")
+    with source.open_connection(dbname="released_outdated") as connection:
+        # The table is writable even if this index's expression now fails.
+        connection.execute("UPDATE events SET day = day - 400 WHERE id = 1; DROP INDEX open_hours")
+        for index, condition in [("open_days", "nullif(day, closes_at) = '2025-01-08'"),
+                                 ("lower_names", "lower(name) = 'event 7'")]:
+            query = f"SELECT id FROM events WHERE {condition}"
+            wait_until(lambda: index in str(connection.execute(f"EXPLAIN {query}").fetchall()))
+            assert connection.execute(query).fetchall() == [(7,)]
+    run_tessera("check", env=source.get_environment())
+    logs = "".join(source.read_log(node["name"]) for node in source.get_nodes("coordinator"))
+    assert "upper_emails" in logs and "open_orders" not in logs
+    run_tessera("backup", tmp_path, env=source.get_environment())
+    source.kill_nodes()
+    target = create_cluster()
+    run_tessera("restore", tmp_path, env=target.get_environment())
+    with target.open_connection(dbname="released_outdated") as connection:
+        assert connection.execute(
+            "SELECT id, reloptions, (SELECT count(*) FROM events), datacl::text"
+            " FROM options, pg_class, pg_database WHERE relname = 'options' AND datname = %s",
+            ["released\nline break"]).fetchall() == [
+                (1, ["fillfactor=50"], 300, "{=c/released_lead,released_lead=CTc/released_lead}")]

@@ -37,6 +37,9 @@ SET ROLE "Clerk=/"; GRANT SELECT ON orders TO late; GRANT CREATE ON DATABASE tes
 RESET ROLE;
 ALTER ROLE promoted SUPERUSER;
 REVOKE USAGE ON SCHEMA shop FROM "Clerk=/";
+CREATE TABLE balances (amount int);
+ALTER TABLE balances ALTER amount SET (escrow = true);
+SELECT create_distributed_table('balances', 'amount');
 CREATE VIEW a AS SELECT 1 id; CREATE VIEW b AS TABLE a; CREATE OR REPLACE VIEW a AS TABLE b;
 COMMENT ON DATABASE tessera IS 'The shop''s';
 CREATE DATABASE "line
@@ -48,6 +51,7 @@ SELECT datname, datdba::regrole, shobj_description(oid, 'pg_database'),
 SELECT nspname FROM pg_namespace ORDER BY 1;
 SELECT seqtypid::regtype, seqmax, relpersistence FROM pg_sequence JOIN pg_class ON oid = seqrelid;
 TABLE shop.orders;
+SELECT table_name::text, command FROM tessera_tables ORDER BY 1;
 TABLE shop.orders_id_seq;
 \d+ shop.*
 \dp shop.*

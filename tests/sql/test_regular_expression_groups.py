@@ -19,5 +19,4 @@ def test_groups_equal_postgres_or_are_refused(shared_cluster, postgres):
                     assert row == expected_row, (text, pattern)
                 except psycopg.errors.FeatureNotSupported:
                     refused_patterns.add(pattern)
-    assert "(a|ab)(c|bcd)(d*)" in refused_patterns
-    assert "(ab|a)(.*)(d*)" not in refused_patterns
+    assert refused_patterns and all("(?:" in pattern for pattern in refused_patterns)

@@ -7,11 +7,9 @@
 #include <boost/process/io.hpp>
 #include <boost/process/search_path.hpp>
 
-#include "cli/local_files.h"
-
 namespace tessera::backup {
 
-std::string run_client_program(const std::vector<std::string>& command, std::string_view input) {
+std::string run_client_program(const std::vector<std::string>& command) {
   namespace process = boost::process;
   const std::filesystem::path program = process::search_path(command.at(0));
   if (program.empty()) {
@@ -20,17 +18,16 @@ std::string run_client_program(const std::vector<std::string>& command, std::str
                     "postgresql-client-15",
                     command[0]));
   }
-  const TemporaryDirectory directory("tessera-backup-");
-  const std::string input_path = directory.get_path() + "/input";
-  const std::string output_path = directory.get_path() + "/output";
-  replace_file(input_path, input);
+  // A pipe cannot run out of space, which these programs do not always report.
+  process::ipstream stream;
   process::child child(program, process::args(std::vector(command.begin() + 1, command.end())),
-                       process::std_in = input_path, process::std_out = output_path);
+                       process::std_in = process::null, process::std_out = stream);
+  std::string output(std::istreambuf_iterator<char>(stream), {});
   child.wait();
   if (child.exit_code() != 0) {
     throw ProgramFailure(fmt::format("{} exited with {}", command[0], child.exit_code()));
   }
-  return read_file(output_path);
+  return output;
 }
 
 }  // namespace tessera::backup

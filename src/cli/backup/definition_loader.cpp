@@ -31,13 +31,24 @@ void run_as_grantor(SqlConnection& connection, const ScriptStatement& statement)
   connection.run_query(cleanup_sql);
 }
 
+// The query can name its own view in a regclass constant.
+void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  connection.run_single_statement(
+      tokens.get_text(0, tokens.find_token(0, tokens.get_count(), {"AS"})) + " AS SELECT");
+  connection.run_single_statement("CREATE OR REPLACE " + tokens.get_text(1, tokens.get_count()));
+}
+
 }  // namespace
 
 std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement& statement) {
-  return session_.try_transaction([&](SqlConnection& connection) {
+  std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
     connection.run_single_statement(statement.text);
   });
+  if (!error || !statement.text.starts_with("CREATE VIEW ")) return error;
+  return session_.try_transaction(
+      [&](SqlConnection& connection) { create_view_in_two_steps(connection, statement); });
 }
 
 void DefinitionLoader::run_statement(ScriptStatement statement) {

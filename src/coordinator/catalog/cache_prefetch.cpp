@@ -1,5 +1,6 @@
 #include "coordinator/catalog/cache_prefetch.h"
 
+#include "coordinator/indexes/index_upgrade.h"
 #include "coordinator/session_context.h"
 #include "pgwire/null_client.h"
 #include "transaction/time_slice.h"
@@ -17,7 +18,9 @@ Task<std::vector<Row>> read_catalog_rows(SessionContext& session, uint32_t datab
                                                   {Value::from_integer(database_oid)});
 }
 
-Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_t generation) {
+// Also starts upgrade_indexes if necessary, unless the database is in `upgraded_oids`.
+Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_t generation,
+                         std::set<uint32_t>& upgraded_oids) {
   const TimePoint read_time = session.get_time();
   const std::vector<Row> rows = co_await read_catalog_rows(session, database_oid);
   const TimePoint load_time = session.get_time();
@@ -30,6 +33,8 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
         entry->persistence == RelationPersistence::kTemporary) {
       continue;
     }
+    if (needs_index_upgrade(*entry) && upgraded_oids.insert(database_oid).second)
+      session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
     session.loop.descriptor_cache.export_entry(get_catalog_key(*entry),
                                                {entry, read_time, load_time}, generation);
   }
@@ -39,14 +44,15 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
 }
 
 // Returns false if the catalog could not be read.
-Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation) {
+Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
+                                  std::set<uint32_t>& upgraded_oids) {
   NullClient client;
   try {
     SessionContext session(loop, {}, client);
     const std::vector<Row> database_rows = co_await read_catalog_rows(session, 0);
     for (const Row& row : database_rows) {
       const uint32_t database_oid = decode_relation_descriptor(row[0].get_string()).oid;
-      co_await prefetch_database(session, database_oid, generation);
+      co_await prefetch_database(session, database_oid, generation, upgraded_oids);
     }
   } catch (const SqlError&) {
     co_return false;
@@ -59,13 +65,14 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation) {
 Task<> prefetch_descriptors(LoopContext& loop) {
   EventLoop& event_loop = loop.event_loop;
   uint64_t prefetched_generation = 0;
+  std::set<uint32_t> upgraded_oids;
   Duration interval = kMinPrefetchInterval;
   while (true) {
     co_await event_loop.sleep_for(std::exchange(interval, kMinPrefetchInterval));
     const uint64_t generation = loop.descriptor_cache.get_shared_generation();
     if (generation == prefetched_generation || !loop.cluster_view.has_map()) continue;
     const TimePoint start_time = event_loop.get_time();
-    if (!co_await try_prefetch_databases(loop, generation)) continue;
+    if (!co_await try_prefetch_databases(loop, generation, upgraded_oids)) continue;
     prefetched_generation = generation;
     interval = std::clamp(kIntervalFactor * (event_loop.get_time() - start_time),
                           kMinPrefetchInterval, kMaxPrefetchInterval);

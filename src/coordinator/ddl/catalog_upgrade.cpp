@@ -82,7 +82,11 @@ void bind_table(BindingContext context, RelationDescriptor& table) {
   for (uint32_t index = 0; index < table.columns.size(); ++index) {
     const std::string& old_text = old_table.columns[index].default_expression;
     const std::string text = old_text.empty() ? "" : expand_valid_text(old_text);
-    if (!text.empty()) bind_column_default(parse_expression(text), context, index, table);
+    try {
+      if (!text.empty()) bind_column_default(parse_expression(text), context, index, table);
+    } catch (const SqlError&) {
+      table.columns[index].default_expression = old_text;
+    }
   }
   rebind_conditions(table, old_table, context, expand_valid_text);
 }

@@ -38,6 +38,7 @@ class ConcurrentIndexChange {
   Task<> build_index(IndexDescriptor& index) {
     index.id = session_.loop.id_allocator.allocate_unique_id();
     index.state = IndexState::kDeleteOnly;
+    index.has_outdated_entries = false;
     session_.progress.start_phase("waiting for writers before build");
     co_await change_table([&](RelationDescriptor& table) { return append_index(index, table); });
     co_await set_state(index, IndexState::kBuilding);
@@ -121,6 +122,7 @@ class ConcurrentIndexChange {
       // The original keeps its name and OID, and the copy gets the old entries.
       std::swap(original.id, new_index.id);
       std::swap(original.state, new_index.state);
+      std::swap(original.has_outdated_entries, new_index.has_outdated_entries);
       if (new_index.state == IndexState::kValid) new_index.state = IndexState::kDropping;
       new_index.name =
           co_await session_.catalog.choose_relation_name(table.schema, original.name, "", "ccold");

@@ -124,6 +124,7 @@ Task<DescriptorPtr> store_built_index(SessionContext& session, DescriptorPtr tab
   IndexDescriptor& index = changed.indexes[position];
   index.id = session.loop.id_allocator.allocate_unique_id();
   index.state = IndexState::kValid;
+  index.has_outdated_entries = false;
   const bool is_new = position == table->indexes.size();
   co_await lock_table_rows(session, *table, "indexing",
                            is_new ? kWriteBlockingChangeLock : LockMode::kAccessExclusive);
@@ -137,13 +138,6 @@ Task<> drop_index_storage(SessionContext& session, const RelationDescriptor& tab
                           uint32_t position) {
   const RelationVersion storage = get_index_storage(table.indexes[position]);
   return change_table_storage(session, table, {storage.relation_id, storage.version, 0});
-}
-
-Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
-                                        uint32_t position) {
-  DescriptorPtr rebuilt = co_await store_built_index(session, table, *table, position);
-  co_await drop_index_storage(session, *table, position);
-  co_return rebuilt;
 }
 
 // The rows are the local entries of a primary key, so only global ones can be rebuilt.
@@ -169,6 +163,13 @@ Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table
   RelationDescriptor changed = *table;
   changed.indexes.push_back(std::move(index));
   co_return co_await store_built_index(session, table, std::move(changed), table->indexes.size());
+}
+
+Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
+                                        uint32_t position) {
+  DescriptorPtr rebuilt = co_await store_built_index(session, table, *table, position);
+  co_await drop_index_storage(session, *table, position);
+  co_return rebuilt;
 }
 
 Task<DescriptorPtr> remove_table_index(SessionContext& session, DescriptorPtr table,

@@ -24,6 +24,8 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
 // Adds and builds `index`, which has its name.
 Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table,
                                     IndexDescriptor index);
+Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
+                                        uint32_t position);
 // Ignores the constraints and foreign keys that depend on the index.
 Task<DescriptorPtr> remove_table_index(SessionContext& session, DescriptorPtr table,
                                        uint32_t position);

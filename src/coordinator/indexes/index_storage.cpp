@@ -161,6 +161,12 @@ Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t pos
 }
 
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
+  for (const IndexDescriptor& index : table->indexes) {
+    if (!index.has_outdated_entries || index.state != IndexState::kValid) continue;
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(index "{}" has not been rebuilt since the upgrade)", index.name)
+        .with_detail("The coordinators rebuild it. If that has failed, REINDEX shows the cause.");
+  }
   IndexList indexes = bind_table_indexes(table, session.create_binding_context({}));
   std::erase_if(indexes, [](const BoundIndex& index) {
     return index.descriptor.state != IndexState::kValid ||

@@ -110,19 +110,22 @@ std::string CatalogReader::format_type(DataType type) const {
   }
   // "character" would mean a length of 1.
   if (type == TypeId::kBpchar) return "bpchar";
-  if (type == TypeId::kCitext) {
-    // PostgreSQL has this type in the schema of its extension.
-    for (const auto& [oid, schema] : snapshot_->schemas) {
-      if (schema.descriptor != nullptr && schema.descriptor->options.contains("citext") &&
-          std::ranges::count(search_path_, schema.name) == 0) {
-        return format_with_schema(schema, "citext");
-      }
-    }
-  }
+  if (type == TypeId::kCitext) return format_extension_qualifier("citext") + "citext";
   const TypeObject* object = find_object(snapshot_->types, get_type_oid(type.id));
   if (object == nullptr || object->descriptor == nullptr) return format_type_name(type);
   return is_visible(*object) ? quote_identifier(object->name)
                              : format_with_schema(*object->schema, object->name);
+}
+
+std::string CatalogReader::format_extension_qualifier(std::string_view extension) const {
+  for (const auto& [oid, schema] : snapshot_->schemas) {
+    if (schema.descriptor != nullptr &&
+        schema.descriptor->options.contains(std::string(extension)) &&
+        std::ranges::count(search_path_, schema.name) == 0) {
+      return quote_identifier(schema.name) + '.';
+    }
+  }
+  return {};
 }
 
 std::string format_with_schema(const SchemaObject& schema, std::string_view name) {

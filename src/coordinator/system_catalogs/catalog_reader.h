@@ -61,6 +61,9 @@ class CatalogReader {
   // These return SQL text, with the schema unless the object is visible.
   [[nodiscard]] std::string format_relation(const RelationObject& relation) const;
   [[nodiscard]] std::string format_type(DataType type) const;
+  // Returns the schema in which PostgreSQL has the objects of `extension`, and a dot. Returns an
+  // empty string if that schema is in the search path, or the extension is not installed.
+  [[nodiscard]] std::string format_extension_qualifier(std::string_view extension) const;
 
  private:
   const SessionContext& session_;

@@ -180,7 +180,8 @@ void write_labels(const CatalogReader& catalog, SystemRows& rows) {
       add_label(entry->placement.distribution_column + 1, kDistributionColumn);
     for (size_t index = 0; index < entry->columns.size(); ++index) {
       const ColumnDescriptor& column = entry->columns[index];
-      if (column.is_escrow && !column.is_dropped) add_label(index + 1, kEscrowColumn);
+      if (column.is_escrow && !column.is_dropped && !entry->is_key_column(index))
+        add_label(index + 1, kEscrowColumn);
     }
   }
 }

@@ -35,7 +35,9 @@ DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDesc
           [&](std::string_view name) {
             const RelationObject* relation = find_named_relation(catalog, name);
             return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
-          }};
+          },
+      .format_extension_qualifier =
+          std::bind_front(&CatalogReader::format_extension_qualifier, &catalog)};
   const std::string expanded_text = expand_definition(catalog, table, text);
   try {
     return deparse_expression(catalog.create_binding_context(), table, expanded_text, options);

@@ -104,8 +104,9 @@ std::vector<std::string> list_distribution_commands(const RelationObject& table)
   } else if (descriptor.placement.is_reference) {
     commands.push_back(fmt::format("SELECT create_reference_table({})", quote_literal(name)));
   }
-  for (const ColumnDescriptor& column : descriptor.columns) {
-    if (!column.is_escrow || column.is_dropped) continue;
+  for (uint32_t index = 0; index < descriptor.columns.size(); ++index) {
+    const ColumnDescriptor& column = descriptor.columns[index];
+    if (!column.is_escrow || column.is_dropped || descriptor.is_key_column(index)) continue;
     commands.push_back(fmt::format("ALTER TABLE {} ALTER COLUMN {} SET (escrow = true)", name,
                                    quote_identifier(column.name)));
   }

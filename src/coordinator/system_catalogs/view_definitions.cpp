@@ -4,6 +4,7 @@
 
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/system_catalogs/object_definitions.h"
+#include "coordinator/system_catalogs/portable_query.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
@@ -221,8 +222,10 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   BindingContext context = catalog.create_binding_context();
   const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
   context.tables = entries;
-  const std::string query = hide_added_columns(catalog, context, descriptor,
-                                               QueryPrinter(catalog, descriptor).print_query());
+  const std::string query =
+      format_portable_query(catalog, context,
+                            hide_added_columns(catalog, context, descriptor,
+                                               QueryPrinter(catalog, descriptor).print_query()));
   if (has_result_names(context, descriptor)) return fmt::format(" {};", query);
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
   std::vector<std::string> names;

@@ -235,16 +235,33 @@ class Deparser {
     }
     const auto types =
         resolve_function(call.text, list_argument_types(call.arguments)).argument_types;
-    const std::string qualifier =
+    std::string qualifier =
         types.empty() || !is_extension_object(call.text) ? "" : get_overload_qualifier(types[0]);
+    const Extension* extension = find_function_extension(call.text);
+    if (extension != nullptr && options_.format_extension_qualifier)
+      qualifier = options_.format_extension_qualifier(extension->name);
     return {fmt::format("{}{}({})", qualifier, name, print_list(call.arguments, types))};
   }
 
-  // For the forms whose operands get no types. The casts within them still have the usual syntax.
+  bool can_need_qualifier(const ast::Expression& node) {
+    if (node.kind == Syntax::kFunction && find_function_extension(node.text) != nullptr)
+      return true;
+    if (node.kind != Syntax::kInList &&
+        ((node.kind != Syntax::kFunction && node.kind != Syntax::kOperator) ||
+         !is_extension_object(node.text)))
+      return false;
+    return !get_overload_qualifier(TypeId::kCitext).empty() && !node.arguments.empty() &&
+           get_type(node.arguments[0]).id == TypeId::kCitext;
+  }
+
+  // For the forms whose operands get no types. The casts and the extensions' objects within them
+  // still have the usual syntax.
   Term print_verbatim(const ast::Expression& expression) {
     const auto print_cast = [&](const ast::Expression& node) {
-      return node.kind == Syntax::kCast && &node != &expression ? '(' + print_term(node).text + ')'
-                                                                : "";
+      if (&node == &expression) return std::string();
+      return node.kind == Syntax::kCast || can_need_qualifier(node)
+                 ? '(' + print_term(node).text + ')'
+                 : "";
     };
     return {
         remove_unneeded_quotes(format_expression(expression, {.replace_expression = print_cast}))};

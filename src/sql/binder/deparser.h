@@ -20,6 +20,9 @@ struct DeparseOptions {
   std::function<std::string(DataType)> format_type;
   // Returns the name to print for the first argument of a sequence function.
   std::function<std::string(std::string_view)> format_relation;
+  // Returns the schema and dot, if any, to print before the functions of an extension. Can be
+  // empty.
+  std::function<std::string(std::string_view)> format_extension_qualifier;
 };
 
 struct DeparsedExpression {

@@ -8,6 +8,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/view_binder.h"
 
 namespace tessera {
 namespace {
@@ -28,7 +29,10 @@ ExpressionPtr bind_number(std::string_view text) {
 }  // namespace
 
 ExpressionPtr ExpressionBinder::bind_expression(const ast::Expression& expression) {
-  return run_at_position(expression.position, [&] { return bind_node(expression); });
+  ExpressionPtr bound = run_at_position(expression.position, [&] { return bind_node(expression); });
+  if (state_.view_recorder != nullptr && state_.expanding_views.empty())
+    state_.view_recorder->record_type(expression, bound->type.id);
+  return bound;
 }
 
 ExpressionList ExpressionBinder::bind_expressions(std::span<const ast::Expression> expressions) {

@@ -36,6 +36,8 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
     expressions->indexes.push_back(bind_table_index(relation, BoundIndex::kPrimaryKey, context));
   }
   for (uint32_t position = 0; position < relation.indexes.size(); ++position) {
+    const IndexDescriptor& index = relation.indexes[position];
+    if (index.has_outdated_entries && !index.is_unique) continue;
     expressions->indexes.push_back(bind_table_index(relation, position, context));
   }
   return expressions;

@@ -52,6 +52,10 @@ ViewSource make_view_source(const ViewRecorder::Source& recorded) {
 
 }  // namespace
 
+void ViewRecorder::record_type(const ast::Expression& expression, TypeId type) {
+  expression_types[{expression.position, expression.kind}] = type;
+}
+
 void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
                                std::span<const Scope::Column> columns) {
   for (const Scope::Column& column : columns) star_uses.insert(column.is_used);

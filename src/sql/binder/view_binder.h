@@ -23,7 +23,10 @@ struct ViewRecorder {
   std::set<const bool*> star_uses;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
+  // The type of each expression, by its position and kind.
+  std::map<std::pair<int, ast::ExpressionKind>, TypeId> expression_types;
 
+  void record_type(const ast::Expression& expression, TypeId type);
   void record_star(const Scope& scope, const ast::Expression& star,
                    std::span<const Scope::Column> columns);
 };

@@ -15,9 +15,11 @@ namespace tessera {
 // that variant, the earlier alternatives match nothing.
 std::vector<std::shared_ptr<const RE2>> compile_later_alternatives(const RE2& expression);
 
-// `groups` are those of a match in `text`. Throws 0A000 if PostgreSQL would prefer the way in which
-// one of `variants` divides that match.
-void check_group_division(std::span<const std::shared_ptr<const RE2>> variants,
-                          std::string_view text, std::span<const re2::StringPiece> groups);
+// `groups` are those of a match of `expression` in `text`. Replaces them if PostgreSQL would prefer
+// the way in which one of `variants` divides that match. Throws 0A000 instead if overlapping
+// alternatives are nested, quantified or not captured.
+void correct_group_division(const RE2& expression,
+                            std::span<const std::shared_ptr<const RE2>> variants,
+                            std::string_view text, std::span<re2::StringPiece> groups);
 
 }  // namespace tessera

@@ -84,7 +84,7 @@ class MatchFinder {
                                     RE2::UNANCHORED, groups_.data(),
                                     static_cast<int>(groups_.size())))
       return false;
-    check_group_division(pattern_.variants, text_, groups_);
+    correct_group_division(*pattern_.expression, pattern_.variants, text_, groups_);
     offset_ = get_end(0);
     if (groups_[0].empty())
       offset_ += std::max<size_t>(get_character_offset(text_.substr(offset_), 1), 1);

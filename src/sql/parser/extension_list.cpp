@@ -24,11 +24,12 @@ constexpr Extension kExtensions[] = {
      "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 uuid_generate_v5 "
      "uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500"}};
 
-bool is_listed(std::string_view name, std::string_view Extension::* names) {
+const Extension* find_listing(std::string_view name, std::string_view Extension::* names) {
   const std::string word = fmt::format(" {} ", name);
-  return std::ranges::any_of(kExtensions, [&](const Extension& extension) {
-    return fmt::format(" {} ", extension.*names).find(word) != std::string::npos;
-  });
+  for (const Extension& extension : kExtensions) {
+    if (fmt::format(" {} ", extension.*names).find(word) != std::string::npos) return &extension;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -40,12 +41,16 @@ const Extension* find_extension(std::string_view name) {
   return extension == std::end(kExtensions) ? nullptr : extension;
 }
 
+const Extension* find_function_extension(std::string_view name) {
+  return name == "gen_random_uuid" ? nullptr : find_listing(name, &Extension::function_names);
+}
+
 bool is_extension_function(std::string_view name) {
-  return is_listed(name, &Extension::function_names);
+  return find_listing(name, &Extension::function_names) != nullptr;
 }
 
 bool is_extension_object(std::string_view name) {
-  return is_extension_function(name) || is_listed(name, &Extension::overloaded_names);
+  return is_extension_function(name) || find_listing(name, &Extension::overloaded_names) != nullptr;
 }
 
 }  // namespace tessera

@@ -18,6 +18,8 @@ struct Extension {
 std::span<const Extension> get_extensions();
 // Returns null if there is none.
 const Extension* find_extension(std::string_view name);
+// Returns null unless PostgreSQL has the function `name` only in an extension.
+const Extension* find_function_extension(std::string_view name);
 bool is_extension_function(std::string_view name);
 // Whether a statement can qualify the built-in object `name` with an extension's schema.
 bool is_extension_object(std::string_view name);

@@ -39,7 +39,7 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
   }
   if (table_->primary_key.empty()) methods_.emplace_back();
   for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
-    if (index.descriptor.state != IndexState::kValid ||
+    if (index.descriptor.state != IndexState::kValid || index.descriptor.has_outdated_entries ||
         !implies_predicate(filter_, index.predicate))
       continue;
     const ScanDirection direction = find_scan_direction(*table_, index, filter_, order.keys);

@@ -5,10 +5,17 @@ namespace tessera {
 class ShardSet::StateMachine final : public ShardStateMachine {
  public:
   StateMachine(ShardSet& shards, ShardId shard_id, Replica& replica)
-      : shards_(shards), replica_(replica), state_(shards.environment_, shard_id) {}
+      : shards_(shards), replica_(replica), state_(shards.environment_, shard_id) {
+    shards.replicas_[shard_id] = &replica;
+  }
   StateMachine(const StateMachine&) = delete;
   StateMachine& operator=(const StateMachine&) = delete;
-  ~StateMachine() override { shards_.set_primary(state_.get_shard_id(), nullptr); }
+  ~StateMachine() override {
+    shards_.set_primary(state_.get_shard_id(), nullptr);
+    const auto entry = shards_.replicas_.find(state_.get_shard_id());
+    if (entry != shards_.replicas_.end() && entry->second == &replica_)
+      shards_.replicas_.erase(entry);
+  }
 
   void apply_entry(LogIndex index, Epoch /*epoch*/, std::string_view payload) override {
     state_.apply_entry(payload);
@@ -97,6 +104,11 @@ std::shared_ptr<PrimaryTable> ShardSet::get_primary_table() {
   if (!primary_table_ || !primary_table_->is_current())
     primary_table_ = std::make_shared<PrimaryTable>(environment_, primaries_);
   return primary_table_;
+}
+
+LogIndex ShardSet::get_applied_index(ShardId shard_id) const {
+  const auto found = replicas_.find(shard_id);
+  return found == replicas_.end() ? 0 : found->second->get_applied_index();
 }
 
 std::shared_ptr<ShardParticipant> ShardSet::find_primary(ShardId shard_id) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 
 #include "transaction/participant/primary_table.h"
@@ -21,6 +23,8 @@ class ShardSet {
   [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
   // Returns null unless this loop is the shard's primary.
   [[nodiscard]] std::shared_ptr<ShardParticipant> find_primary(ShardId shard_id) const;
+  // Returns 0 if this loop has no replica of the shard.
+  [[nodiscard]] LogIndex get_applied_index(ShardId shard_id) const;
   // Returns a current table. It keeps its primaries alive, and so their rows after a move.
   std::shared_ptr<PrimaryTable> get_primary_table();
   // Notified when prepared transactions have lost their coordinator's connection.
@@ -36,6 +40,7 @@ class ShardSet {
 
   ShardEnvironment environment_;
   Primaries primaries_;
+  absl::flat_hash_map<ShardId, const Replica*> replicas_;
   std::shared_ptr<PrimaryTable> primary_table_;
   WaitQueue recovery_queue_;
   uint64_t max_id_block_ = 0;

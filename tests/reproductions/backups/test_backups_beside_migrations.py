@@ -2,7 +2,7 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug
+from reproductions.harness.promises import check_equal, check_promise
 from sql_client import wait_until
 
 ATTEMPT_COUNT = 3
@@ -38,7 +38,6 @@ def create_backup_beside_migration(source, backup_directory):
     source.run_tool("restore", "--verify-only", backup_directory)
 
 
-@intermittent_bug
 def test_backup_has_constraint_newer_than_rows(start_cluster, tmp_path):
     """BAK-1, BAK-2, BAK-3: a backup beside a transaction that deletes duplicates and creates a
     unique index can be restored.
@@ -62,7 +61,6 @@ MIGRATION = (
 QUERY = "SELECT enum_range(NULL::order_state), (SELECT array_agg(state ORDER BY id) FROM orders)"
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_backup_has_enum_labels_newer_than_schema(start_cluster, tmp_path):
     """BAK-1, BAK-2: a backup beside RENAME VALUE has the labels and rows of one point in time."""

@@ -1,10 +1,9 @@
 """Views that read each other do not prevent a backup."""
 
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
 
-@known_bug
 def test_recursive_views_block_backups(start_cluster, tmp_path):
     """BAK-1, BAK-6: a backup succeeds after an ordinary role's attempt to create such views."""
     cluster = start_cluster()
@@ -17,7 +16,6 @@ def test_recursive_views_block_backups(start_cluster, tmp_path):
     check_promise(backup.returncode == 0, f"tessera backup failed: {backup.stdout[-300:]!r}")
 
 
-@known_bug
 def test_backup_fails_on_circular_views(start_cluster, tmp_path):
     """BAK-2, BAK-6: such views can be created, as in PostgreSQL, and a backup then succeeds."""
     cluster = start_cluster(workers=3, threads=1)

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from reproductions.harness.client_cluster import run_program
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import wait_until
 
 DUMP_SESSION_QUERY = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'pg_dump'"
@@ -31,7 +31,6 @@ def count_dumped_orders(environment, migration, monitor, dump_path):
         return dump_path.read_text().count("\torder_row\n") if dump.wait(timeout=60) == 0 else None
 
 
-@intermittent_bug
 def test_pg_dump_loses_rows_of_dropped_table(start_cluster, tmp_path):
     """BAK-6, P2: if the transaction commits as pg_dump starts, the dump fails or has all rows."""
     cluster = start_cluster(workers=3, threads=1)
@@ -55,7 +54,6 @@ def test_pg_dump_loses_rows_of_dropped_table(start_cluster, tmp_path):
 MIGRATION = "BEGIN; INSERT INTO orders TABLE old_orders; DROP TABLE old_orders; COMMIT"
 
 
-@known_bug
 def test_pg_dump_snapshot_loses_rows_of_dropped_table(start_cluster):
     """BAK-6, P2: with an earlier --snapshot, the dump fails or has all rows."""
     cluster = start_cluster(workers=3, threads=1)

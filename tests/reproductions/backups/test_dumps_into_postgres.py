@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
 @pytest.fixture
@@ -31,7 +31,6 @@ CHECKS = r"""
     INSERT INTO buyers VALUES ('ann@example.com', 'Active') RETURNING 'inserted';"""
 
 
-@known_bug
 def test_pg_dump_makes_citext_case_sensitive(start_cluster, postgres_environment):
     """BAK-6, DDL-6: restored views, checks and indexes compare citext without case."""
     cluster = start_cluster(workers=3, threads=1)
@@ -48,7 +47,6 @@ def test_pg_dump_makes_citext_case_sensitive(start_cluster, postgres_environment
 QUERY = "SELECT array_agg(totals ORDER BY region) FROM totals"
 
 
-@known_bug
 def test_pg_dump_quotes_grouping(start_cluster, postgres_environment):
     """BAK-6: a view that calls GROUPING is restored."""
     cluster = start_cluster(workers=3, threads=1)

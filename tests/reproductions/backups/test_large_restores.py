@@ -2,7 +2,7 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal
 from sql_client import wait_until
 
 QUERY = (
@@ -11,7 +11,6 @@ QUERY = (
 )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_restore_refuses_large_row(start_cluster, tmp_path):
     """BAK-3: a row of 20 MiB whose text has 140 MiB is restored."""
@@ -46,7 +45,6 @@ RESULT_QUERY = (
 )
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_restore_fails_when_worker_dies(start_cluster, tmp_path):
     """BAK-3: a restore survives the death of a worker during its validation of a foreign key."""

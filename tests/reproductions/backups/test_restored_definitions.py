@@ -1,10 +1,9 @@
 """A restore accepts and keeps every definition that the source has stored."""
 
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
 
-@known_bug
 def test_table_option_makes_backup_unrestorable(start_cluster, tmp_path):
     """BAK-3, SQL-1: a table option with "=" in its name does not prevent a restore."""
     source = start_cluster()
@@ -30,7 +29,6 @@ def test_table_option_makes_backup_unrestorable(start_cluster, tmp_path):
     )
 
 
-@known_bug
 def test_restore_fails_on_delegated_grant(start_cluster, tmp_path):
     """BAK-2, BAK-3: a grant is restored although its grantor has lost USAGE on the schema."""
     query = (
@@ -55,7 +53,6 @@ def test_restore_fails_on_delegated_grant(start_cluster, tmp_path):
     )
 
 
-@known_bug
 def test_restore_fails_on_logged_identity(start_cluster, tmp_path):
     """BAK-2, BAK-6: an unlogged table with a logged identity sequence is restored."""
     source = start_cluster(workers=3, threads=1)
@@ -73,7 +70,6 @@ def test_restore_fails_on_logged_identity(start_cluster, tmp_path):
     check_equal((restore.returncode, row_count), (0, "100"))
 
 
-@known_bug
 def test_restore_loses_index_comments(start_cluster, tmp_path):
     """BAK-2: comments on indexes, primary keys and unique constraints are restored."""
     query = (

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.promises import check_equal
 from sql_client import wait_until
 
 DUMP_SESSION_QUERY = (
@@ -10,7 +10,6 @@ DUMP_SESSION_QUERY = (
 )
 
 
-@intermittent_bug
 def test_backup_fails_on_dropped_sequence(start_cluster, tmp_path):
     """BAK-1: a backup succeeds if a sequence is dropped during it."""
     cluster = start_cluster(workers=3, threads=1)
@@ -30,7 +29,6 @@ def test_backup_fails_on_dropped_sequence(start_cluster, tmp_path):
 DROP_ROLE = "DROP OWNED BY clerk; DROP ROLE clerk"
 
 
-@intermittent_bug
 def test_backup_lacks_role_of_its_grants(start_cluster, tmp_path):
     """BAK-2, BAK-3: a backup beside DROP ROLE has every role that its grants name."""
     source = start_cluster(workers=3, threads=1)
@@ -60,7 +58,6 @@ def test_backup_lacks_role_of_its_grants(start_cluster, tmp_path):
     check_equal((restore.returncode, order_count), (0, "100"))
 
 
-@intermittent_bug
 def test_check_fails_on_dropped_table(start_cluster):
     """BAK-5: `tessera check` succeeds if a table is dropped during it."""
     cluster = start_cluster(workers=3, threads=1)

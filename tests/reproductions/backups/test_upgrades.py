@@ -9,7 +9,7 @@ import pytest
 
 from local_cluster import TESSERA_BINARY
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "release_0_1"
 ARCHIVED_PORT = 9708
@@ -28,7 +28,6 @@ def upgrade_archived_cluster(start_cluster, archive_name):
 CONDITION = "(document @? '-$[*]')"
 
 
-@known_bug
 def test_upgrade_leaves_expression_index_stale(start_cluster):
     """UPG-1, IDX-1: an index agrees with its table although its expression's result has changed."""
     cluster = upgrade_archived_cluster(start_cluster, "jsonpath_index")
@@ -45,7 +44,6 @@ WRITES = r"""
     BEGIN; DELETE FROM buyers RETURNING 'deleted'; ROLLBACK;"""
 
 
-@known_bug
 def test_upgrade_makes_regex_index_unwritable(start_cluster):
     """UPG-1, UPG-2: a table with an index on a regular expression stays writable."""
     cluster = upgrade_archived_cluster(start_cluster, "regex_index")
@@ -57,7 +55,6 @@ def test_upgrade_makes_regex_index_unwritable(start_cluster):
 QUERY = "SELECT string_agg(command, '; ' ORDER BY command) FROM tessera_tables"
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.skipif(not RELEASE_0_1_BINARY, reason="TESSERA_0_1 names no binary of release 0.1")
 def test_backup_before_upgrade_loses_distribution(start_cluster, tmp_path):

@@ -39,7 +39,6 @@ def test_console_login_survives_nologin(start_cluster):
 ROLE_NAME = " SUPERUSER;\nCREATE ROLE tessera;\nALTER ROLE tessera WITH "
 
 
-@known_bug
 def test_role_name_runs_as_sql_in_restore(start_cluster, tmp_path):
     """BAK-2, BAK-3, SEC-4: a role's name with line breaks and SQL text is restored as a name."""
     source = start_cluster()

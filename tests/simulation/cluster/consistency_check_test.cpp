@@ -59,6 +59,18 @@ TEST_F(ConsistencyCheck, FindsRowOnWrongShardOfAllReplicas) {
   EXPECT_EQ(cluster_.run_with_retries(kPlacementCheck), "error XX001");
 }
 
+TEST_F(ConsistencyCheck, DoesNotReportALaggingReplicaAsDifferent) {
+  for (const size_t index : {1, 2})
+    cluster_.simulator.partition_processes(cluster_.workers[0].process,
+                                           cluster_.workers[index].process);
+  cluster_.simulator.run_for(5s);
+  ASSERT_EQ(cluster_.run_with_retries("UPDATE accounts SET note = 'new'"), "");
+  SqlClient client(cluster_.coordinators[0]);
+  EXPECT_EQ(cluster_.run_query(client, kReplicaCheck), "error 40001");
+  cluster_.simulator.heal_partitions();
+  EXPECT_EQ(cluster_.run_with_retries(kReplicaCheck), "64");
+}
+
 TEST_F(ConsistencyCheck, DoesNotPassWithoutOneReplica) {
   cluster_.workers[0].process.crash_process({});
   cluster_.simulator.run_for(5s);

@@ -121,7 +121,8 @@ Task<bool> IndexWriter::delete_local_entry(const BoundIndex& index, ShardId shar
   if (index.is_primary_key()) co_return true;
   ShardAccess& access = *context_.access;
   const RelationId index_id = index.descriptor.id;
-  if (entry.is_unique() && index.descriptor.state != IndexState::kValid) {
+  if (entry.is_unique() &&
+      (index.descriptor.state != IndexState::kValid || index.descriptor.has_outdated_entries)) {
     const std::optional<std::string> owner =
         co_await access.lock_newest_row(shard_id, index_id, entry.get_local_key());
     if (owner != old_key_) co_return false;

@@ -1,0 +1,19 @@
+# A dump had another meaning in PostgreSQL
+
+**Found by:** An independent model run that tested the operator's tools.
+
+**Symptom:** Restored into PostgreSQL, a view compared `citext` with case and lost rows, without an error. Views with
+`GROUPING`, and calls of pgcrypto and uuid-ossp, did not restore.
+
+**Cause:** Views were printed from their stored text, which quotes every function name and has no schemas for
+extensions. A dump runs with an empty search path, so PostgreSQL chose the operators of `text`.
+
+**Fix:** `pg_get_viewdef` binds the query to learn each operand's type, and prints the extension's schema where the
+search path lacks it. `IN` becomes `ANY`, and the forms that cannot name an operator compare `lower()` of their
+operands.
+
+**Cost:** `NULLIF`, `JOIN ... USING` and row comparisons keep their form, as in PostgreSQL's dumps. PostgreSQL still
+refuses the options `global` and `speculative_increments`, with an error: pg_dump saves no labels of indexes.
+
+**Test:** `test_extension_objects_keep_their_meaning_in_postgres` in `tests/clients/test_pg_dump.py`, and
+`tests/reproductions/backups/test_dumps_into_postgres.py`.
