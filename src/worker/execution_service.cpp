@@ -125,6 +125,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       co_await execution.get_context().get_targets().front().primary->commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
+      shards_.get_environment().report_acknowledgement_delay(response);
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {

@@ -146,6 +146,8 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
+  environment.acknowledgement_delay.extend_delay(
+      environment.loop.get_time(), Duration(request.acknowledgement_delay_nanoseconds()));
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
@@ -210,6 +212,7 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
     votes.start_task(prepare_shard(request, shard_id, response));
   }
   co_await votes.wait_for_tasks();
+  shards_.get_environment().report_acknowledgement_delay(response);
   co_return response;
 }
 
@@ -236,6 +239,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   proto::CommitResponse response;
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
+  shards_.get_environment().report_acknowledgement_delay(response);
   co_return response;
 }
 

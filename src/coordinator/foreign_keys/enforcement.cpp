@@ -409,6 +409,9 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
                                                    get_position(change, *value));
     co_return;
   }
+  // ROLLBACK TO can release the locks that keep a passing check valid.
+  if (is_serializable && session_.transaction.has_savepoint())
+    co_await statements.find_referenced_value(values, IsolationLevel::kSerializable);
   const Row* value = co_await statements.find_referenced_value(values);
   if (value != nullptr && get_action(change) != ReferentialAction::kRestrict) {
     // Another row can have taken the key.

@@ -44,13 +44,15 @@ struct Votes {
   bool has_unknown_vote = false;
 };
 
-Task<> collect_vote(RpcPeer& peer, const proto::PrepareRequest& request, Votes& votes) {
+Task<> collect_vote(DriverSession& session, RpcPeer& peer, const proto::PrepareRequest& request,
+                    Votes& votes) {
   const auto result = co_await peer.call_method<proto::PrepareResponse>(request);
   if (is_outcome_unknown(result) && !request.participant_shard_ids().empty()) {
     votes.has_unknown_vote = true;
   } else if (result.status != RpcStatus::kOk) {
     throw make_refusal_error(request.shard_ids(0), result.status, *result.error);
   }
+  session.observe_acknowledgement_delay(result.response);
   votes.max_timestamp = std::max(votes.max_timestamp, result.response.max_prepare_timestamp());
 }
 
@@ -59,7 +61,7 @@ Task<Votes> collect_votes(DriverSession& session, PeerGroups<proto::PrepareReque
   Votes votes;
   TaskGroup calls(session.context.loop);
   for (const auto& [peer, request] : requests.get_groups()) {
-    calls.start_task(collect_vote(*peer, request, votes));
+    calls.start_task(collect_vote(session, *peer, request, votes));
   }
   try {
     co_await calls.wait_for_tasks();
@@ -131,6 +133,7 @@ Task<> commit_sequentially(DriverSession& session) {
   const auto result = co_await transaction.participants.at(home_shard)
                           .peer->call_method<proto::CommitResponse>(request);
 
+  session.observe_acknowledgement_delay(result.response);
   Timestamp commit_timestamp = result.response.commit_timestamp();
   if (is_outcome_unknown(result)) {
     commit_timestamp = co_await resolve_commit(session);

@@ -18,6 +18,8 @@ struct DriverContext {
   uint64_t last_execution_id = 0;
   // The snapshots in use, which hold back garbage collection.
   absl::btree_multiset<Timestamp> snapshots;
+  // A moving average of the time for which snapshots needed acknowledgements to be delayed.
+  Duration snapshot_duration = 1ms;
 };
 
 // Paces the attempts to reach a shard's primary.

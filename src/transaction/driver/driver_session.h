@@ -47,10 +47,14 @@ struct TransactionRecord {
   // A client knows the id, so the outcome must be recorded even if nothing was written.
   bool is_id_disclosed = false;
   bool has_changed_relation = false;
+  // It has sent a program that can lock or write rows.
+  bool has_locking_program = false;
   bool allows_parallel_commit = true;
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
   bool is_committing = false;
+  // The client must not learn of the commit earlier. See AcknowledgementDelay.
+  TimePoint min_acknowledgement_time = TimePoint::min();
   // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.
   Timestamp snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
@@ -119,6 +123,12 @@ struct DriverSession {
   }
   [[nodiscard]] bool has_session_locks() const {
     return lock_group && lock_group->members.size() > 1 && lock_group->members.front() == this;
+  }
+  template <typename Response>
+  void observe_acknowledgement_delay(const Response& response) {
+    transaction.min_acknowledgement_time =
+        std::max(transaction.min_acknowledgement_time,
+                 context.loop.get_time() + Duration(response.acknowledgement_delay_nanoseconds()));
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);

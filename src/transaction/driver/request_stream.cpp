@@ -326,6 +326,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     proto::ExecuteResponse& response = result.response;
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
+    if (response.is_committed()) session_.observe_acknowledgement_delay(response);
     if (response.is_speculative()) {
       session_.transaction.speculative_shard_ids.push_back(call->request.shard_ids(0));
     }
@@ -409,8 +410,11 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     if (is_unmarked_ && !call.has_received_batch && error.sqlstate == SqlState::kStalePlan) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
-    if (reports_reads_ && error.sqlstate != SqlState::kStalePlan) {
-      if (error.sqlstate == SqlState::kUniqueViolation) co_await check_reads(session_);
+    // Deferrable keys are checked below the transaction's isolation level.
+    const bool is_duplicate = error.sqlstate == SqlState::kUniqueViolation;
+    if (is_duplicate ? session_.transaction.is_serializable
+                     : reports_reads_ && error.sqlstate != SqlState::kStalePlan) {
+      if (is_duplicate) co_await check_reads(session_);
       record_failed_reads(call);
     }
     throw SqlError(error);

@@ -6,6 +6,11 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kMinAcknowledgementDelay = 500us;
+constexpr Duration kMaxAcknowledgementDelay = 1s;
+// Limits the attempts with kMaxAcknowledgementDelay.
+constexpr Duration kSnapshotTimeout = 30s;
+
 // The answers of one round. It outlives a canceled statement.
 struct Round {
   // Null while the session is not waiting.
@@ -68,10 +73,9 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
 
 // Each commit timestamp comes from the clock of some shard, so the clocks of all shards cover the
 // acknowledged commits without a wait for prepared transactions. Returns false if one is missing.
-Task<bool> try_collect_all_clocks(DriverSession& session) {
+Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids = list_all_shards(session.context.cluster_view);
-  proto::SnapshotRequest request;
   request.set_is_announcement(true);
   send_round(session, request, round);
   co_await wait_for_round(session, *round);
@@ -79,10 +83,10 @@ Task<bool> try_collect_all_clocks(DriverSession& session) {
   co_return round->failed_shard_ids.empty();
 }
 
-// Raises the session's latest timestamp to the answers. Returns the missed shards, sorted.
-Task<std::vector<ShardId>> run_round(DriverSession& session,
-                                     const proto::SnapshotRequest& prototype,
-                                     std::span<const ShardId> shard_ids) {
+// Raises the session's latest timestamp to the answers. Removes the missed shards from
+// `shard_ids`, or throws 40001 for one if `requires_all_shards`.
+Task<> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
+                 std::vector<ShardId>& shard_ids, bool requires_all_shards) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
   RetryPacer retry_pacer(session.context);
@@ -98,26 +102,69 @@ Task<std::vector<ShardId>> run_round(DriverSession& session,
   session.observe_timestamp(round->max_timestamp);
   std::ranges::copy(round->failed_shard_ids, std::back_inserter(round->missed_shard_ids));
   std::ranges::sort(round->missed_shard_ids);
-  co_return std::move(round->missed_shard_ids);
+  if (requires_all_shards && !round->missed_shard_ids.empty()) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not take a snapshot: shard {} is unavailable",
+                   round->missed_shard_ids.front());
+  }
+  std::erase_if(shard_ids, [&](ShardId shard_id) {
+    return std::ranges::binary_search(round->missed_shard_ids, shard_id);
+  });
+}
+
+// Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
+// before every shard commits above it, so the snapshot has no commit without those that were
+// acknowledged before that one began. Removes the shards that it misses from `shard_ids`.
+Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
+                                  std::vector<ShardId>& shard_ids, bool requires_all_shards) {
+  DriverContext& context = session.context;
+  const size_t shard_count = shard_ids.size();
+  proto::SnapshotRequest request;
+  request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
+  // The commits of one shard need no delay, because they share a clock.
+  Duration delay =
+      shard_count > 1 ? std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay) : 0s;
+  TimePoint deadline = TimePoint::max();
+  Duration previous_duration = 0s;
+  while (true) {
+    delay = std::min(delay, kMaxAcknowledgementDelay);
+    const TimePoint start_time = context.loop.get_time();
+    request.set_acknowledgement_delay_nanoseconds(delay.count());
+    if (!requires_all_shards || !should_collect_all_clocks(session, shard_count) ||
+        !co_await try_collect_all_clocks(session, request)) {
+      co_await run_round(session, request, shard_ids, requires_all_shards);
+    }
+    proto::SnapshotRequest announcement;
+    announcement.set_is_announcement(true);
+    announcement.set_min_timestamp(session.latest_timestamp);
+    co_await run_round(session, announcement, shard_ids, requires_all_shards);
+    if (shard_count <= 1) co_return announcement.min_timestamp();
+    const TimePoint now = context.loop.get_time();
+    if (now <= start_time + delay) {
+      context.snapshot_duration += (now - start_time - context.snapshot_duration) / 8;
+      co_return announcement.min_timestamp();
+    }
+    if (delay == kMaxAcknowledgementDelay) deadline = std::min(deadline, now + kSnapshotTimeout);
+    if (now >= deadline) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not take a snapshot: the workers need over {} ms to answer",
+                     delay / 1ms);
+    }
+    // One slow attempt, as during a failover, must not delay later commits as long.
+    delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
+    previous_duration = now - start_time;
+  }
 }
 
 }  // namespace
 
 Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                  std::span<const ShardId> shard_ids) {
-  proto::SnapshotRequest request;
-  request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
-  std::vector<ShardId> missed_shard_ids;
-  if (!should_collect_all_clocks(session, shard_ids.size()) ||
-      !co_await try_collect_all_clocks(session)) {
-    missed_shard_ids = co_await run_round(session, request, shard_ids);
-  }
-  if (!missed_shard_ids.empty()) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not take a snapshot: shard {} is unavailable", missed_shard_ids.front());
-  }
-  session.retain_snapshot(session.latest_timestamp);
-  co_return session.latest_timestamp;
+  std::vector<ShardId> covered_shard_ids(shard_ids.begin(), shard_ids.end());
+  const Timestamp snapshot = co_await agree_on_snapshot(session, relation_ids, covered_shard_ids,
+                                                        /*requires_all_shards=*/true);
+  session.retain_snapshot(snapshot);
+  co_return snapshot;
 }
 
 Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
@@ -127,17 +174,10 @@ Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
     const std::vector<ShardId> all_shard_ids = list_all_shards(view);
     std::vector<ShardId> shard_ids = all_shard_ids;
     std::erase_if(shard_ids, [&](ShardId shard_id) { return !has_live_primary(view, shard_id); });
-    proto::SnapshotRequest request;
-    for (const bool is_announcement : {false, true}) {
-      request.set_is_announcement(is_announcement);
-      request.set_min_timestamp(session.latest_timestamp);
-      const std::vector<ShardId> missed = co_await run_round(session, request, shard_ids);
-      std::erase_if(shard_ids,
-                    [&](ShardId shard_id) { return std::ranges::binary_search(missed, shard_id); });
-    }
+    transaction.snapshot =
+        co_await agree_on_snapshot(session, {}, shard_ids, /*requires_all_shards=*/false);
     std::ranges::set_difference(all_shard_ids, shard_ids,
                                 std::back_inserter(transaction.missed_shard_ids));
-    transaction.snapshot = request.min_timestamp();
     session.retain_snapshot(transaction.snapshot);
   }
   session.statement.snapshot = transaction.snapshot;

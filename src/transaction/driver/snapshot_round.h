@@ -7,7 +7,8 @@
 namespace tessera {
 
 // Returns a timestamp at or above every commit to `relation_ids` on `shard_ids` that was
-// acknowledged before the call. Throws 40001 if a shard stays unavailable.
+// acknowledged before the call, and below those that start after it. Throws 40001 if a shard stays
+// unavailable.
 Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                  std::span<const ShardId> shard_ids);
 

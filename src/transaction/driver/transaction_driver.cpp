@@ -136,6 +136,7 @@ class SessionTransaction final : public DistributedTransaction {
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.takes_locks) join_shards(request);
+    session_.transaction.has_locking_program |= request.takes_locks && !request.program.empty();
     if (auto& shard_ids = session_.transaction.advisory_shard_ids;
         request.operation == ShardOperation::kAcquireAdvisoryLock &&
         std::ranges::count(shard_ids, request.shards.front().shard_id) == 0) {
@@ -196,18 +197,28 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> commit_transaction() override {
     const absl::Cleanup end_on_exit = [this] { end_transaction(); };
-    if (session_.transaction.id == 0 || session_.transaction.is_committed) co_return;
-    session_.statement = {};
-    session_.transaction.is_committing = true;
-    try {
-      if (home_request_ || !session_.transaction.has_home_participant()) co_await join_home_shard();
-      if (session_.has_session_locks()) co_await inherit_session_locks();
-      if (session_.transaction.is_serializable) co_await validate_reads();
-    } catch (const SqlError&) {
-      send_abort(session_);
-      throw;
+    TransactionRecord& transaction = session_.transaction;
+    if (transaction.id == 0) co_return;
+    transaction.is_committing = true;
+    if (!transaction.is_committed) {
+      session_.statement = {};
+      try {
+        if (home_request_ || !session_.transaction.has_home_participant())
+          co_await join_home_shard();
+        if (session_.has_session_locks()) co_await inherit_session_locks();
+        // A reader is serialized at its snapshot.
+        if (transaction.is_serializable && transaction.has_locking_program)
+          co_await validate_reads();
+      } catch (const SqlError&) {
+        send_abort(session_);
+        throw;
+      }
+      co_await run_commit_protocol(session_);
     }
-    co_await run_commit_protocol(session_);
+    EventLoop& loop = session_.context.loop;
+    if (const TimePoint now = loop.get_time(); now < transaction.min_acknowledgement_time) {
+      co_await loop.sleep_for(transaction.min_acknowledgement_time - now);
+    }
   }
 
   void abort_transaction() override {

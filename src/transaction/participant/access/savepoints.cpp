@@ -1,5 +1,7 @@
 #include "transaction/participant/access/savepoints.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace tessera {
@@ -36,33 +38,45 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   LockTable& locks = target.primary->get_locks();
   const uint32_t command_id = context.request.locking().savepoint_id();
   if (transaction.spill) undo_spilled_changes(validator, target, mark);
+  // The client keeps what it has learned under a lock, or from an increment.
+  absl::flat_hash_set<const Lock*> weakened_locks;
+  const bool reports_reads = context.request.reports_reads();
+  const auto record_read = [&](RowTable::iterator row) {
+    const auto& [relation_id, key] = row->first;
+    weakened_locks.erase(&row->second.lock);
+    if (target.primary->get_relation(relation_id).version == 0) return;
+    validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
+  };
   while (log.changed_rows.size() > mark.changed_row_count) {
     RowEntry& row = *log.changed_rows.back();
     log.changed_rows.pop_back();
     while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
     if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
+    if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
     if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
   }
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
+    if (reports_reads) weakened_locks.insert(log.upgrades.back().first);
   }
   // The charge lags the last lock, so after a small undo it could grow, which can fail.
   const bool releases_many_rows =
       transaction.locks.rows.size() > mark.row_count + kMaxSmallUndoRowCount;
   while (transaction.locks.rows.size() > mark.row_count) {
-    // The client keeps what it has learned under the lock.
-    const auto& [relation_id, key] = transaction.locks.rows.back()->first;
-    if (context.request.reports_reads() && target.primary->get_relation(relation_id).version != 0) {
-      validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
-    }
+    if (reports_reads) record_read(transaction.locks.rows.back());
     if (transaction.spill)
       transaction.spill->resident_rows.erase(&transaction.locks.rows.back()->second);
     locks.release_row_lock(transaction, transaction.locks.rows.back());
     if (transaction.locks.rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
+  }
+  for (size_t index = transaction.locks.rows.size(); index > 0 && !weakened_locks.empty();
+       --index) {
+    const auto row = transaction.locks.rows[index - 1];
+    if (weakened_locks.contains(&row->second.lock)) record_read(row);
   }
   locks.release_relation_locks(transaction, mark.relations.size());
   transaction.locks.relations = mark.relations;

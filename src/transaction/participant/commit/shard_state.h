@@ -10,6 +10,7 @@
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
 #include "transaction/participant/bulk/unpublished_relations.h"
+#include "transaction/participant/commit/acknowledgement_delay.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/increment_merger.h"
 #include "transaction/participant/hot_key_sampler.h"
@@ -25,6 +26,12 @@ struct ShardEnvironment {
   Timestamp generate_snapshot() {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();
+  }
+  // `response` reports a vote or a commit.
+  template <typename Response>
+  void report_acknowledgement_delay(Response& response) const {
+    response.set_acknowledgement_delay_nanoseconds(
+        acknowledgement_delay.get_remaining_delay(loop.get_time()).count());
   }
 
   EventLoop& loop;
@@ -45,6 +52,7 @@ struct ShardEnvironment {
   uint64_t shard_generation = 0;
   // Indexed by ShardId: the number of undecided transactions on its primary.
   std::vector<uint32_t> undecided_counts;
+  AcknowledgementDelay acknowledgement_delay;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
