@@ -66,6 +66,10 @@ void GroupMember::list_targets(std::vector<ShardId>& shard_ids,
   }
 }
 
+const ShardRequest* GroupMember::find_only_request() const {
+  return withheld_streams_.size() == 1 ? &withheld_streams_.front()->request : nullptr;
+}
+
 void GroupMember::release_requests() {
   for (WithheldStream* withheld : withheld_streams_) {
     withheld->stream = inner_.start_request(std::move(withheld->request));

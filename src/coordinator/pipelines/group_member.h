@@ -21,6 +21,8 @@ class GroupMember final : public StatementExecution, private ShardDispatcher {
   Task<> wait_until_blocked();
   // Until the release: adds the shards and the relations of the withheld requests.
   void list_targets(std::vector<ShardId>& shard_ids, std::vector<RelationId>& relation_ids) const;
+  // Until the release: returns null unless exactly one request is withheld.
+  [[nodiscard]] const ShardRequest* find_only_request() const;
   // Call one of these two once.
   void release_requests();
   void discard_requests();

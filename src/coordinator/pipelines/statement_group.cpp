@@ -13,13 +13,18 @@ namespace {
 
 using Members = std::vector<std::unique_ptr<GroupMember>>;
 
-// A statement that runs again may call nextval again, and no other session function.
+// Limits the memory of a group's withheld requests.
+constexpr size_t kMaxGroupByteCount = size_t{1} << 20;
+
+// A statement that runs again may call nextval again, and no other session function. The members of
+// a group would share one statement_timestamp.
 bool is_repeatable(const ExpressionList& expressions) {
   bool result = true;
   for (const ExpressionPtr& expression : expressions) {
     visit_expression(*expression, [&](const Expression& node) {
       result &=
           node.kind != ExpressionKind::kSessionCall || node.session_function->name == "nextval";
+      result &= node.function == nullptr || node.function->name != "statement_timestamp";
     });
   }
   return result;
@@ -111,6 +116,12 @@ class GroupRun {
     const auto earlier_count = std::ssize(shard_ids_);
     member.list_targets(shard_ids_, relation_ids_);
     if (member.has_failed() || std::ssize(shard_ids_) == earlier_count) co_return false;
+    // With several requests, it can be waiting for the first one before it evaluates further rows.
+    const ShardRequest* request = member.find_only_request();
+    if (request == nullptr) co_return false;
+    byte_count_ += request->arguments.size();
+    for (const ShardInput& input : request->shards) byte_count_ += input.data.size();
+    if (byte_count_ > kMaxGroupByteCount) co_return false;
     // A shard can interleave its requests.
     if (kind_ == GroupKind::kKeyedWrite && std::ranges::count(shard_ids_, shard_ids_.back()) > 1)
       co_return false;
@@ -141,6 +152,7 @@ class GroupRun {
   // Only the last one can be beyond `accepted_count_`.
   Members members_;
   size_t accepted_count_ = 0;
+  size_t byte_count_ = 0;
   std::vector<ShardId> shard_ids_;
   std::vector<RelationId> relation_ids_;
   TaskGroup tasks_;
@@ -159,10 +171,10 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
     return std::nullopt;
   }
   const std::optional<GroupKind> kind = find_plan_kind(*compiled.plan);
-  // The first statement's timeout would include the time of all reads.
-  const bool is_allowed = kind == GroupKind::kRead
-                              ? session.settings.get_values().statement_timeout == Duration::zero()
-                              : !session.settings.get_transaction_modes().is_read_only;
+  // The first statement's timeout would include the time of all members.
+  const bool is_allowed =
+      session.settings.get_values().statement_timeout == Duration::zero() &&
+      (kind == GroupKind::kRead || !session.settings.get_transaction_modes().is_read_only);
   if (!kind || !is_allowed || !compiler.is_current(*portal.statement) ||
       !is_statement_authorized(session, compiled) ||
       !TargetLocks(session).try_lock_relations(compiled.locked_relations, compiled.relation_uses)) {
