@@ -13,6 +13,7 @@ Task<> store_reply(SqlClient& client, std::string text, ScenarioCluster::Reply r
     const TextRows rows = co_await client.execute_query(std::move(text));
     *reply = rows.empty() ? "" : rows[0][0];
   } catch (const SqlError& error) {
+    spdlog::debug("the query failed: {}", error.what());
     *reply = fmt::format("error {}", format_sqlstate(error.sqlstate));
   }
 }

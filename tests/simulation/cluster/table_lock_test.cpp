@@ -160,19 +160,32 @@ TEST(TableLock, PreparedRevocationOutlastsAFailover) {
   ASSERT_EQ(cluster.run_query(reader, "BEGIN; TABLE prices"), "1");
   SimulatedProcess& coordinator = cluster.coordinators[0].process;
   cluster.simulator.partition_processes(coordinator, cluster.coordinators[1].process);
-  const TransactionId id =
-      std::stoull(cluster.run_query(migration, "BEGIN; TRUNCATE prices; SELECT txid_current()"));
-  const auto& home =
-      *std::ranges::find(cluster.accounts, get_home_shard(id), &ScenarioCluster::Account::shard_id);
-  std::vector<SimulatedProcess*> crashed_workers = home.followers;
-  crashed_workers.push_back(home.primary);
-  const auto account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
-    return std::ranges::count(crashed_workers, candidate.primary) == 0 &&
-           std::ranges::find_first_of(candidate.followers, crashed_workers) ==
-               candidate.followers.end();
-  });
-  ASSERT_NE(account, cluster.accounts.end());
-  crashed_workers.push_back(account->primary);
+  // The home shard is random. The reader needs the catalog, so shard 0 must keep its majority.
+  const auto find_replicas = [&](ShardId shard_id) {
+    const auto& member =
+        *std::ranges::find(cluster.accounts, shard_id, &ScenarioCluster::Account::shard_id);
+    std::vector<SimulatedProcess*> replicas = member.followers;
+    replicas.push_back(member.primary);
+    return replicas;
+  };
+  std::vector<SimulatedProcess*> crashed_workers;
+  const auto count_crashed_replicas = [&](ShardId shard_id) {
+    return std::ranges::count_if(find_replicas(shard_id), [&](SimulatedProcess* worker) {
+      return std::ranges::count(crashed_workers, worker) > 0;
+    });
+  };
+  auto account = cluster.accounts.end();
+  for (int attempt = 0; account == cluster.accounts.end() || count_crashed_replicas(0) > 1;
+       ++attempt) {
+    ASSERT_LT(attempt, 100);
+    crashed_workers = find_replicas(get_home_shard(
+        std::stoull(cluster.run_query(migration, "ROLLBACK; BEGIN; SELECT txid_current()"))));
+    account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
+      return count_crashed_replicas(candidate.shard_id) == 0;
+    });
+    if (account != cluster.accounts.end()) crashed_workers.push_back(account->primary);
+  }
+  ASSERT_EQ(cluster.run_query(migration, "TRUNCATE prices"), "");
   cluster.intercept_request<proto::FinishRequest>([&] {
     for (SimulatedProcess* worker : crashed_workers) worker->crash_process();
   });
