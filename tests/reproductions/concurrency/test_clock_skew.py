@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from reproductions.harness.node_control import build_clock_environment
 from reproductions.harness.placements import list_keys_by_primary
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 CLOCK_OFFSET_MS = 5000
 ROW_COUNT = 8
@@ -15,7 +15,6 @@ SELECT create_distributed_table('jobs', 'job_id');
 """
 
 
-@intermittent_bug
 def test_locking_cursor_sees_later_commits_with_clock_skew(start_cluster, tmp_path):
     """ISO-5: with a skew of 5 s, a FOR UPDATE cursor returns no row inserted after DECLARE."""
     cluster = start_cluster(
@@ -39,7 +38,6 @@ def test_locking_cursor_sees_later_commits_with_clock_skew(start_cluster, tmp_pa
 ROUND_COUNT = 10
 
 
-@intermittent_bug
 def test_locking_cursor_sees_later_insert(start_cluster, tmp_path):
     """ISO-5: with a skew of 500 ms, a FOR UPDATE cursor returns no row that another coordinator
     inserts after DECLARE.
@@ -71,7 +69,6 @@ REPORT = (
 )
 
 
-@intermittent_bug
 def test_statement_sees_later_commit_without_earlier(start_cluster, tmp_path):
     """P6: a query that sees a payment sees the order that was acknowledged before it."""
     cluster = start_cluster(build_clock_environment(tmp_path, "worker-1", 500), threads=1)

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal, known_bug
 from reproductions.harness.wire_client import (
     FLUSH,
     SYNC,
@@ -45,7 +45,6 @@ def test_group_leaves_lock_timeout_for_cursor(database):
 ROW_COUNT = 5000
 
 
-@intermittent_bug
 def test_grouped_inserts_reorder_sequence_values(start_cluster):
     """PRO-2, TX-10: the sequence values of large pipelined inserts do not interleave."""
     statement_count = 4
@@ -78,7 +77,6 @@ def encode_insert(key):
     return encode_bind([key, "secret"], "add_token") + encode_execute()
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_grouped_inserts_share_statement_timeout(start_cluster):
     """PRO-2, PRO-3: statement_timeout applies to each statement of a pipeline."""

@@ -2,11 +2,10 @@
 
 import psycopg
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import fetch_value, get_sqlstate
 
 
-@known_bug
 def test_serializable_deferrable_duplicate_gives_23505(database):
     """ISO-7: a duplicate of a DEFERRABLE key that was read as absent gives 40001."""
     session_a, session_b = database.open_connection(), database.open_connection()
@@ -24,7 +23,6 @@ def test_serializable_deferrable_duplicate_gives_23505(database):
     )
 
 
-@known_bug
 def test_serializable_forgets_escrow_read_after_rollback(database):
     """ISO-3: a row that an escrow increment has returned counts as read after ROLLBACK TO."""
     session_a, session_b = database.open_connection(), database.open_connection()
@@ -63,7 +61,6 @@ def test_serializable_forgets_escrow_read_after_rollback(database):
     )
 
 
-@known_bug
 def test_serializable_forgets_foreign_key_check_after_rollback(database):
     """ISO-3: the foreign key check of a DELETE counts as a read after ROLLBACK TO."""
     session_a, session_b = database.open_connection(), database.open_connection()
@@ -96,7 +93,6 @@ def test_serializable_forgets_foreign_key_check_after_rollback(database):
     )
 
 
-@known_bug
 def test_serializable_read_only_fails_after_txid_current(database):
     """ISO-3: a reader that calls txid_current() before a concurrent update commits."""
     reader, writer = database.open_connection(), database.open_connection()
@@ -116,7 +112,6 @@ def test_serializable_read_only_fails_after_txid_current(database):
     )
 
 
-@known_bug
 def test_serializable_reader_fails_after_xact_id(database):
     """ISO-3: a reader that calls txid_current() after a concurrent update commits."""
     with database.open_connection(0, prepare_threshold=5) as reader, database.open_connection(

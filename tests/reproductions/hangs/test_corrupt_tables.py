@@ -11,8 +11,6 @@ from reproductions.harness.placements import move_to_spare_worker
 from reproductions.harness.promises import (
     BrokenPromiseError,
     check_promise,
-    intermittent_bug,
-    known_bug,
 )
 from reproductions.harness.statements import load_random_rows
 from reproductions.harness.table_file_format import find_filter_partition_byte, flip_bits
@@ -21,7 +19,6 @@ from sql_client import wait_until
 WORKER, MAX_START_COUNT = "worker-1", 3
 
 
-@known_bug
 def test_corrupt_current_file_is_never_repaired(start_cluster):
     """REP-8, UPG-3: a worker whose CURRENT file names no MANIFEST copies its shards again."""
     cluster = start_cluster(workers=3, coordinators=1, shards=3, memory_mib=256)
@@ -48,7 +45,6 @@ def test_corrupt_current_file_is_never_repaired(start_cluster):
 ROW_COUNT, MAX_EXIT_COUNT = 10000, 4
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_corrupt_filter_block_causes_crash_loop(start_cluster):
     """REP-8, UPG-3: a corrupt filter partition leads to a repair, not to repeated exits."""

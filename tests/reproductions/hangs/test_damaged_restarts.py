@@ -34,7 +34,6 @@ def insert_orders(connection, acknowledged_ids):
         return
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_torn_manifest_append_blocks_restart(start_cluster, tmp_path):
     """REP-19, P1, P3: every shard serves after a power loss that tears an unsynced MANIFEST record.

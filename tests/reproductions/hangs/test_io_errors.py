@@ -9,14 +9,13 @@ import pytest
 
 from reproductions.harness.placements import read_placements
 from reproductions.harness.power_loss import COUNT, FAIL, PowerLossDisk
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import wait_until
 
 OBSERVATION_SECONDS = 20
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_failed_compaction_sync_keeps_acknowledging(start_cluster, tmp_path):
     """REP-8: a worker exits if the directory sync of a compaction fails."""
@@ -58,7 +57,6 @@ QUERIES = {
 }
 
 
-@known_bug
 def test_spill_io_error_aborts_worker(start_cluster, tmp_path):
     """SQL-1, MEM-3, REP-8: a failed write to a temporary file gives 58030, or an exit for a repair.
     """

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.wire_client import (
     SYNC,
     encode_bind,
@@ -20,7 +20,6 @@ ROW_COUNT = 12000
 ROUND_COUNT = 3
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_grouped_inserts_crash_coordinator(start_cluster):
     """PRO-1, PRO-2: four large pipelined inserts into tables with serial keys succeed."""
@@ -57,7 +56,6 @@ BUDGET_MIB = 512
 STATEMENT_COUNT = 56
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_grouped_inserts_exceed_memory_budget(start_cluster):
     """MEM-1, PRO-2: a pipeline of 56 large inserts stays within the coordinator's --memory-mib."""

@@ -31,7 +31,6 @@ def test_paused_coordinator_blocks_shared_port(start_cluster):
     )
 
 
-@known_bug
 def test_cluster_start_crashes_without_coordinator(start_cluster):
     """CLI-2, CLI-3: `cluster start` does not crash after the last coordinator has been removed."""
     cluster = start_cluster(workers=3, threads=1, coordinators=1)
