@@ -57,9 +57,10 @@ def start_partitioned_cluster(create_cluster):
 
     def start_linked_cluster(**settings):
         assert IS_IN_NAMESPACE, "the test lacks the marker `namespaces`"
-        cluster = create_cluster(cluster_type=PartitionedCluster, **settings)
+        cluster = create_cluster(start=False, cluster_type=PartitionedCluster, **settings)
         NetworkServer(cluster)
-        assert cluster.wait_for_catch_up(), "`admin wait` failed for the new cluster"
+        cluster.restart_nodes(*cluster.list_nodes())
+        cluster.wait_until_ready()
         return cluster
 
     return start_linked_cluster

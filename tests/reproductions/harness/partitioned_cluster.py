@@ -9,7 +9,7 @@ import psycopg
 from faults.namespace_cluster import RPC_PORT, NamespaceCluster
 from local_cluster import TESSERA_BINARY
 from reproductions.harness.node_control import NodeControlMixin
-from sql_client import Session
+from sql_client import Session, retry_query
 
 MEMORY_MIB = 256
 
@@ -36,6 +36,15 @@ class PartitionedCluster(NodeControlMixin, NamespaceCluster):
         """Starts the stopped nodes `names`, without waiting for them."""
         for name in names:
             self.start_node(name)
+
+    def wait_until_ready(self):
+        """Unlike start_nodes, creates no table, whose OID would shift the shards of later locks."""
+        assert self.wait_for_catch_up(), "`admin wait` failed for the new cluster"
+        for coordinator_index in range(len(self.list_nodes("coordinator"))):
+            session = self.open_session(coordinator_index)
+            result = retry_query(session, "SELECT txid_current()", 30)
+            assert result.sqlstate is None, result
+            session.close_connection()
 
     def run_admin(self, *arguments, check=True):
         flags = [
