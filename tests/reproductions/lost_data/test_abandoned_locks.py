@@ -71,7 +71,7 @@ TICKET_COUNT = 1100
 VERDICT_TIMEOUT_SECONDS = 40
 SCHEMA = """
 CREATE TABLE orders (buyer_id int, order_id int, PRIMARY KEY (buyer_id, order_id));
-CREATE TABLE events (event_id int PRIMARY KEY, note text);
+CREATE TABLE events (event_id int PRIMARY KEY, note text) WITH (speculative_increments = true);
 CREATE TABLE tickets (event_id int, seat int, PRIMARY KEY (event_id, seat));
 SELECT create_distributed_table('orders', 'buyer_id');
 SELECT create_distributed_table('events', 'event_id');
