@@ -31,9 +31,13 @@ class SessionSettings {
 
   [[nodiscard]] const RoleIdentity& get_login_role() const { return startup_->session_role; }
   [[nodiscard]] const RoleIdentity& get_current_role() const {
+    if (role_override_ != nullptr) return *role_override_;
     const SettingValues& values = *current_;
     return values.assumed_role ? *values.assumed_role : values.session_role;
   }
+  // Makes `role` the current one while its stored expressions run. Null ends that.
+  void set_role_override(const RoleIdentity* role) { role_override_ = role; }
+  [[nodiscard]] bool has_role_override() const { return role_override_ != nullptr; }
   // Sets "session_authorization" and "role". The caller has checked the permission.
   void change_roles(const RoleIdentity& session_role,
                     const std::optional<RoleIdentity>& assumed_role, bool is_local);
@@ -84,6 +88,7 @@ class SessionSettings {
   std::shared_ptr<const SettingValues> pending_;
   std::shared_ptr<const SettingValues> current_;
   std::shared_ptr<const SettingValues> reported_;
+  const RoleIdentity* role_override_ = nullptr;
   TransactionModes modes_;
   bool has_started_query_ = false;
   bool has_savepoint_ = false;

@@ -53,9 +53,10 @@ bool has_view_option(const RelationDescriptor& view, const std::string& name) {
 
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
   const RoleRights caller = co_await session.access.load_rights();
-  if (caller.is_superuser()) co_return true;
   bool can_read_targets = true;
   for (const RelationUse& use : uses) {
+    // A view has its owner's privileges even for a superuser.
+    if (caller.is_superuser() && use.view == nullptr) continue;
     const DescriptorPtr relation = co_await load_current_entry(session, *use.relation);
     RoleRights rights = caller;
     if (use.view == nullptr) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "coordinator/compiled_statement.h"
@@ -12,7 +13,9 @@ namespace tessera {
 inline bool is_statement_authorized(const SessionContext& session,
                                     const CompiledStatement& compiled) {
   const uint32_t role_oid = session.settings.get_current_role().oid;
-  return role_oid == kBootstrapRoleOid ||
+  const auto is_in_view = [](const RelationUse& use) { return use.view != nullptr; };
+  return (role_oid == kBootstrapRoleOid &&
+          std::ranges::none_of(compiled.relation_uses, is_in_view)) ||
          (compiled.authorization.role_oid == role_oid &&
           compiled.authorization.cache_generation ==
               session.loop.descriptor_cache.get_generation() &&

@@ -129,6 +129,10 @@ Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& stat
                    ? editor.add_role(new_oid, statement.role)
                    : get_altered_role(editor, statement.role,
                                       options.size() == 1 && options[0].name == "password");
+  if (role.can_replicate() && !editor.get_actor().is_superuser()) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   "must be superuser to alter replication roles");
+  }
   // Who may change a role's members depends on its attributes, so those come first.
   for (const bool is_attribute_pass : {true, false}) {
     for (const ast::Option& option : options) {

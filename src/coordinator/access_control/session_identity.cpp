@@ -1,5 +1,6 @@
 #include "coordinator/access_control/session_identity.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
 #include "coordinator/access_control/role_directory.h"
@@ -57,9 +58,28 @@ bool is_role_setting(std::string_view name) {
   return lowercase_name == "role" || lowercase_name == "session_authorization";
 }
 
+Task<> run_as_owner(SessionContext& session, QualifiedName table_name, Task<> task) {
+  const DescriptorPtr table = co_await session.catalog.find_entry(
+      session.catalog.make_key(table_name), CatalogStore::Source::kCache);
+  if (!table) {
+    throw SqlError(SqlState::kSerializationFailure, R"(table "{}" has been dropped or renamed)",
+                   table_name.name);
+  }
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role& role = roles->get_role(get_owner_oid(*table));
+  const RoleIdentity owner{get_owner_oid(*table), role.name(), role.is_superuser()};
+  session.settings.set_role_override(&owner);
+  const absl::Cleanup end_override = [&] { session.settings.set_role_override(nullptr); };
+  co_await std::move(task);
+}
+
 Task<> change_role_setting(SessionContext& session, std::string name,
                            std::optional<std::string> value, bool is_local) {
   SessionSettings& settings = session.settings;
+  if (settings.has_role_override()) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(cannot set parameter "{}" within a referential action)", name);
+  }
   const bool is_set_role = absl::AsciiStrToLower(name) == "role";
   const RoleIdentity original =
       is_set_role ? settings.get_values().session_role : settings.get_login_role();

@@ -17,6 +17,9 @@ Task<> log_in_session(SessionContext& session, SessionStartup startup);
 // current role is none now.
 Task<> authorize_setting(SessionContext& session, std::string_view name);
 
+// Runs `task` with the owner of a table as the current role. Calls do not nest.
+Task<> run_as_owner(SessionContext& session, QualifiedName table_name, Task<> task);
+
 bool is_role_setting(std::string_view name);
 // Like SessionSettings::change_setting, if is_role_setting(name).
 Task<> change_role_setting(SessionContext& session, std::string name,

@@ -6,6 +6,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/access_control/query_authorization.h"
+#include "coordinator/access_control/session_identity.h"
 #include "coordinator/foreign_keys/key_definition.h"
 #include "coordinator/foreign_keys/key_statements.h"
 #include "coordinator/session_context.h"
@@ -382,10 +383,12 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
       values.size() > statements.get_chunk_size(values)) {
     values = order_updates(std::move(values), change.get_key());
   }
-  co_await statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
+  Task<> task = statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
+  // Only a default can call a function that depends on the role.
+  if (action != ReferentialAction::kSetDefault) co_return co_await std::move(task);
+  co_await run_as_owner(session_, get_referencing_table(change), std::move(task));
   // The default can be the value that has gone, and an update to the same value is not checked.
-  if (action == ReferentialAction::kSetDefault)
-    co_await run_check(change, /*can_be_outdated=*/true);
+  co_await run_check(change, /*can_be_outdated=*/true);
 }
 
 Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_outdated) {

@@ -1,5 +1,6 @@
 // Sizes are the estimates of the shards' primaries, so they count one replica.
 
+#include "coordinator/access_control/role_directory.h"
 #include "coordinator/session_context.h"
 #include "coordinator/system_catalogs/catalog_functions.h"
 #include "transaction/shard_loads.h"
@@ -61,6 +62,10 @@ Task<Value> fetch_database_size(SessionContext& session, CatalogCall call) {
     if (has_name ? database->name != argument.get_string()
                  : database->oid != argument.get_integer()) {
       continue;
+    }
+    if (const RoleRights rights = co_await session.access.load_rights();
+        !rights.has_rights_of(kReadAllStatsRoleOid)) {
+      rights.require_privilege(*database, kConnectPrivilege);
     }
     const CatalogSnapshot objects(co_await session.catalog.list_entries(database->oid));
     std::vector<RelationId> ids;

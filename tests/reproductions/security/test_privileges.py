@@ -4,7 +4,6 @@ from reproductions.harness.promises import check_promise, known_bug
 from reproductions.harness.statements import run_statement
 
 
-@known_bug
 def test_set_default_action_runs_as_deleting_role(start_cluster):
     """SEC-4, SEC-5: ON DELETE SET DEFAULT runs as the owner of the referencing table."""
     cluster = start_cluster()
@@ -44,7 +43,6 @@ def test_identity_sequence_without_privilege(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_superuser_skips_view_owner_privileges(check_sql_case):
     """SEC-10: a superuser's statement on a view has the privileges of the view's owner."""
     check_sql_case()

@@ -60,7 +60,6 @@ def test_role_name_runs_as_sql_in_restore(start_cluster, tmp_path):
     )
 
 
-@known_bug
 def test_createrole_alters_replication_role(check_sql_case):
     """SEC-4: CREATEROLE does not permit changing a REPLICATION role."""
     check_sql_case()
